@@ -1,0 +1,1 @@
+"""Split learning around a ring of banks, with every update vetted for backdoors."""

@@ -1,0 +1,1 @@
+"""The bank process: trainer, verifier and end-layer store."""

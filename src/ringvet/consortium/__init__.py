@@ -1,0 +1,1 @@
+"""Enrolment, kits and configuration files."""

@@ -1,0 +1,1 @@
+"""Read-only web view and HTML report of a run."""

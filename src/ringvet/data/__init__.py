@@ -1,0 +1,1 @@
+"""Schema, loading, encoding and sampling of transaction files."""

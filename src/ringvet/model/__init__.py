@@ -1,0 +1,1 @@
+"""Backbone, end layers, delta codec and split training."""

@@ -1,0 +1,1 @@
+"""Records, signatures and the ring state fold, without I/O or torch."""

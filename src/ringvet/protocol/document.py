@@ -1,0 +1,31 @@
+"""The base class of every typed JSON document, and content digests."""
+
+import json
+from typing import Annotated
+
+from blake3 import blake3
+from pydantic import BaseModel, ConfigDict, StringConstraints
+
+Digest = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]
+
+
+class Document(BaseModel):
+    """An immutable value that rejects unknown fields and non-finite numbers."""
+
+    model_config = ConfigDict(
+        frozen=True,
+        extra="forbid",
+        allow_inf_nan=False,
+        ser_json_bytes="base64",
+        val_json_bytes="base64",
+    )
+
+    def to_bytes(self, exclude: set[str] | None = None) -> bytes:
+        """Return the canonical JSON encoding, over which digests and signatures are computed."""
+        fields = self.model_dump(mode="json", exclude=exclude)
+        return json.dumps(fields, sort_keys=True, separators=(",", ":")).encode()
+
+
+def compute_digest(data: bytes | bytearray | memoryview) -> str:
+    """Return the BLAKE3 digest of data in hexadecimal."""
+    return blake3(data).hexdigest()

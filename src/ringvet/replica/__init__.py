@@ -1,0 +1,1 @@
+"""The server tier: coordinator, backbone trainer, replication and recovery."""

@@ -1,0 +1,1 @@
+"""Local clusters, synthetic data, attackers and fault injection."""

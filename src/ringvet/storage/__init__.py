@@ -1,0 +1,1 @@
+"""Ledger back ends, the object store and atomic files."""

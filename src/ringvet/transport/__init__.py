@@ -1,0 +1,1 @@
+"""gRPC services, channels and mutual TLS."""

@@ -1,0 +1,1 @@
+"""Backdoor detection and repair, without I/O."""
