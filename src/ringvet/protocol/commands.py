@@ -1,0 +1,72 @@
+"""Commands that an operator signs and the leader appends to the ledger."""
+
+from typing import Annotated, Literal
+
+from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints
+
+from ringvet.protocol.document import Document
+from ringvet.protocol.statements import Name, Statement
+
+MemberStatus = Literal["active", "suspended", "removed"]
+Reason = Annotated[str, StringConstraints(max_length=2000)]
+Certificate = Annotated[str, StringConstraints(max_length=16384)]
+
+
+class AdmitMember(Document):
+    type: Literal["admit_member"] = "admit_member"
+    certificate: Certificate
+
+
+class RotateKey(Document):
+    """Replace the certificate of the member that certificate names."""
+
+    type: Literal["rotate_key"] = "rotate_key"
+    certificate: Certificate
+
+
+class SetMemberStatus(Document):
+    type: Literal["set_member_status"] = "set_member_status"
+    name: Name
+    status: MemberStatus
+
+
+class PauseRing(Document):
+    """Open no further attempt. The open attempt runs to its decision."""
+
+    type: Literal["pause_ring"] = "pause_ring"
+    reason: Reason = ""
+
+
+class ResumeRing(Document):
+    """End a pause, and reset the rollback circuit breaker and the count of extra turns."""
+
+    type: Literal["resume_ring"] = "resume_ring"
+
+
+class SetLapCount(Document):
+    type: Literal["set_lap_count"] = "set_lap_count"
+    lap_count: PositiveInt | None
+
+
+class FlagCheckpoint(Document):
+    type: Literal["flag_checkpoint"] = "flag_checkpoint"
+    checkpoint_id: NonNegativeInt
+    reason: Reason = ""
+
+
+Action = (
+    AdmitMember
+    | RotateKey
+    | SetMemberStatus
+    | PauseRing
+    | ResumeRing
+    | SetLapCount
+    | FlagCheckpoint
+)
+
+
+class Command(Statement):
+    """An action signed by an operator. The ledger applies each command_id at most once."""
+
+    command_id: Name
+    action: Annotated[Action, Field(discriminator="type")]

@@ -1,0 +1,117 @@
+"""What the ring state implies: the outcome of a vote, the risk, the base and the next attempt."""
+
+from collections.abc import Iterable, Sequence
+from statistics import median
+
+from ringvet.protocol.order import list_eligible_verifiers
+from ringvet.protocol.records import AttemptKind
+from ringvet.protocol.state import Attempt, Checkpoint, RingState
+from ringvet.protocol.statements import Receipt, Verdict
+from ringvet.protocol.voting import (
+    MAX_DISSENT_COUNT,
+    Outcome,
+    compute_panel_size,
+    count_committee_vote,
+    count_majority_vote,
+    has_standing,
+)
+
+PANEL_KINDS = frozenset({AttemptKind.RELEASE, AttemptKind.REVIEW})
+
+
+def get_votes(verdicts: Iterable[Verdict]) -> dict[str, bool]:
+    return {verdict.signer: verdict.assessment.passed for verdict in verdicts}
+
+
+def can_appeal(state: RingState, author: str | None) -> bool:
+    """Return whether the ring is large enough for a panel that outnumbers the committee."""
+    eligible_count = len(list_eligible_verifiers(state, author))
+    return compute_panel_size(state.rules, eligible_count) > state.rules.committee_size
+
+
+def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict]) -> Outcome:
+    """Return the outcome of verdicts. No candidate passes without the next bank's verdict."""
+    votes = get_votes(verdicts)
+    if attempt.panel:
+        outcome = count_majority_vote(attempt.panel, votes)
+    elif not attempt.committee:
+        return Outcome.UNDECIDED
+    elif can_appeal(state, attempt.opening.bank):
+        without_standing = {name for name in votes if not has_standing(state.members[name].penalty)}
+        outcome = count_committee_vote(attempt.committee, votes, without_standing)
+    else:
+        outcome = count_majority_vote(attempt.committee, votes)
+    if outcome is Outcome.PASSED and attempt.committee and attempt.committee[0] not in votes:
+        return Outcome.UNDECIDED
+    return outcome
+
+
+def compute_anomaly(
+    attempt: Attempt, verdicts: Sequence[Verdict], receipts: Sequence[Receipt]
+) -> float:
+    """Return the larger of the replicas' score and the median score of the deciding verifiers."""
+    seats = attempt.panel or attempt.committee
+    scores = [verdict.assessment.score for verdict in verdicts if verdict.signer in seats]
+    return max(median(scores), *(receipt.assessment.score for receipt in receipts))
+
+
+def compute_risks(anomalies: dict[int, float]) -> dict[int, float]:
+    """Return anomaly + age for checkpoints given in order of acceptance."""
+    return {
+        checkpoint_id: anomaly + age
+        for age, (checkpoint_id, anomaly) in enumerate(reversed(anomalies.items()))
+    }
+
+
+def get_window_anomalies(state: RingState) -> dict[int, float]:
+    return {item: state.checkpoints[item].anomaly for item in state.window}
+
+
+def find_base_id(state: RingState) -> int | None:
+    """Return the checkpoint that the next turn starts from, or None if a restore is due."""
+    if state.tip.id not in state.window:
+        return None
+    if state.rules.base_selection == "policy":
+        return state.tip.id
+    risks = compute_risks(get_window_anomalies(state))
+    return min(risks, key=risks.__getitem__)
+
+
+def rank_window(state: RingState, attempt: Attempt, anomaly: float) -> tuple[int, int | None]:
+    """Return the lowest-risk checkpoint and the one to prune once attempt is accepted."""
+    if attempt.opening.kind is AttemptKind.RELEASE:
+        return state.tip.id, None
+    risks = compute_risks(get_window_anomalies(state) | {attempt.id: anomaly})
+    is_full = len(risks) > state.rules.window_size
+    pruned_id = max(risks, key=risks.__getitem__) if is_full else None
+    return min(risks, key=risks.__getitem__), pruned_id
+
+
+def is_reviewable(state: RingState, checkpoint: Checkpoint) -> bool:
+    """Return whether checkpoint awaits no panel's verdict yet and can be served to one."""
+    return (
+        checkpoint.bank is not None
+        and not checkpoint.judged_by_panel
+        and checkpoint.id in state.window
+        and checkpoint.parent_id in state.window
+    )
+
+
+def find_objected_checkpoint(state: RingState) -> Checkpoint | None:
+    """Return the oldest checkpoint to which enough banks object to require a review."""
+    for checkpoint_id in state.window:
+        checkpoint = state.checkpoints[checkpoint_id]
+        if len(checkpoint.objectors) > MAX_DISSENT_COUNT and is_reviewable(state, checkpoint):
+            return checkpoint
+    return None
+
+
+def find_required_attempt(state: RingState) -> tuple[AttemptKind, Checkpoint | None] | None:
+    """Return the kind and source of the attempt that must precede any turn or release."""
+    if find_base_id(state) is None:
+        return AttemptKind.RESTORE, None
+    if objected := find_objected_checkpoint(state):
+        return AttemptKind.REVIEW, objected
+    if state.replay_queue:
+        return AttemptKind.REPLAY, state.checkpoints[state.replay_queue[0]]
+    return None

@@ -1,0 +1,112 @@
+"""Hash-chained, signed ledger entries, and the fold from entries to the ring state."""
+
+from collections.abc import Iterable
+from typing import Annotated, Literal, Self
+
+from pydantic import Field, NonNegativeInt, ValidationError
+
+from ringvet.protocol.document import compute_digest
+from ringvet.protocol.identity import Role
+from ringvet.protocol.records import AttemptKind, Record, RunStarted
+from ringvet.protocol.state import Checkpoint, Member, RingState
+from ringvet.protocol.statements import Statement
+from ringvet.protocol.transitions import apply_record
+from ringvet.protocol.validation import (
+    MINIMUM_BANK_COUNT,
+    InvalidRecordError,
+    require,
+    validate_certificate,
+    validate_record,
+    validate_signature,
+)
+
+
+class LedgerEntry(Statement):
+    """One record, signed by the replica that led when it was appended."""
+
+    version: Literal[1] = 1
+    index: NonNegativeInt
+    previous_hash: str
+    """The hash of the entry before, or the empty string for index 0."""
+    record: Annotated[Record, Field(discriminator="type")]
+    unix_seconds: float
+    """The leader's wall clock, for display. No rule depends on it."""
+    phase_seconds: dict[str, float] = Field(default_factory=dict)
+    """Durations that the leader measured since the entry before, for display."""
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> Self:
+        try:
+            return cls.model_validate_json(data, strict=True)
+        except ValidationError as error:
+            problem = error.errors()[0]
+            location = ".".join(map(str, problem["loc"])) or "entry"
+            raise InvalidRecordError(f"malformed {location}: {problem['msg']}") from error
+
+    def compute_hash(self) -> str:
+        return compute_digest(self.to_bytes())
+
+
+def create_initial_state(record: RunStarted) -> RingState:
+    charter = record.charter
+    identities = [
+        validate_certificate(certificate, charter.root_certificate)
+        for certificate in charter.certificates
+    ]
+    state = RingState(
+        run_id=charter.run_id,
+        root_certificate=charter.root_certificate,
+        rules=charter.rules,
+        settings=charter.settings,
+        members={identity.name: Member(identity=identity) for identity in identities},
+        lap_count=charter.rules.lap_count,
+        checkpoints={0: Checkpoint(id=0, kind=AttemptKind.RESTORE, digest=record.initial_digest)},
+        lineage=[0],
+        window=[0],
+    )
+    require(len(state.members) == len(identities), "two members of the charter share a name")
+    bank_count = len(state.list_members(Role.BANK))
+    require(
+        bank_count >= MINIMUM_BANK_COUNT,
+        f"the charter has {bank_count} banks; vetting needs at least {MINIMUM_BANK_COUNT}",
+    )
+    return state
+
+
+def validate_entry(state: RingState | None, entry: LedgerEntry) -> RingState:
+    """Raise InvalidRecordError unless entry extends state (P2). Return the state that it extends."""
+    try:
+        if state is not None:
+            validate_record(state, entry.record)
+        elif isinstance(entry.record, RunStarted):
+            state = create_initial_state(entry.record)
+        else:
+            raise InvalidRecordError("the ledger does not begin with run_started")
+        require(entry.index == state.length, f"expected index {state.length}")
+        require(entry.previous_hash == state.head_hash, "previous_hash breaks the hash chain")
+        validate_signature(state, entry, Role.REPLICA)
+    except InvalidRecordError as error:
+        raise InvalidRecordError(f"entry {entry.index} ({entry.record.type}): {error}") from error
+    return state
+
+
+def apply_entry(state: RingState, entry: LedgerEntry) -> None:
+    """Advance state in place. Call only with an entry that validate_entry accepted."""
+    apply_record(state, entry.record)
+    state.length, state.head_hash = entry.index + 1, entry.compute_hash()
+
+
+def fold_entry(state: RingState | None, entry: LedgerEntry) -> RingState:
+    """Validate and apply entry. state is unchanged if entry is invalid."""
+    state = validate_entry(state, entry)
+    apply_entry(state, entry)
+    return state
+
+
+def fold_ledger(entries: Iterable[LedgerEntry]) -> RingState:
+    state = None
+    for entry in entries:
+        state = fold_entry(state, entry)
+    if state is None:
+        raise InvalidRecordError("the ledger is empty")
+    return state

@@ -1,0 +1,70 @@
+"""Ring order, and the committees and panels that follow from it."""
+
+from collections.abc import Collection, Container, Iterable, Iterator, Sequence
+from itertools import chain, islice
+
+from ringvet.protocol.document import compute_digest
+from ringvet.protocol.identity import Role
+from ringvet.protocol.state import RingState
+from ringvet.protocol.voting import compute_panel_size
+
+
+def derive_lap_seed(order_seed: int, lap: int) -> str:
+    return compute_digest(f"lap {lap} of {order_seed}".encode())
+
+
+def shuffle_banks(banks: Iterable[str], seed: str) -> list[str]:
+    return sorted(banks, key=lambda bank: compute_digest(f"{seed}{bank}".encode()))
+
+
+def list_eligible_verifiers(state: RingState, author: str | None) -> list[str]:
+    return [bank for bank in state.list_members(Role.BANK) if bank != author]
+
+
+def iterate_successors(
+    state: RingState, author: str | None, unavailable: Container[str]
+) -> Iterator[str]:
+    """Yield the available banks after author: the next to train, then the rest in ring order.
+
+    A deferred turn carries no seat unless it is next. Otherwise colluders could skip their turns
+    in order to gather in one committee.
+    """
+    slots = (slot for slot in state.slots if slot.bank != author and slot.bank not in unavailable)
+    banks = chain(
+        (slot.bank for slot in islice(slots, 1)),
+        (slot.bank for slot in slots if slot.deferral_count == 0),
+    )
+    seen = set()
+    for bank in banks:
+        if bank not in seen:
+            seen.add(bank)
+            yield bank
+
+
+def fill_seats(
+    ranking: Iterable[str], eligible: Sequence[str], seat_count: int, unavailable: Container[str]
+) -> tuple[str, ...]:
+    """Seat available banks first. Unavailable ones keep any seats left, so no quorum shrinks."""
+    seats = list(islice((bank for bank in ranking if bank not in unavailable), seat_count))
+    if len(seats) < seat_count:
+        remaining = [bank for bank in eligible if bank not in seats]
+        seats += sorted(remaining, key=unavailable.__contains__)[: seat_count - len(seats)]
+    return tuple(seats)
+
+
+def select_verifiers(
+    state: RingState, author: str | None, unavailable: Collection[str], panel_seed: str | None
+) -> tuple[str, ...]:
+    """Return the committee for a candidate by author, or the panel drawn with panel_seed."""
+    eligible = list_eligible_verifiers(state, author)
+    excluded = set(unavailable)
+    if panel_seed is None:
+        successors = iterate_successors(state, author, excluded)
+        return fill_seats(successors, eligible, state.rules.committee_size, excluded)
+    size = compute_panel_size(state.rules, len(eligible))
+    return fill_seats(shuffle_banks(eligible, panel_seed), eligible, size, excluded)
+
+
+def get_max_unavailable_count(state: RingState) -> int:
+    """Return how many banks may be passed over. Beyond half, colluders could fill the seats."""
+    return len(state.list_members(Role.BANK)) // 2

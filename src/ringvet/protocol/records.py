@@ -1,0 +1,195 @@
+"""The decisions that the ledger records.
+
+An attempt's id is the ledger index of its AttemptOpened record. An accepted checkpoint has the id
+of its attempt, and the initial checkpoint has id 0.
+"""
+
+from enum import StrEnum
+from typing import Annotated, Literal
+
+from pydantic import Field, NonNegativeInt, PositiveInt
+
+from ringvet.protocol.commands import Certificate, Command, Reason
+from ringvet.protocol.document import Digest, Document
+from ringvet.protocol.rules import RingRules
+from ringvet.protocol.statements import Completion, Name, Receipt, Verdict
+
+
+class AttemptKind(StrEnum):
+    TRAIN = "train"
+    """A bank's turn."""
+    REPLAY = "replay"
+    """The delta of a flagged descendant, applied to the clean base."""
+    RESTORE = "restore"
+    """A pruned ancestor, vetted again so that it can be a base."""
+    RELEASE = "release"
+    """An average of recent checkpoints, audited by a panel."""
+    REVIEW = "review"
+    """An accepted checkpoint that banks objected to, scored again by a panel."""
+
+
+class RefusalReason(StrEnum):
+    # The server tier's fault: the same bank tries again at once.
+    INTERRUPTED = "interrupted"
+    CANDIDATE_LOST = "candidate_lost"
+    # The bank's availability: its turn moves back in the queue.
+    TIMEOUT = "timeout"
+    DISCONNECTED = "disconnected"
+    DECLINED = "declined"
+    # The update itself: the bank's next turn is in the next lap.
+    NO_DATA = "no_data"
+    NON_FINITE = "non_finite"
+    WRONG_SHAPE = "wrong_shape"
+    OVERSIZED = "oversized"
+    MALFORMED = "malformed"
+    MEMBER_INACTIVE = "member_inactive"
+    SERVER_CHECK_FAILED = "server_check_failed"
+    COMMITTEE_VOTE_FAILED = "committee_vote_failed"
+    PANEL_VOTE_FAILED = "panel_vote_failed"
+
+
+RETRIED_REASONS = frozenset({RefusalReason.INTERRUPTED, RefusalReason.CANDIDATE_LOST})
+DEFERRED_REASONS = frozenset(
+    {RefusalReason.TIMEOUT, RefusalReason.DISCONNECTED, RefusalReason.DECLINED}
+)
+VOTE_REASONS = frozenset({RefusalReason.COMMITTEE_VOTE_FAILED, RefusalReason.PANEL_VOTE_FAILED})
+
+
+class Charter(Document):
+    """The founding members and parameters of a run."""
+
+    run_id: Name
+    root_certificate: Certificate
+    certificates: tuple[Certificate, ...]
+    rules: RingRules
+    settings: str
+    """The learning settings as JSON, which the protocol does not interpret."""
+    seed: int
+    """Seed of the initial backbone. The end-layer seed is never in the ledger."""
+
+
+class RunStarted(Document):
+    type: Literal["run_started"] = "run_started"
+    charter: Charter
+    initial_digest: Digest
+
+
+class LapPlanned(Document):
+    type: Literal["lap_planned"] = "lap_planned"
+    lap: PositiveInt
+    seed: Digest
+
+
+class TurnSkipped(Document):
+    """The next bank is not connected. Its turn moves back in the queue."""
+
+    type: Literal["turn_skipped"] = "turn_skipped"
+    bank: Name
+
+
+class AttemptOpened(Document):
+    type: Literal["attempt_opened"] = "attempt_opened"
+    kind: AttemptKind
+    parent_id: NonNegativeInt
+    bank: Name | None = None
+    """The author of the delta, for the kinds train, replay and review."""
+    lap: PositiveInt | None = None
+    source_id: NonNegativeInt | None = None
+    """The checkpoint whose delta is replayed or reviewed."""
+    context: bytes
+    """The policy's calibration and watchlist, which the protocol does not interpret."""
+    plan: str | None = None
+    """The step budget and rates with which the delta is trained, as JSON."""
+    timeout_seconds: float
+
+
+class CandidateSealed(Document):
+    type: Literal["candidate_sealed"] = "candidate_sealed"
+    attempt_id: NonNegativeInt
+    digest: Digest
+    delta_digest: Digest | None
+    """None for a restore, whose weights are those of its parent."""
+    row_count: NonNegativeInt = 0
+    completion: Completion | None = None
+
+
+class VerifiersSelected(Document):
+    """Seats or reseats the committee, or the panel if panel_seed is set."""
+
+    type: Literal["verifiers_selected"] = "verifiers_selected"
+    attempt_id: NonNegativeInt
+    verifiers: tuple[Name, ...]
+    unavailable: tuple[Name, ...] = ()
+    panel_seed: Digest | None = None
+
+
+class CheckpointAccepted(Document):
+    type: Literal["checkpoint_accepted"] = "checkpoint_accepted"
+    attempt_id: NonNegativeInt
+    anomaly: float
+    """The risk at acceptance. Each later acceptance adds 1."""
+    verdicts: tuple[Verdict, ...]
+    receipts: tuple[Receipt, ...]
+    base_id: NonNegativeInt
+    pruned_id: NonNegativeInt | None
+
+
+class AttemptRefused(Document):
+    type: Literal["attempt_refused"] = "attempt_refused"
+    attempt_id: NonNegativeInt
+    reason: RefusalReason
+    detail: Reason = ""
+    verdicts: tuple[Verdict, ...] = ()
+    receipts: tuple[Receipt, ...] = ()
+
+
+class ObjectionRaised(Document):
+    """A failing verdict that arrived after the checkpoint was accepted."""
+
+    type: Literal["objection_raised"] = "objection_raised"
+    verdict: Verdict
+
+
+class ReviewConcluded(Document):
+    """The panel's vote on an objected checkpoint. If confirmed, the checkpoint is flagged."""
+
+    type: Literal["review_concluded"] = "review_concluded"
+    attempt_id: NonNegativeInt
+    confirmed: bool
+    verdicts: tuple[Verdict, ...]
+
+
+class CheckpointsFlagged(Document):
+    """The policy found checkpoints poisoned. Their descendants are flagged with them."""
+
+    type: Literal["checkpoints_flagged"] = "checkpoints_flagged"
+    checkpoint_ids: Annotated[tuple[NonNegativeInt, ...], Field(min_length=1)]
+
+
+class RingPaused(Document):
+    """A circuit breaker opened. Only an operator resumes the ring."""
+
+    type: Literal["ring_paused"] = "ring_paused"
+    reason: Reason
+
+
+class CommandApplied(Document):
+    type: Literal["command_applied"] = "command_applied"
+    command: Command
+
+
+Record = (
+    RunStarted
+    | LapPlanned
+    | TurnSkipped
+    | AttemptOpened
+    | CandidateSealed
+    | VerifiersSelected
+    | CheckpointAccepted
+    | AttemptRefused
+    | ObjectionRaised
+    | ReviewConcluded
+    | CheckpointsFlagged
+    | RingPaused
+    | CommandApplied
+)

@@ -1,0 +1,35 @@
+"""The parameters of the ring that every member agrees to in the charter."""
+
+from typing import Annotated, Literal
+
+from pydantic import Field, NonNegativeInt, PositiveInt
+
+from ringvet.protocol.document import Document
+
+
+class RingRules(Document):
+    """Order, window, vote and rollback parameters. See docs/architecture.md."""
+
+    lap_count: PositiveInt | None = None
+    """Laps to train before the final release. None trains until an operator pauses the ring."""
+    order: Literal["shuffled", "fixed"] = "shuffled"
+    order_seed: int | None = None
+    """Makes the shuffle reproducible for simulations. None draws a fresh seed for each lap."""
+    base_selection: Literal["lowest_risk", "policy"] = "lowest_risk"
+    """With "policy", a comparison policy names the base and the pruned checkpoint."""
+    window_size: Annotated[int, Field(ge=2)] = 8
+    window_check_depth: PositiveInt = 4
+    """Newest checkpoints that a bank must have scored itself before it trains."""
+    committee_size: PositiveInt = 7
+    standby_count: NonNegativeInt = 1
+    malicious_fraction: Annotated[float, Field(ge=0, lt=0.5)] = 0.1
+    panel_capture_probability: Annotated[float, Field(gt=0, lt=1)] = 1e-6
+    minimum_panel_size: PositiveInt = 15
+    max_deferral_count: NonNegativeInt = 3
+    """Times that a bank's turn moves back in the queue before the bank misses the lap."""
+    release_interval_turns: PositiveInt = 240
+    max_extra_turns: NonNegativeInt = 96
+    """Turns after the last lap in which honest banks repair a model that failed its audit."""
+    max_automatic_rollbacks_per_lap: NonNegativeInt = 4
+    rollback_horizon: Annotated[int, Field(ge=32)] = 1024
+    """Accepted checkpoints that the ring state retains, and so the oldest that can be flagged."""

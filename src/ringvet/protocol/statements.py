@@ -1,0 +1,89 @@
+"""Signed statements: verdicts, storage receipts and the completion of a turn."""
+
+from collections.abc import Callable
+from typing import Annotated, Protocol, Self
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from pydantic import Field, NonNegativeInt, StringConstraints, model_validator
+
+from ringvet.protocol.document import Digest, Document
+from ringvet.protocol.identity import Identity
+
+MAX_EVIDENCE_BYTES = 8192
+
+Name = Annotated[str, StringConstraints(min_length=1, max_length=256)]
+
+
+class Signer(Protocol):
+    """The holder of a member's private signing key."""
+
+    @property
+    def identity(self) -> Identity: ...
+
+    @property
+    def sign(self) -> Callable[[bytes], bytes]: ...
+
+
+class Statement(Document):
+    """A document that one member signs. The signature covers its type and its run."""
+
+    run_id: Name
+    signer: Name
+    signature: Annotated[str, StringConstraints(pattern=r"^([0-9a-f]{128})?$")] = ""
+
+    @classmethod
+    def create(cls, signer: Signer, run_id: str, **fields: object) -> Self:
+        """Return the statement with the given fields, signed by signer."""
+        unsigned = cls.model_validate({"run_id": run_id, "signer": signer.identity.name, **fields})
+        return unsigned.model_copy(update={"signature": signer.sign(unsigned.get_payload()).hex()})
+
+    def get_payload(self) -> bytes:
+        return f"ringvet.{type(self).__name__}\n".encode() + self.to_bytes(exclude={"signature"})
+
+    def is_signed_by(self, public_key: str) -> bool:
+        try:
+            key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key))
+            key.verify(bytes.fromhex(self.signature), self.get_payload())
+        except InvalidSignature:
+            return False
+        return True
+
+
+class Assessment(Document):
+    """The result of scoring a candidate. score is divided by the refusal threshold."""
+
+    passed: bool
+    score: Annotated[float, Field(ge=0)]
+    evidence: Annotated[bytes, Field(max_length=MAX_EVIDENCE_BYTES)] = b""
+
+    @model_validator(mode="after")
+    def check_score(self) -> Self:
+        if self.passed and self.score >= 1:
+            raise ValueError(f"a passing score must be below 1, not {self.score}")
+        return self
+
+
+class Attestation(Statement):
+    """An assessment bound to one attempt, its parent and its candidate."""
+
+    attempt_id: NonNegativeInt
+    parent_digest: Digest
+    digest: Digest
+    assessment: Assessment
+
+
+class Verdict(Attestation):
+    """A bank's vote, from scoring the candidate on its own data."""
+
+
+class Receipt(Attestation):
+    """A replica's statement that it can rebuild the candidate from its own disk, and its check."""
+
+
+class Completion(Statement):
+    """A bank's statement that it finished an attempt and stored the pending end layers."""
+
+    attempt_id: NonNegativeInt
+    end_layer_attempt_id: NonNegativeInt | None
+    """The attempt whose end layers the bank started from. None is the consortium's seed."""

@@ -1,0 +1,303 @@
+"""The rules that a record must satisfy. These are the promises P1 to P4, written once."""
+
+from collections.abc import Collection, Sequence
+
+from ringvet.errors import RingvetError
+from ringvet.protocol import commands, decisions, records
+from ringvet.protocol.identity import Identity, InvalidCertificateError, Role, verify_certificate
+from ringvet.protocol.order import derive_lap_seed, get_max_unavailable_count, select_verifiers
+from ringvet.protocol.records import AttemptKind, RefusalReason
+from ringvet.protocol.state import Attempt, RingState
+from ringvet.protocol.statements import Attestation, Receipt, Statement, Verdict
+from ringvet.protocol.voting import Outcome, has_standing
+
+MINIMUM_BANK_COUNT = 2
+
+
+class InvalidRecordError(RingvetError):
+    """A record or statement breaks a rule of the ring."""
+
+
+def require(condition: object, message: str) -> None:
+    if not condition:
+        raise InvalidRecordError(message)
+
+
+def validate_record(state: RingState, record: records.Record) -> None:
+    """Raise InvalidRecordError unless record may be appended to the ledger that gave state."""
+    match record:
+        case records.RunStarted():
+            raise InvalidRecordError("the run has already started")
+        case records.LapPlanned():
+            validate_lap(state, record)
+        case records.TurnSkipped():
+            require_idle(state)
+            require_next_bank(state, record.bank)
+        case records.AttemptOpened():
+            validate_opening(state, record)
+        case records.CandidateSealed():
+            validate_sealing(state, record)
+        case records.VerifiersSelected():
+            validate_verifiers(state, record)
+        case records.CheckpointAccepted():
+            validate_acceptance(state, record)
+        case records.AttemptRefused():
+            validate_refusal(state, record)
+        case records.ObjectionRaised():
+            validate_objection(state, record.verdict)
+        case records.ReviewConcluded():
+            validate_review(state, record)
+        case records.CheckpointsFlagged():
+            require_idle(state)
+            limit = state.rules.max_automatic_rollbacks_per_lap
+            require(state.rollback_count < limit, f"{limit} automatic rollbacks in this lap")
+            for checkpoint_id in record.checkpoint_ids:
+                validate_flag(state, checkpoint_id)
+        case records.RingPaused():
+            require_idle(state)
+        case records.CommandApplied():
+            validate_command(state, record.command)
+
+
+def validate_signature(state: RingState, statement: Statement, role: Role) -> None:
+    subject = f"{type(statement).__name__} by {statement.signer!r}"
+    require(statement.run_id == state.run_id, f"{subject} belongs to run {statement.run_id!r}")
+    require(state.is_active(statement.signer), f"{subject}: the signer is not an active member")
+    identity = state.members[statement.signer].identity
+    require(identity.role is role, f"{subject}: the signer's role is {identity.role}, not {role}")
+    require(statement.is_signed_by(identity.public_key), f"{subject}: invalid signature")
+
+
+def require_idle(state: RingState) -> None:
+    require(state.attempt is None, "an attempt is still open")
+    require(state.pause_reason is None, f"the ring is paused: {state.pause_reason}")
+
+
+def require_next_bank(state: RingState, bank: str | None) -> None:
+    require(state.slots and state.slots[0].bank == bank, f"it is not the turn of {bank!r}")
+
+
+def get_open_attempt(state: RingState, attempt_id: int) -> Attempt:
+    if state.attempt is None or state.attempt.id != attempt_id:
+        raise InvalidRecordError(f"attempt {attempt_id} is not open")
+    return state.attempt
+
+
+def validate_lap(state: RingState, record: records.LapPlanned) -> None:
+    require(record.lap == state.planned_lap + 1, f"lap {record.lap} is out of sequence")
+    if state.rules.order_seed is not None:
+        expected = derive_lap_seed(state.rules.order_seed, record.lap)
+        require(record.seed == expected, f"lap {record.lap}: seed does not follow order_seed")
+
+
+def validate_opening(state: RingState, record: records.AttemptOpened) -> None:
+    """P3: an attempt starts from the lowest-risk checkpoint, and none overtakes a rollback."""
+    require_idle(state)
+    kind, source = decisions.find_required_attempt(state) or (None, None)
+    allowed_kinds = (kind,) if kind else (AttemptKind.TRAIN, AttemptKind.RELEASE)
+    require(record.kind in allowed_kinds, f"a {record.kind} attempt is not due")
+    require(record.source_id == (source.id if source else None), "source_id is not the one due")
+    if source and kind is AttemptKind.REVIEW:
+        parent_id = source.parent_id
+    else:
+        parent_id = state.tip.id if kind is AttemptKind.RESTORE else decisions.find_base_id(state)
+    require(record.parent_id == parent_id, f"parent_id is {record.parent_id}, not {parent_id}")
+    if record.kind is AttemptKind.TRAIN:
+        require_next_bank(state, record.bank)
+        require(record.lap == state.slots[0].lap, f"the next turn is not in lap {record.lap}")
+    else:
+        require(record.bank == (source.bank if source else None), "bank is not the delta's author")
+
+
+def validate_sealing(state: RingState, record: records.CandidateSealed) -> None:
+    attempt = get_open_attempt(state, record.attempt_id)
+    opening, subject = attempt.opening, f"attempt {attempt.id}"
+    require(attempt.candidate is None, f"{subject} is already sealed")
+    if opening.kind is AttemptKind.RESTORE:
+        expected = (state.checkpoints[opening.parent_id].digest, None)
+        require((record.digest, record.delta_digest) == expected, f"{subject} changes the weights")
+        return
+    require(record.delta_digest is not None, f"{subject} has no delta")
+    if opening.source_id is not None:
+        source = state.checkpoints[opening.source_id]
+        require(record.delta_digest == source.delta_digest, f"{subject} has another delta")
+    if opening.kind is AttemptKind.TRAIN:
+        completion = record.completion
+        if not completion or (completion.signer, completion.attempt_id) != (
+            opening.bank,
+            attempt.id,
+        ):
+            raise InvalidRecordError(f"{subject} lacks the completion of {opening.bank!r}")
+        validate_signature(state, completion, Role.BANK)
+        require(
+            completion.end_layer_attempt_id in (None, *state.list_lineage_turns(completion.signer)),
+            f"{subject}: end layers of attempt {completion.end_layer_attempt_id} are not in "
+            "the lineage",
+        )
+
+
+def validate_verifiers(state: RingState, record: records.VerifiersSelected) -> None:
+    attempt = get_open_attempt(state, record.attempt_id)
+    subject = f"attempt {attempt.id}"
+    require(attempt.candidate, f"{subject}: verifiers are selected only after sealing")
+    if attempt.opening.kind in decisions.PANEL_KINDS:
+        require(record.panel_seed, f"{subject} needs a panel, not a committee")
+    elif record.panel_seed:
+        require(attempt.committee, f"{subject}: a panel is drawn only after the committee")
+    if record.panel_seed:
+        require(attempt.panel_seed in (None, record.panel_seed), f"{subject}: second panel draw")
+    limit = get_max_unavailable_count(state)
+    require(len(record.unavailable) <= limit, f"{subject}: over {limit} banks are passed over")
+    expected = select_verifiers(state, attempt.opening.bank, record.unavailable, record.panel_seed)
+    require(record.verifiers == expected, f"{subject}: the verifiers must be {expected}")
+
+
+def validate_attestation(state: RingState, attempt: Attempt, attestation: Attestation) -> None:
+    """Raise InvalidRecordError unless a verifier or replica signed attestation for attempt."""
+    subject = f"attempt {attempt.id}: {type(attestation).__name__} by {attestation.signer!r}"
+    parent_digest = state.checkpoints[attempt.opening.parent_id].digest
+    require(
+        attempt.candidate
+        and (attestation.attempt_id, attestation.parent_digest, attestation.digest)
+        == (attempt.id, parent_digest, attempt.candidate.digest),
+        f"{subject} is for another candidate",
+    )
+    is_verdict = isinstance(attestation, Verdict)
+    require(not is_verdict or attestation.signer in attempt.verifiers, f"{subject}: no seat")
+    validate_signature(state, attestation, Role.BANK if is_verdict else Role.REPLICA)
+
+
+def validate_attestations(
+    state: RingState, attempt: Attempt, verdicts: Sequence[Verdict], receipts: Sequence[Receipt]
+) -> None:
+    attestations = [*verdicts, *receipts]
+    signers = {attestation.signer for attestation in attestations}
+    require(len(signers) == len(attestations), f"attempt {attempt.id}: a member signed twice")
+    for attestation in attestations:
+        validate_attestation(state, attempt, attestation)
+
+
+def require_outcome(
+    state: RingState, attempt: Attempt, verdicts: Collection[Verdict], expected: Outcome
+) -> None:
+    outcome = decisions.decide_vote(state, attempt, verdicts)
+    require(outcome is expected, f"attempt {attempt.id}: the vote is {outcome}, not {expected}")
+
+
+def validate_acceptance(state: RingState, record: records.CheckpointAccepted) -> None:
+    """P1 and P4: a majority of replicas stored the candidate, and its checks and vote passed."""
+    attempt = get_open_attempt(state, record.attempt_id)
+    opening, subject = attempt.opening, f"attempt {attempt.id}"
+    require(opening.kind is not AttemptKind.REVIEW, f"{subject} is a review")
+    if attempt.slot:
+        require(state.is_active(attempt.slot.bank), f"{subject}: the author is not active")
+    validate_attestations(state, attempt, record.verdicts, record.receipts)
+    require(
+        len(record.receipts) >= state.replica_quorum,
+        f"{subject}: {len(record.receipts)} storage receipts, {state.replica_quorum} required",
+    )
+    is_checked = all(receipt.assessment.passed for receipt in record.receipts)
+    require(is_checked, f"{subject}: a server check failed")
+    require_outcome(state, attempt, record.verdicts, Outcome.PASSED)
+    anomaly = decisions.compute_anomaly(attempt, record.verdicts, record.receipts)
+    require(record.anomaly == anomaly, f"{subject}: anomaly is {record.anomaly}, not {anomaly}")
+    selection = (record.base_id, record.pruned_id)
+    if state.rules.base_selection == "policy" and opening.kind is not AttemptKind.RELEASE:
+        window = {*state.window, attempt.id}
+        remaining = window - {record.pruned_id}
+        is_valid = record.base_id in remaining and record.pruned_id in {None, *window}
+        require(is_valid, f"{subject}: base and pruned {selection} do not fit the window")
+    else:
+        expected = decisions.rank_window(state, attempt, anomaly)
+        require(selection == expected, f"{subject}: base and pruned must be {expected}")
+
+
+def validate_refusal(state: RingState, record: records.AttemptRefused) -> None:
+    """An update is discarded for its content only with signed evidence."""
+    attempt = get_open_attempt(state, record.attempt_id)
+    validate_attestations(state, attempt, record.verdicts, record.receipts)
+    if record.reason in records.VOTE_REASONS:
+        require_outcome(state, attempt, record.verdicts, Outcome.FAILED)
+    if record.reason is RefusalReason.SERVER_CHECK_FAILED:
+        has_failure = any(not receipt.assessment.passed for receipt in record.receipts)
+        require(has_failure, f"attempt {attempt.id}: no receipt shows a failed check")
+
+
+def validate_objection(state: RingState, verdict: Verdict) -> None:
+    validate_signature(state, verdict, Role.BANK)
+    checkpoint = state.checkpoints.get(verdict.attempt_id)
+    subject = f"objection by {verdict.signer!r} to checkpoint {verdict.attempt_id}"
+    if checkpoint is None or not decisions.is_reviewable(state, checkpoint):
+        raise InvalidRecordError(f"{subject}: the checkpoint is not open to review")
+    require(verdict.digest == checkpoint.digest, f"{subject} is for another candidate")
+    require(not verdict.assessment.passed, f"{subject} is a passing verdict")
+    require(verdict.signer not in checkpoint.objectors, f"{subject} is already recorded")
+    require(verdict.signer != checkpoint.bank, f"{subject} is by its author")
+    require(has_standing(state.members[verdict.signer].penalty), f"{subject}: no standing")
+
+
+def validate_review(state: RingState, record: records.ReviewConcluded) -> None:
+    attempt = get_open_attempt(state, record.attempt_id)
+    require(attempt.opening.kind is AttemptKind.REVIEW, f"attempt {attempt.id} is not a review")
+    validate_attestations(state, attempt, record.verdicts, ())
+    expected = Outcome.FAILED if record.confirmed else Outcome.PASSED
+    require_outcome(state, attempt, record.verdicts, expected)
+
+
+def validate_flag(state: RingState, checkpoint_id: int) -> None:
+    subject = f"checkpoint {checkpoint_id}"
+    checkpoint = state.checkpoints.get(checkpoint_id)
+    if checkpoint is None:
+        raise InvalidRecordError(
+            f"{subject} is not among the last {state.rules.rollback_horizon} accepted checkpoints"
+        )
+    if checkpoint_id in state.replay_queue:
+        return
+    replay_ids = [
+        item.id
+        for item in state.checkpoints.values()
+        if item.bank and item.trained_attempt_id == checkpoint.trained_attempt_id
+        if not item.flagged
+    ]
+    hint = f"; its delta was replayed as checkpoint {replay_ids[0]}" if replay_ids else ""
+    require(not checkpoint.flagged, f"{subject} is already flagged{hint}")
+    require(
+        checkpoint.kind is AttemptKind.RELEASE or checkpoint.parent_id in state.lineage,
+        f"{subject} has no parent in the retained lineage to roll back to",
+    )
+
+
+def validate_certificate(certificate: str, root_certificate: str) -> Identity:
+    try:
+        return verify_certificate(certificate, root_certificate)
+    except InvalidCertificateError as error:
+        raise InvalidRecordError(str(error)) from error
+
+
+def validate_command(state: RingState, command: commands.Command) -> None:
+    validate_signature(state, command, Role.OPERATOR)
+    require(command.command_id not in state.command_ids, "the command is already applied")
+    match action := command.action:
+        case commands.AdmitMember():
+            identity = validate_certificate(action.certificate, state.root_certificate)
+            require(identity.name not in state.members, f"the name {identity.name!r} is taken")
+            require(identity.role is not Role.REPLICA, "the charter fixes the set of replicas")
+        case commands.RotateKey():
+            identity = validate_certificate(action.certificate, state.root_certificate)
+            role = get_current_role(state, identity.name)
+            require(identity.role is role, f"{identity.name!r} has the role {role}")
+        case commands.SetMemberStatus():
+            role = get_current_role(state, action.name)
+            require(role is not Role.REPLICA, "the charter fixes the set of replicas")
+            minimum = {Role.BANK: MINIMUM_BANK_COUNT, Role.OPERATOR: 1}.get(role, 0)
+            other_count = len(set(state.list_members(role)) - {action.name})
+            is_sufficient = action.status == "active" or other_count >= minimum
+            require(is_sufficient, f"at least {minimum} active {role} members must remain")
+        case commands.FlagCheckpoint():
+            validate_flag(state, action.checkpoint_id)
+
+
+def get_current_role(state: RingState, name: str) -> Role:
+    require(name in state.members, f"{name!r} is not a member")
+    require(state.members[name].status != "removed", f"{name!r} was removed for good")
+    return state.members[name].identity.role
