@@ -1,0 +1,61 @@
+"""Training batches and the classification loss."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import TYPE_CHECKING, Protocol
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from ringvet.model.schedule import TurnPlan
+
+if TYPE_CHECKING:
+    from ringvet.data.dataset import Dataset
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Encoded rows, and the function that maps their logits to a scalar loss."""
+
+    rows: Tensor
+    compute_loss: Callable[[Tensor], Tensor]
+
+
+class BatchSource(Protocol):
+    """Supplies the batches of one turn."""
+
+    def create_batch(self, step: int) -> Batch: ...
+
+
+@dataclass(frozen=True)
+class LabelledBatchSource:
+    """Batches of a bank's labelled rows, with the classification loss alone."""
+
+    dataset: "Dataset"
+    plan: TurnPlan
+    generator: torch.Generator
+
+    def create_batch(self, step: int) -> Batch:
+        rows, labels = sample_labelled_rows(self.dataset, self.plan, self.generator)
+        return Batch(rows, partial(compute_classification_loss, labels=labels))
+
+
+def sample_labelled_rows(
+    dataset: "Dataset", plan: TurnPlan, generator: torch.Generator
+) -> tuple[Tensor, Tensor]:
+    """Return plan.batch_row_count rows and their float labels, with fraud oversampled.
+
+    Legitimate rows come first. The bank session shuffles rows before they cross the cut.
+    """
+    fraud_row_count = plan.fraud_row_count if dataset.legitimate_count else plan.batch_row_count
+    fraud = dataset.sample_fraud(fraud_row_count, generator)
+    legitimate = dataset.sample_legitimate(plan.batch_row_count - len(fraud), generator)
+    labels = torch.cat([torch.zeros(len(legitimate)), torch.ones(len(fraud))])
+    return torch.cat([legitimate, fraud]), labels
+
+
+def compute_classification_loss(logits: Tensor, labels: Tensor) -> Tensor:
+    """Return the mean binary cross-entropy of logits."""
+    return functional.binary_cross_entropy_with_logits(logits, labels.to(logits))
