@@ -1,0 +1,67 @@
+"""File operations whose results survive a power loss."""
+
+import errno
+import os
+import secrets
+from pathlib import Path
+
+from ringvet.errors import RingvetError
+from ringvet.storage.failpoints import reach_failpoint
+
+Buffer = bytes | bytearray | memoryview
+
+TEMPORARY_SUFFIX = ".partial"
+
+
+class DiskFullError(RingvetError):
+    """A write failed because the file system or the user's quota is full."""
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creation, renaming and deletion of the files in directory durable."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path, mode: int = 0o777) -> None:
+    """Durably create directory and its missing parents."""
+    if directory.is_dir():
+        return
+    create_directory(directory.parent)
+    directory.mkdir(mode, exist_ok=True)
+    sync_directory(directory.parent)
+
+
+def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
+    """Replace path with data, so that a crash leaves either the old or the new content."""
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
+    try:
+        create_directory(path.parent)
+        reach_failpoint("file.before_write")
+        with open(
+            os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb"
+        ) as file:
+            file.write(data)
+            file.flush()
+            reach_failpoint("file.before_fsync")
+            os.fsync(file.fileno())
+        reach_failpoint("file.before_rename")
+        temporary_path.replace(path)
+        sync_directory(path.parent)
+    except OSError as error:
+        temporary_path.unlink(missing_ok=True)
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise DiskFullError(
+                f"cannot write {len(data):,} bytes to {path}: {error.strerror}. "
+                "Free space on that file system or enlarge it."
+            ) from error
+        raise
+
+
+def remove_temporary_files(directory: Path) -> None:
+    """Delete what interrupted writes left in directory. Call before any write to it starts."""
+    for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):
+        path.unlink(missing_ok=True)

@@ -1,0 +1,87 @@
+"""Immutable files named by the BLAKE3 digest of their content."""
+
+import re
+from pathlib import Path
+
+import structlog
+from blake3 import blake3
+
+from ringvet.errors import RingvetError
+from ringvet.storage.files import (
+    Buffer,
+    create_directory,
+    remove_temporary_files,
+    sync_directory,
+    write_atomically,
+)
+
+DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+PARALLEL_HASH_BYTES = 8 << 20
+
+logger = structlog.get_logger()
+
+
+class ObjectUnavailableError(RingvetError):
+    """An object is missing or corrupt."""
+
+
+def hash_object(data: Buffer) -> str:
+    thread_count = blake3.AUTO if len(data) >= PARALLEL_HASH_BYTES else 1
+    return blake3(data, max_threads=thread_count).hexdigest()
+
+
+class ObjectStore:
+    """A directory of objects. The methods block and may be called from several threads."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        create_directory(directory)
+
+    def get_path(self, digest: str) -> Path:
+        if not DIGEST_PATTERN.fullmatch(digest):
+            raise ObjectUnavailableError(f"{digest[:80]!r} is not a BLAKE3 digest")
+        return self.directory / digest
+
+    def put(self, data: Buffer, digest: str | None = None) -> str:
+        """Store data durably and return its digest. Pass digest only if it has been verified.
+
+        An existing file is overwritten: its presence proves neither its content nor an fsync.
+        """
+        digest = digest or hash_object(data)
+        write_atomically(self.get_path(digest), data)
+        return digest
+
+    def get(self, digest: str) -> bytes:
+        """Return the verified content. A corrupt file is renamed to DIGEST.corrupt."""
+        path = self.get_path(digest)
+        try:
+            data = path.read_bytes()
+        except OSError as error:
+            raise ObjectUnavailableError(f"cannot read {path}: {error.strerror}") from error
+        if hash_object(data) != digest:
+            logger.error("object is corrupt", path=str(path))
+            self._quarantine(path)
+            raise ObjectUnavailableError(f"the content of {path} does not match its digest")
+        return data
+
+    def contains(self, digest: str) -> bool:
+        """Return whether the file exists, without verifying it."""
+        return self.get_path(digest).is_file()
+
+    def delete(self, digest: str) -> None:
+        self.get_path(digest).unlink(missing_ok=True)
+
+    def list_digests(self) -> list[str]:
+        names = (path.name for path in self.directory.iterdir())
+        return sorted(filter(DIGEST_PATTERN.fullmatch, names))
+
+    def remove_partial_objects(self) -> None:
+        """Delete what interrupted writes left behind. Call before the first put."""
+        remove_temporary_files(self.directory)
+
+    def _quarantine(self, path: Path) -> None:
+        try:
+            path.replace(path.with_suffix(".corrupt"))
+        except FileNotFoundError:
+            return  # A concurrent reader renamed it first.
+        sync_directory(self.directory)
