@@ -1,0 +1,87 @@
+"""Rootless emulation of slow and partitioned links, as TCP relays on the loopback interface.
+
+The relays run in child processes, so the caller's load does not disturb their timing. They model
+delay, bandwidth and partitions; they do not model packet loss or TCP slow start.
+"""
+
+import json
+import subprocess
+import sys
+import threading
+from dataclasses import asdict
+from typing import Any, Self
+
+from ringvet.errors import RingvetError
+from ringvet.simulation import link_relay
+from ringvet.simulation.link_relay import LOOPBACK_HOST, LinkConditions
+
+__all__ = ["LinkConditions", "LinkEmulator", "LinkError"]
+
+
+class LinkError(RingvetError):
+    """A route is invalid or a relay process has exited."""
+
+
+class LinkEmulator:
+    """Named links, spread over process_count relay processes. Thread-safe.
+
+    A link is created on first use, without delay or bandwidth cap. The relay processes exit on
+    close() and when the calling process dies.
+    """
+
+    def __init__(self, process_count: int = 1) -> None:
+        self._processes = [
+            subprocess.Popen(
+                [sys.executable, "-m", link_relay.__name__],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                text=True,
+                start_new_session=True,
+            )
+            for _ in range(process_count)
+        ]
+        self._link_indices: dict[str, int] = {}
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def add_route(self, link_name: str, target_address: str) -> str:
+        """Return a new loopback address whose connections reach target_address over the link."""
+        host, _, port = target_address.rpartition(":")
+        if host not in (LOOPBACK_HOST, "localhost"):
+            raise LinkError(
+                f"target_address {target_address!r} is not on the loopback interface. "
+                f"Use {LOOPBACK_HOST}:PORT."
+            )
+        listening_port = self._send_command(link_name, "add_route", {"target_port": int(port)})
+        return f"{LOOPBACK_HOST}:{listening_port}"
+
+    def set_conditions(self, link_name: str, conditions: LinkConditions) -> None:
+        """Replace the link's conditions, for open connections too."""
+        self._send_command(link_name, "set_conditions", asdict(conditions))
+
+    def get_byte_counts(self, link_name: str) -> tuple[int, int]:
+        """Return the bytes that the link has carried upstream and downstream."""
+        upstream_bytes, downstream_bytes = self._send_command(link_name, "get_byte_counts", {})
+        return upstream_bytes, downstream_bytes
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+            process.communicate()
+        self._processes.clear()
+
+    def _send_command(self, link_name: str, method_name: str, arguments: dict[str, Any]) -> Any:
+        with self._lock:
+            link_index = self._link_indices.setdefault(link_name, len(self._link_indices))
+            process = self._processes[link_index % len(self._processes)]
+            assert process.stdin is not None and process.stdout is not None
+            print(json.dumps([link_name, method_name, arguments]), file=process.stdin, flush=True)
+            reply = process.stdout.readline()
+        if not reply:
+            raise LinkError(f"relay process {process.pid} of link {link_name!r} has exited.")
+        return json.loads(reply)
