@@ -1,0 +1,61 @@
+"""What the vetting code receives from the ledger, and what it returns to it."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+MAX_EVIDENCE_BYTES = 8 * 1024
+MAX_CONTEXT_BYTES = 64 * 1024
+
+
+@dataclass(frozen=True)
+class Report:
+    """One party's assessment of a candidate."""
+
+    passed: bool
+    score: float
+    """Non-negative and divided by the refusal threshold, so passed implies score < 1."""
+    evidence: bytes = b""
+    """Measurements for later calibration. Untrusted when a bank wrote them."""
+
+    @classmethod
+    def from_score(cls, score: float, evidence: bytes = b"") -> "Report":
+        """Return the report that passes if score < 1. A NaN score fails."""
+        bounded_score = max(0.0, score) if score < 1e6 else 1e6
+        return cls(bounded_score < 1, bounded_score, evidence)
+
+
+@dataclass(frozen=True)
+class VettedUpdate:
+    """One decided candidate."""
+
+    attempt_id: int
+    kind: Literal["train", "replay", "release"]
+    author: str | None
+    status: Literal["in_lineage", "refused", "flagged", "released"]
+    context: bytes
+    server_report: Report
+    reports: Mapping[str, Report]
+    """By verifier name, for committee and panel. Verifiers that lost standing are left out."""
+
+
+@dataclass(frozen=True)
+class History:
+    """The part of the ledger from which a policy derives its decisions."""
+
+    updates: Sequence[VettedUpdate]
+    """Oldest first; at most the last 512."""
+    previous_context: bytes
+    """Empty before the first attempt."""
+    turn_index: int
+    """Trained turns in the lineage."""
+    planned_turn_count: int | None
+    bank_count: int
+
+    def list_lineage(self) -> list[VettedUpdate]:
+        """Return the trained and replayed updates that the tip descends from, oldest first."""
+        return [
+            update
+            for update in self.updates
+            if update.status == "in_lineage" and update.kind != "release"
+        ]

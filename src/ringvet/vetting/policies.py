@@ -1,0 +1,20 @@
+"""Selects a policy by name."""
+
+from ringvet.errors import RingvetError
+from ringvet.vetting.policy import Policy
+from ringvet.vetting.ringvet_policy import RingvetPolicy
+from ringvet.vetting.settings import LearningSettings
+
+POLICIES: dict[str, type[Policy]] = {
+    "ringvet": RingvetPolicy,
+    "none": Policy,
+}
+
+
+def create_policy(settings: LearningSettings) -> Policy:
+    """Return the policy that settings.policy names."""
+    if settings.policy not in POLICIES:
+        raise RingvetError(
+            f'policy "{settings.policy}" does not exist. Choose one of: {", ".join(POLICIES)}.'
+        )
+    return POLICIES[settings.policy](settings)

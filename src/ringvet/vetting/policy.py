@@ -1,0 +1,73 @@
+"""The server side of vetting. The base class is the undefended policy "none"."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+from torch import Tensor
+
+from ringvet.model.delta import Delta, encode_delta
+from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
+from ringvet.model.weights import Weights
+from ringvet.vetting.evidence import History, Report
+from ringvet.vetting.settings import LearningSettings
+
+
+@dataclass(frozen=True)
+class WindowEntry:
+    """A checkpoint of the window, for policies that rank checkpoints."""
+
+    id: int
+    load_weights: Callable[[], Weights]
+    load_parent_weights: Callable[[], Weights]
+
+
+class Policy:
+    """Accepts every update.
+
+    Every method is a deterministic function of its arguments, so that a new leader can continue.
+    """
+
+    window_size: int = 8
+
+    def __init__(self, settings: LearningSettings) -> None:
+        self.settings = settings
+
+    def build_context(self, history: History) -> bytes:
+        """Return the calibration and watchlist of the next attempt. Empty disables bank checks."""
+        return b""
+
+    def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:
+        """Return the delta that stands for a turn's update."""
+        return encode_delta(update, plan.damping)
+
+    def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
+        """Return the server check of delta, which every replica recomputes."""
+        return Report.from_score(0.0)
+
+    def find_poisoned_updates(self, history: History) -> list[int]:
+        """Return the attempt ids of updates in the lineage that must be flagged."""
+        return []
+
+    def plan_release(self, history: History, is_final: bool) -> Mapping[int, float] | None:
+        """Return coefficients by attempt id: the release is tip + sum(coefficient * delta).
+
+        None means that nothing may be released yet. This one averages the newest checkpoints.
+        """
+        lineage = history.list_lineage()
+        if not lineage:
+            return None
+        newest = lineage[-get_averaging_turn_count(self.settings.training, len(lineage)) :]
+        return {
+            update.attempt_id: -index / len(newest) for index, update in enumerate(newest) if index
+        }
+
+    def select_base(self, window: Sequence[WindowEntry]) -> tuple[int, int | None] | None:
+        """Return (base id, pruned id), or None to leave both to the risk scores.
+
+        window is ordered newest last and includes the candidate.
+        """
+        return None
+
+    def describe_watchlist(self, context: bytes) -> list[str]:
+        """Return the watchlist of context in column names and raw values."""
+        return []
