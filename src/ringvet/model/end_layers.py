@@ -1,0 +1,60 @@
+"""A bank's private head and tail."""
+
+from collections.abc import Callable, Sequence
+
+import safetensors.torch
+import torch
+from blake3 import blake3
+from safetensors import SafetensorError
+from torch import Tensor, nn
+
+from ringvet.errors import RingvetError
+from ringvet.model.config import ModelConfig
+from ringvet.model.factory import load_factory, seed_initialization
+
+
+class InvalidEndLayersError(RingvetError):
+    """Serialized end layers are corrupt or belong to another model or schema."""
+
+
+class EndLayers(nn.Module):
+    """The head and the tail. All banks derive the same initial values from seed."""
+
+    def __init__(self, config: ModelConfig, level_counts: Sequence[int], seed: bytes) -> None:
+        super().__init__()
+        counts = torch.tensor(level_counts)
+        self._numeric_columns = (counts == 0).nonzero().flatten()
+        self._categorical_columns = counts.nonzero().flatten()
+        counts = counts[self._categorical_columns]
+        self._level_offsets = counts.cumsum(0) - counts
+        self._level_count = int(counts.sum())
+        self.feature_count = 2 * len(self._numeric_columns) + self._level_count
+        factory = load_factory(config)
+        with seed_initialization(int.from_bytes(blake3(seed).digest(8))):
+            self.head = factory.create_head(self.feature_count)
+            self.tail = factory.create_tail()
+
+    def expand_rows(self, rows: Tensor) -> Tensor:
+        """Return the head's input: numeric values, their missing flags, and one-hot levels."""
+        numeric = rows.index_select(1, self._numeric_columns)
+        levels = rows.index_select(1, self._categorical_columns).long() + self._level_offsets
+        one_hot = rows.new_zeros(len(rows), self._level_count).scatter_(1, levels, 1.0)
+        return torch.cat([numeric.nan_to_num(), numeric.isnan(), one_hot], 1)
+
+    def forward(self, backbone: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
+        """Return one fraud logit per row."""
+        logits: Tensor = self.tail(backbone(self.head(self.expand_rows(rows))))
+        return logits.squeeze(-1)
+
+    def to_bytes(self) -> bytes:
+        """Return the parameters in safetensors format."""
+        return safetensors.torch.save(self.state_dict(), metadata={"version": "1"})
+
+    def load_bytes(self, data: bytes) -> None:
+        """Replace the parameters with those that to_bytes returned."""
+        try:
+            self.load_state_dict(safetensors.torch.load(data))
+        except (SafetensorError, RuntimeError) as error:
+            raise InvalidEndLayersError(
+                f"end layers are corrupt or do not match the model and schema: {error}"
+            ) from error

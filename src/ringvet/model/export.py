@@ -1,0 +1,121 @@
+"""A bank's self-contained copy of a release: the backbone, its end layers and the schema."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import safetensors.torch
+import torch
+from pydantic import ValidationError
+from safetensors import SafetensorError, safe_open
+from torch import Tensor
+
+from ringvet.data.schema import Schema
+from ringvet.errors import RingvetError
+from ringvet.model.backbone import Backbone, load_backbone
+from ringvet.model.config import ModelConfig
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.weights import Weights, compute_weights_digest
+from ringvet.protocol.document import Digest, Document, compute_digest
+from ringvet.storage.files import write_atomically
+
+MODEL_FILE_NAME = "model.safetensors"
+_BACKBONE_KEY, _MANIFEST_KEY = "backbone", "ringvet"
+# Large enough for efficient matrix products, small enough to bound the activations' memory.
+_BATCH_ROW_COUNT = 4096
+
+
+class InvalidModelError(RingvetError):
+    """An exported model is missing, corrupt or of an unknown version."""
+
+
+class Manifest(Document):
+    """The metadata of an exported model."""
+
+    version: Literal[1] = 1
+    model: ModelConfig
+    data_schema: Schema
+    release: dict[str, str | int]
+    weights_digest: Digest
+    end_layers_digest: Digest
+
+
+@dataclass(frozen=True)
+class ScoringModel:
+    """A complete model for inference."""
+
+    schema: Schema
+    release: Mapping[str, str | int]
+    backbone: Backbone
+    end_layers: EndLayers
+
+    @torch.no_grad()
+    def compute_logits(self, rows: Tensor) -> Tensor:
+        """Return the fraud logit of each encoded row."""
+        batches = rows.split(_BATCH_ROW_COUNT)
+        return torch.cat([self.end_layers(self.backbone, batch) for batch in batches])
+
+    def compute_scores(self, rows: Tensor) -> Tensor:
+        """Return scores in [0, 1], in float64 so that confident rows keep their order."""
+        return self.compute_logits(rows).double().sigmoid()
+
+
+def export_model(
+    directory: Path,
+    config: ModelConfig,
+    schema: Schema,
+    weights: Weights,
+    end_layers: EndLayers,
+    release: Mapping[str, str | int],
+) -> None:
+    """Write the model to directory as one file, atomically replacing any earlier export."""
+    manifest = Manifest(
+        model=config,
+        data_schema=schema,
+        release=dict(release),
+        weights_digest=compute_weights_digest(weights),
+        end_layers_digest=compute_digest(end_layers.to_bytes()),
+    )
+    tensors = {_BACKBONE_KEY: weights, **end_layers.state_dict()}
+    data = safetensors.torch.save(tensors, {_MANIFEST_KEY: manifest.model_dump_json()})
+    write_atomically(directory / MODEL_FILE_NAME, data, mode=0o600)
+
+
+def load_model(
+    directory: Path, device: str = "cpu", trusted_factory: str | None = None
+) -> ScoringModel:
+    """Load an export. One with custom layers imports code, so trusted_factory must name it."""
+    path = directory if directory.is_file() else directory / MODEL_FILE_NAME
+    manifest, tensors = _read_model_file(path)
+    if manifest.model.factory not in (None, trusted_factory):
+        raise InvalidModelError(
+            f'{path} uses the custom layers "{manifest.model.factory}", and loading them runs '
+            f"their code. If you trust it, pass --factory {manifest.model.factory}."
+        )
+    weights = tensors.pop(_BACKBONE_KEY, torch.empty(0, dtype=torch.float16))
+    end_layers = EndLayers(manifest.model, manifest.data_schema.level_counts, seed=b"")
+    end_layers.load_bytes(safetensors.torch.save(tensors))
+    if (
+        compute_weights_digest(weights) != manifest.weights_digest
+        or compute_digest(end_layers.to_bytes()) != manifest.end_layers_digest
+    ):
+        raise InvalidModelError(f"{path} is corrupt: its digests do not match. Export it again.")
+    backbone = load_backbone(manifest.model, weights, device)
+    return ScoringModel(manifest.data_schema, manifest.release, backbone, end_layers.eval())
+
+
+def _read_model_file(path: Path) -> tuple[Manifest, dict[str, Tensor]]:
+    if not path.is_file():
+        raise InvalidModelError(
+            f"{path} does not exist. Pass the directory of an exported model, "
+            "such as RUN/banks/BANK/model."
+        )
+    try:
+        with safe_open(path, "pt") as file:
+            manifest = Manifest.model_validate_json((file.metadata() or {})[_MANIFEST_KEY])
+            return manifest, {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
+    except (SafetensorError, ValidationError, KeyError) as error:
+        raise InvalidModelError(
+            f"{path} is not a version 1 ringvet model, or is corrupt: {error}"
+        ) from error

@@ -1,0 +1,14 @@
+"""Both ends of one turn of U-shaped split training. No I/O: frames in, frames out, in order."""
+
+from ringvet.model.sessions.bank import BankSession
+from ringvet.model.sessions.frames import InvalidFrameError
+from ringvet.model.sessions.in_process import train_in_process
+from ringvet.model.sessions.server import BackboneTrainer, ServerSession
+
+__all__ = [
+    "BackboneTrainer",
+    "BankSession",
+    "InvalidFrameError",
+    "ServerSession",
+    "train_in_process",
+]

@@ -1,0 +1,130 @@
+"""The bank's end of a turn. Rows, labels and end layers stay on this side."""
+
+from collections import deque
+from dataclasses import dataclass
+
+import torch
+from blake3 import blake3
+from torch import Tensor, nn
+
+from ringvet.model.batches import Batch, BatchSource
+from ringvet.model.config import ModelConfig
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
+from ringvet.model.sessions.optimizer import Adam
+
+
+@dataclass(frozen=True)
+class _OpenStep:
+    index: int
+    batch: Batch
+    row_order: Tensor
+    activations: Tensor
+
+
+class _LayerTrainer:
+    """Trains the head or the tail, except for parameters that the caller has frozen."""
+
+    def __init__(self, layer: nn.Module, plan: TurnPlan) -> None:
+        self._plan = plan
+        self._parameters = [p for p in layer.parameters() if p.requires_grad]
+        self._optimizer = Adam(self._parameters)
+
+    def train_step(self, step: int, result: Tensor, gradient: Tensor | None = None) -> None:
+        if not result.requires_grad:
+            return
+        for parameter in self._parameters:
+            parameter.grad = torch.zeros_like(parameter)
+        torch.autograd.backward(result, gradient)
+        self._optimizer.apply_gradients(
+            [parameter.grad for parameter in self._parameters if parameter.grad is not None],
+            self._plan.end_layer_learning_rate * self._plan.get_learning_rate_factor(step),
+        )
+
+
+class BankSession:
+    """Trains end_layers in place, with up to plan.pipeline_depth steps in flight.
+
+    Depth 1 is exact synchronous training and waits for two round trips a step. At depth D, a
+    step's forward pass misses the D - 1 backbone updates before it, and D steps share one round
+    trip. The order of frames, and so the result, does not depend on timing.
+    """
+
+    def __init__(
+        self, config: ModelConfig, end_layers: EndLayers, batch_source: BatchSource, plan: TurnPlan
+    ) -> None:
+        self.end_layers = end_layers
+        self.batch_source = batch_source
+        self.plan = plan
+        self.completed_step_count = 0
+        self._started_step_count = 0
+        self._codec = FrameCodec(config, plan.max_batch_row_count)
+        self._head_trainer = _LayerTrainer(end_layers.head, plan)
+        self._tail_trainer = _LayerTrainer(end_layers.tail, plan)
+        self._generator = torch.Generator()
+        self._awaiting_outputs: deque[_OpenStep] = deque()
+        self._awaiting_gradient: deque[_OpenStep] = deque()
+
+    @property
+    def is_complete(self) -> bool:
+        return self.completed_step_count == self.plan.step_count
+
+    def start(self) -> list[bytes]:
+        """Return the first frames to send."""
+        with torch.enable_grad():
+            return [frame for _ in range(self.plan.pipeline_depth) for frame in self._start_step()]
+
+    def handle_frame(self, frame: bytes) -> list[bytes]:
+        """Process the server's next frame and return the frames to send."""
+        decoded = self._codec.decode(frame, (FrameKind.OUTPUTS, FrameKind.ACTIVATION_GRADIENT))
+        is_pipelined = self.plan.pipeline_depth > 1
+        with torch.enable_grad():
+            if decoded.kind is FrameKind.OUTPUTS:
+                return [self._train_tail(decoded), *(self._start_step() if is_pipelined else [])]
+            self._train_head(decoded)
+            return [] if is_pipelined else self._start_step()
+
+    def transform_gradient(self, step: int, output_gradient: Tensor) -> Tensor:
+        """Return the gradient to send. Its rows are in the batch's order. For subclasses."""
+        return output_gradient
+
+    def _start_step(self) -> list[bytes]:
+        step = self._started_step_count
+        if step == self.plan.step_count:
+            return []
+        self._started_step_count += 1
+        batch = self.batch_source.create_batch(step)
+        if step == 0:  # A seed from private rows is reproducible, yet unknown to the server.
+            seed = blake3(batch.rows.detach().numpy().tobytes()).digest(8)
+            self._generator.manual_seed(int.from_bytes(seed))
+        # Batches are grouped by class, so an unshuffled row's index would reveal its label.
+        row_order = torch.randperm(len(batch.rows), generator=self._generator)
+        features = self.end_layers.expand_rows(batch.rows.index_select(0, row_order))
+        activations = self.end_layers.head(features)
+        self._awaiting_outputs.append(_OpenStep(step, batch, row_order, activations))
+        return [self._codec.encode(FrameKind.ACTIVATIONS, step, activations)]
+
+    def _train_tail(self, frame: Frame) -> bytes:
+        step = _pop_step(self._awaiting_outputs, frame)
+        outputs = torch.empty_like(frame.values).index_copy_(0, step.row_order, frame.values)
+        loss = step.batch.compute_loss(self.end_layers.tail(outputs.requires_grad_()).squeeze(-1))
+        self._tail_trainer.train_step(step.index, loss)
+        self._awaiting_gradient.append(step)
+        assert outputs.grad is not None, "the loss does not depend on the logits"
+        gradient = self.transform_gradient(step.index, outputs.grad)
+        if len(gradient) == len(outputs):
+            gradient = gradient.index_select(0, step.row_order)
+        return self._codec.encode(FrameKind.OUTPUT_GRADIENT, step.index, gradient)
+
+    def _train_head(self, frame: Frame) -> None:
+        step = _pop_step(self._awaiting_gradient, frame)
+        self._head_trainer.train_step(step.index, step.activations, frame.values)
+        self.completed_step_count += 1
+
+
+def _pop_step(steps: deque[_OpenStep], frame: Frame) -> _OpenStep:
+    if not steps:
+        frame.require_position(None)
+    frame.require_position(steps[0].index, len(steps[0].activations))
+    return steps.popleft()

@@ -1,0 +1,139 @@
+"""The wire format of the tensors that cross the cut. Every frame is untrusted input."""
+
+import math
+import struct
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Literal
+
+import torch
+from torch import Tensor
+
+from ringvet.errors import RingvetError
+from ringvet.model.config import ModelConfig
+from ringvet.model.weights import view_buffer
+
+FrameErrorReason = Literal["non_finite", "wrong_shape", "oversized", "malformed"]
+
+# Format version, kind, step, row count, width. The values follow, row by row; in int8 they
+# follow one bfloat16 scale per row.
+_HEADER = struct.Struct("<HHIII")
+_VERSION = 1
+_DTYPES = {"float32": torch.float32, "bfloat16": torch.bfloat16, "int8": torch.int8}
+
+
+class InvalidFrameError(RingvetError):
+    """The peer sent a frame that violates the turn's plan. The session cannot continue."""
+
+    def __init__(self, reason: FrameErrorReason, message: str) -> None:
+        super().__init__(message)
+        self.reason = reason
+
+
+class FrameKind(IntEnum):
+    """The four messages of one step, in order."""
+
+    ACTIVATIONS = 1
+    OUTPUTS = 2
+    OUTPUT_GRADIENT = 3
+    ACTIVATION_GRADIENT = 4
+
+
+@dataclass(frozen=True)
+class Frame:
+    """A decoded frame. values is float32, finite, and owns its memory."""
+
+    kind: FrameKind
+    step: int
+    values: Tensor
+
+    def require_position(self, expected_step: int | None, row_count: int | None = None) -> None:
+        """Raise InvalidFrameError unless the frame is for expected_step and has row_count rows."""
+        if self.step != expected_step:
+            expected = "none" if expected_step is None else f"step {expected_step}"
+            raise InvalidFrameError(
+                "malformed", f"{self.kind.name} frame is for step {self.step}, expected {expected}"
+            )
+        if row_count is not None and len(self.values) != row_count:
+            raise InvalidFrameError(
+                "wrong_shape",
+                f"{self.kind.name} frame of step {self.step} has {len(self.values)} rows, "
+                f"expected {row_count}",
+            )
+
+
+class FrameCodec:
+    """Encodes and validates the frames of one turn."""
+
+    def __init__(self, config: ModelConfig, max_row_count: int) -> None:
+        self._dtype = _DTYPES[config.cut_encoding]
+        self._scale_size = 2 if self._dtype == torch.int8 else 0
+        self._max_row_count = max_row_count
+        self._widths = {
+            FrameKind.ACTIVATIONS: config.input_width,
+            FrameKind.OUTPUTS: config.output_width,
+            FrameKind.OUTPUT_GRADIENT: config.output_width,
+            FrameKind.ACTIVATION_GRADIENT: config.input_width,
+        }
+        self.max_frame_size = self._compute_size(max_row_count, max(self._widths.values()))
+
+    def _compute_size(self, row_count: int, width: int) -> int:
+        return _HEADER.size + row_count * (width * self._dtype.itemsize + self._scale_size)
+
+    def encode(self, kind: FrameKind, step: int, values: Tensor) -> bytes:
+        """Return the frame for values, [row_count, width], which may be on any device."""
+        values = values.detach()
+        if self._scale_size:
+            scales = (values.abs().amax(1, keepdim=True).float() / 127).clamp_(min=1e-30).bfloat16()
+            codes = (values / scales.float()).round_().clamp_(-127, 127)
+            tensors = [scales, codes.to(torch.int8)]
+        else:
+            tensors = [values.to(self._dtype)]
+        buffers = [tensor.cpu().contiguous().view(torch.uint8).numpy().data for tensor in tensors]
+        return b"".join([_HEADER.pack(_VERSION, kind, step, *values.shape), *buffers])
+
+    def decode(self, data: bytes, kinds: tuple[FrameKind, ...]) -> Frame:
+        """Return the frame in data. Nothing is allocated before its size has been validated."""
+        kind, step, row_count, width = self._decode_header(data, kinds)
+        body = memoryview(data)[_HEADER.size :]
+        scales_size = row_count * self._scale_size
+        values = view_buffer(body[scales_size:], self._dtype).view(row_count, width)
+        values = values.to(torch.float32, copy=True)
+        if scales_size:
+            values *= view_buffer(body[:scales_size], torch.bfloat16)[:, None]
+        # One reduction finds NaN, infinity, and values so large that their sum overflows.
+        if not math.isfinite(values.sum()):
+            raise InvalidFrameError(
+                "non_finite", f"{kind.name} frame of step {step} contains NaN or infinity"
+            )
+        return Frame(kind, step, values)
+
+    def _decode_header(
+        self, data: bytes, kinds: tuple[FrameKind, ...]
+    ) -> tuple[FrameKind, int, int, int]:
+        if len(data) > self.max_frame_size:
+            raise InvalidFrameError(
+                "oversized", f"frame has {len(data)} bytes, at most {self.max_frame_size} allowed"
+            )
+        if len(data) < _HEADER.size:
+            raise InvalidFrameError("malformed", f"frame has {len(data)} bytes and no header")
+        version, kind_code, step, row_count, width = _HEADER.unpack_from(data)
+        if version != _VERSION or kind_code not in kinds:
+            raise InvalidFrameError(
+                "malformed",
+                f"frame has version {version} and kind {kind_code}, expected version {_VERSION} "
+                f"and one of the kinds {[int(kind) for kind in kinds]}",
+            )
+        kind = FrameKind(kind_code)
+        if width != self._widths[kind] or not 0 < row_count <= self._max_row_count:
+            raise InvalidFrameError(
+                "oversized" if row_count > self._max_row_count else "wrong_shape",
+                f"{kind.name} frame has shape [{row_count}, {width}], "
+                f"expected [1 to {self._max_row_count}, {self._widths[kind]}]",
+            )
+        expected_size = self._compute_size(row_count, width)
+        if len(data) != expected_size:
+            raise InvalidFrameError(
+                "malformed", f"{kind.name} frame has {len(data)} bytes, expected {expected_size}"
+            )
+        return kind, step, row_count, width

@@ -1,0 +1,49 @@
+"""Adam on explicit gradients."""
+
+from collections.abc import Iterable, Sequence
+
+import torch
+from torch import Tensor
+from torch.optim.adam import adam
+
+BETAS = (0.9, 0.99)
+
+
+class Adam:
+    """Unlike torch.optim.Adam, allows updates while the graphs of later steps are open.
+
+    It also does not import torch._dynamo, which costs every process a second and 100 MB.
+    """
+
+    def __init__(self, parameters: Iterable[Tensor]) -> None:
+        self._parameters = [parameter.data for parameter in parameters]
+        self._means = [torch.zeros_like(parameter) for parameter in self._parameters]
+        self._variances = [torch.zeros_like(parameter) for parameter in self._parameters]
+        self._step_counts = [parameter.new_zeros(()) for parameter in self._parameters]
+
+    def reset(self) -> None:
+        """Forget all earlier gradients."""
+        for state in (*self._means, *self._variances, *self._step_counts):
+            state.zero_()
+
+    def apply_gradients(
+        self, gradients: Sequence[Tensor], learning_rate: float, divisor: Tensor | None = None
+    ) -> None:
+        """Take one step along gradients / divisor."""
+        adam(
+            self._parameters,
+            [gradient.contiguous() for gradient in gradients],
+            self._means,
+            self._variances,
+            [],
+            self._step_counts,
+            fused=True,
+            grad_scale=divisor,
+            amsgrad=False,
+            beta1=BETAS[0],
+            beta2=BETAS[1],
+            lr=learning_rate,
+            weight_decay=0.0,
+            eps=1e-8,
+            maximize=False,
+        )
