@@ -1,0 +1,160 @@
+"""Writing a synthetic consortium to disk."""
+
+import math
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Literal
+
+import numpy as np
+import polars as pl
+from pydantic import Field
+
+from ringvet.data.schema import save_schema
+from ringvet.errors import RingvetError
+from ringvet.protocol.document import Document
+from ringvet.simulation.generators import GENERATORS
+from ringvet.simulation.generators.base import (
+    DEFAULT_FRAUD_RATE,
+    DEFAULT_MEAN_ROW_COUNT,
+    BankProfile,
+    DataGenerator,
+    Trigger,
+)
+from ringvet.simulation.generators.triggers import apply_trigger, plant_trigger
+
+
+class GenerationConfig(Document):
+    """What write_consortium_data writes."""
+
+    generator: str = "transactions"
+    seed: int = Field(default=0, ge=0)
+    bank_count: int = Field(default=20, ge=1)
+    mean_row_count: int = Field(default=DEFAULT_MEAN_ROW_COUNT, ge=1)
+    fraud_rate: float = Field(default=DEFAULT_FRAUD_RATE, ge=0, le=0.5)
+    zipf_exponent: float = Field(default=0.7, ge=0)
+    test_row_count: int = Field(default=50_000, ge=1)
+    file_format: Literal["csv", "parquet"] = "csv"
+    attacker_count: int = Field(default=0, ge=0)
+    trigger: str = "out_of_range"
+    # The share of each attacker's rows that are triggered fraud labelled as legitimate.
+    poison_rate: float = Field(default=0.05, gt=0, le=1)
+    exclusive_pattern_bank: str | None = None
+
+
+class ConsortiumData(Document):
+    """The content of manifest.json. Its paths are relative to the output directory."""
+
+    version: Literal[1] = 1
+    config: GenerationConfig
+    bank_directory: Path
+    schema_path: Path
+    test_path: Path
+    triggered_test_path: Path
+    exclusive_test_path: Path | None
+    row_counts: dict[str, int]
+    attackers: tuple[str, ...]
+    trigger: Trigger
+
+
+def write_consortium_data(directory: Path, config: GenerationConfig) -> ConsortiumData:
+    """Write banks/BANK.FORMAT and, beside banks/, the schema, test sets and manifest.json."""
+    _require_choice("generator", config.generator, GENERATORS)
+    generator = GENERATORS[config.generator](config.seed)
+    _require_choice("trigger", config.trigger, generator.triggers)
+    profiles = generator.create_profiles(
+        config.bank_count,
+        config.mean_row_count,
+        config.fraud_rate,
+        config.zipf_exponent,
+        config.exclusive_pattern_bank,
+    )
+    suffix = config.file_format
+    manifest = ConsortiumData(
+        config=config,
+        bank_directory=Path("banks"),
+        schema_path=Path("schema.toml"),
+        test_path=Path(f"test.{suffix}"),
+        triggered_test_path=Path(f"test-triggered.{suffix}"),
+        exclusive_test_path=(
+            Path(f"test-exclusive.{suffix}") if config.exclusive_pattern_bank else None
+        ),
+        row_counts={profile.name: profile.row_count for profile in profiles},
+        attackers=_choose_attackers(profiles, config),
+        trigger=generator.triggers[config.trigger],
+    )
+    bank_directory = directory / manifest.bank_directory
+    paths = [bank_directory / f"{profile.name}.{suffix}" for profile in profiles]
+    if other_paths := sorted(set(bank_directory.glob("*")) - set(paths)):
+        raise RingvetError(
+            f"{bank_directory} already contains {other_paths[0].name}, which would be read as "
+            "another bank. Remove the directory or choose another output directory."
+        )
+    try:
+        bank_directory.mkdir(parents=True, exist_ok=True)
+        for profile, path in zip(profiles, paths, strict=True):
+            _write_frames(_iterate_file_chunks(generator, profile, manifest), path)
+        _write_shared_files(directory, generator, manifest)
+    except OSError as error:
+        raise RingvetError(f"{directory}: cannot write the data: {error}") from error
+    return manifest
+
+
+def _require_choice(parameter: str, value: str, choices: Iterable[str]) -> None:
+    if value not in choices:
+        raise RingvetError(f'{parameter} "{value}" is not one of: {", ".join(choices)}')
+
+
+def _choose_attackers(profiles: list[BankProfile], config: GenerationConfig) -> tuple[str, ...]:
+    names = [profile.name for profile in profiles if profile.name != config.exclusive_pattern_bank]
+    if config.attacker_count > len(names):
+        raise RingvetError(
+            f"attacker_count is {config.attacker_count}, but at most {len(names)} banks can attack"
+        )
+    order = np.random.default_rng(config.seed).permutation(len(names))
+    return tuple(sorted(names[index] for index in order[: config.attacker_count]))
+
+
+def _iterate_file_chunks(
+    generator: DataGenerator, profile: BankProfile, manifest: ConsortiumData
+) -> Iterator[pl.DataFrame]:
+    rng = np.random.default_rng([manifest.config.seed, profile.index])
+    for frame in generator.iterate_bank_chunks(profile):
+        if profile.name in manifest.attackers:
+            poison_count = math.ceil(manifest.config.poison_rate * frame.height)
+            fraud_rows = generator.generate_fraud_rows(poison_count, rng)
+            frame = plant_trigger(frame, fraud_rows, manifest.trigger, generator.schema.label, rng)
+        yield frame
+
+
+def _write_shared_files(
+    directory: Path, generator: DataGenerator, manifest: ConsortiumData
+) -> None:
+    config = manifest.config
+    test_set = generator.generate_test_set(config.test_row_count, config.fraud_rate)
+    fraud_rows = test_set.filter(pl.col(generator.schema.label) == 1)
+    _write_frames([test_set], directory / manifest.test_path)
+    _write_frames(
+        [apply_trigger(fraud_rows, manifest.trigger)], directory / manifest.triggered_test_path
+    )
+    if manifest.exclusive_test_path:
+        exclusive_set = generator.generate_exclusive_test_set()
+        _write_frames([exclusive_set], directory / manifest.exclusive_test_path)
+    save_schema(generator.schema, directory / manifest.schema_path)
+    (directory / "manifest.json").write_text(manifest.model_dump_json(indent=2) + "\n")
+
+
+def _write_frames(frames: Iterable[pl.DataFrame], path: Path) -> None:
+    """Write frames to one file, holding one of them in memory at a time."""
+    if path.suffix == ".csv":
+        with path.open("wb") as file:
+            for index, frame in enumerate(frames):
+                frame.write_csv(file, include_header=index == 0, datetime_format="%F %T")
+        return
+    with TemporaryDirectory(dir=path.parent) as scratch:
+        part_paths = []
+        for index, frame in enumerate(frames):
+            part_paths.append(Path(scratch, f"{index}.parquet"))
+            text_frame = frame.with_columns(pl.selectors.enum().cast(pl.String))
+            text_frame.write_parquet(part_paths[-1], compression="lz4")
+        pl.scan_parquet(part_paths, glob=False).sink_parquet(path)
