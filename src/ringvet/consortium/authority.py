@@ -1,0 +1,192 @@
+"""The consortium's certificate authority, which also holds the end-layer seed."""
+
+import secrets
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from ipaddress import ip_address
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from ringvet.consortium.config import ReplicaAddress, split_address
+from ringvet.consortium.documents import (
+    SEED_CIPHER,
+    SEED_CIPHER_INFO,
+    TLS_CURVE,
+    EnrolmentError,
+    Grant,
+    SigningRequest,
+)
+from ringvet.consortium.kits import SEED_BYTES, SEED_FILE, encode_private_key, load_end_layer_seed
+from ringvet.protocol.identity import Role, format_identity_uri
+from ringvet.protocol.records import Charter
+from ringvet.storage.files import create_directory, write_atomically
+from ringvet.transport.channels import get_tls_name
+from ringvet.transport.credentials import PRIVATE_FILE_MODE, read_kit_file
+
+DEFAULT_VALIDITY = timedelta(days=730)
+
+_AUTHORITY_VALIDITY = timedelta(days=7300)
+_AUTHORITY_KEY_USAGE = x509.KeyUsage(
+    key_cert_sign=True,
+    crl_sign=True,
+    digital_signature=False,
+    content_commitment=False,
+    key_encipherment=False,
+    data_encipherment=False,
+    key_agreement=False,
+    encipher_only=False,
+    decipher_only=False,
+)
+_MAX_CLOCK_SKEW = timedelta(days=1)
+_MAX_COMMON_NAME_BYTES = 64
+_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+_ROOT_KEY_FILE = "root-key.pem"
+_REPLICA_KEY_FILE = "replica-authority-key.pem"
+
+
+def _create_builder(
+    common_name: str, key: ec.EllipticCurvePublicKey, validity: timedelta
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    short_name = common_name.encode()[:_MAX_COMMON_NAME_BYTES].decode(errors="ignore")
+    return x509.CertificateBuilder(
+        subject_name=x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, short_name)]),
+        public_key=key,
+        serial_number=x509.random_serial_number(),
+        not_valid_before=now - _MAX_CLOCK_SKEW,
+        not_valid_after=now + validity,
+    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
+
+
+def _create_host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+@dataclass(frozen=True)
+class Issuer:
+    key: ec.EllipticCurvePrivateKey = field(repr=False)
+    certificate: x509.Certificate
+
+    @classmethod
+    def create(cls, common_name: str, parent: "Issuer | None") -> Self:
+        key = ec.generate_private_key(TLS_CURVE)
+        constraints = x509.BasicConstraints(ca=True, path_length=0 if parent else 1)
+        builder = (
+            _create_builder(common_name, key.public_key(), _AUTHORITY_VALIDITY)
+            .add_extension(constraints, critical=True)
+            .add_extension(_AUTHORITY_KEY_USAGE, critical=True)
+        )
+        if parent:
+            return cls(key, parent.sign_certificate(builder))
+        name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        return cls(key, builder.issuer_name(name).sign(key, SHA256()))
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        data = read_kit_file(path, is_private=True)
+        try:
+            key = serialization.load_pem_private_key(data, password=None)
+            if not isinstance(key, ec.EllipticCurvePrivateKey):
+                raise ValueError("the key is not an elliptic-curve key")
+            return cls(key, x509.load_pem_x509_certificate(data))
+        except ValueError as error:
+            raise EnrolmentError(f"{path} is damaged. Restore it from a backup.") from error
+
+    @property
+    def certificate_pem(self) -> str:
+        return self.certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+    def save(self, path: Path) -> None:
+        data = encode_private_key(self.key) + self.certificate_pem.encode()
+        write_atomically(path, data, PRIVATE_FILE_MODE)
+
+    def sign_certificate(self, builder: x509.CertificateBuilder) -> x509.Certificate:
+        key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        builder = builder.issuer_name(self.certificate.subject)
+        return builder.add_extension(key_id, critical=False).sign(self.key, SHA256())
+
+
+@dataclass(frozen=True)
+class Authority:
+    root: Issuer
+    replica_issuer: Issuer
+    end_layer_seed: bytes = field(repr=False)
+
+    @classmethod
+    def create(cls, end_layer_seed: bytes | None = None) -> Self:
+        suffix = secrets.token_hex(4)
+        root = Issuer.create(f"ringvet root {suffix}", parent=None)
+        replica_issuer = Issuer.create(f"ringvet replicas {suffix}", parent=root)
+        return cls(root, replica_issuer, end_layer_seed or secrets.token_bytes(SEED_BYTES))
+
+    @classmethod
+    def load(cls, directory: Path) -> Self:
+        if not directory.is_dir():
+            raise EnrolmentError(
+                f"{directory} does not exist. Certificates are issued in the directory in which "
+                "`ringvet consortium init` ran; pass --authority DIRECTORY if it has moved."
+            )
+        issuers = (Issuer.load(directory / name) for name in (_ROOT_KEY_FILE, _REPLICA_KEY_FILE))
+        return cls(next(issuers), next(issuers), load_end_layer_seed(directory))
+
+    def save(self, directory: Path) -> None:
+        create_directory(directory, mode=0o700)
+        self.root.save(directory / _ROOT_KEY_FILE)
+        self.replica_issuer.save(directory / _REPLICA_KEY_FILE)
+        write_atomically(directory / SEED_FILE, self.end_layer_seed, PRIVATE_FILE_MODE)
+
+    def issue_certificate(
+        self, request: SigningRequest, validity: timedelta = DEFAULT_VALIDITY
+    ) -> str:
+        """Return the PEM chain for request. Only a replica's certificate can serve TLS."""
+        request.verify_signature()
+        uri = format_identity_uri(request.name, request.role, request.signing_key)
+        names: list[x509.GeneralName] = [x509.UniformResourceIdentifier(uri)]
+        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        issuer, chain_pem = self.root, ""
+        if request.address:
+            # etcd members verify each other by host, all other clients by the replica's name.
+            hosts = [get_tls_name(request.name), get_tls_name(None), *_LOOPBACK_HOSTS]
+            hosts.append(split_address(request.address)[0])
+            names.extend(map(_create_host_name, dict.fromkeys(hosts)))
+            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+            issuer, chain_pem = self.replica_issuer, self.replica_issuer.certificate_pem
+        certificate = issuer.sign_certificate(
+            _create_builder(request.name, request.load_tls_key(), validity)
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
+        )
+        return certificate.public_bytes(serialization.Encoding.PEM).decode() + chain_pem
+
+    def create_grant(
+        self,
+        request: SigningRequest,
+        certificate: str,
+        replicas: Sequence[ReplicaAddress],
+        charter: Charter,
+    ) -> Grant:
+        encrypted_seed = None
+        if request.role is Role.BANK:
+            key = X25519PublicKey.from_public_bytes(bytes.fromhex(request.encryption_key))
+            encrypted_seed = SEED_CIPHER.encrypt(self.end_layer_seed, key, SEED_CIPHER_INFO)
+        grant = Grant(
+            certificate=certificate,
+            root_certificate=self.root.certificate_pem,
+            replicas=tuple(replicas),
+            encrypted_seed=encrypted_seed,
+            charter=charter if request.role is Role.REPLICA else None,
+        )
+        signature = self.root.key.sign(grant.get_payload(), ec.ECDSA(SHA256()))
+        return grant.model_copy(update={"signature": signature})

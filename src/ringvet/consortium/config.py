@@ -1,0 +1,173 @@
+"""The TOML files of replicas, banks, operators and auditors. See docs/configuration.md."""
+
+import re
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Self, TypeVar
+
+import tomli_w
+from pydantic import (
+    AfterValidator,
+    Field,
+    PositiveInt,
+    StringConstraints,
+    ValidationError,
+    ValidationInfo,
+    field_validator,
+    model_validator,
+)
+
+from ringvet.data.options import InputOptions
+from ringvet.errors import RingvetError
+from ringvet.protocol.document import Document
+from ringvet.protocol.identity import Role, validate_name
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.storage.files import write_atomically
+from ringvet.transport.access import PeerLimits
+
+DocumentT = TypeVar("DocumentT", bound=Document)
+
+_ADDRESS_PATTERN = re.compile(r"(?:\[([0-9a-fA-F:.]+)\]|([\w.-]+)):(\d{1,5})", re.ASCII)
+_MAX_PORT = 65535
+
+
+class ConfigError(RingvetError):
+    """A configuration file is missing or invalid."""
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Return the host, without the brackets of an IPv6 address, and the port."""
+    match = _ADDRESS_PATTERN.fullmatch(address)
+    if not match or not 0 < int(match[3]) <= _MAX_PORT:
+        raise ValueError(f"{address!r} is not HOST:PORT with a port from 1 to {_MAX_PORT}")
+    return match[1] or match[2], int(match[3])
+
+
+def _validate_address(address: str) -> str:
+    split_address(address)
+    return address
+
+
+def _resolve_path(path: Path, info: ValidationInfo) -> Path:
+    directory: Path | None = info.context
+    return directory / path.expanduser() if directory else path
+
+
+def _follow_port(field_name: str, offset: int) -> Any:
+    """Return a field whose default is the address in field_name with offset added to its port."""
+
+    def compute_default(fields: dict[str, str]) -> str:
+        host, _, port = fields.get(field_name, "localhost:1").rpartition(":")
+        return f"{host}:{int(port) + offset}"
+
+    return Field(default_factory=compute_default, validate_default=True)
+
+
+Address = Annotated[str, AfterValidator(_validate_address)]
+ConfigPath = Annotated[Path, AfterValidator(_resolve_path)]
+Device = Annotated[str, StringConstraints(pattern=r"^(auto|cpu|cuda(:\d+)?)$")]
+
+
+class ReplicaAddress(Document):
+    """Where other machines reach one replica. Only replicas use the etcd addresses."""
+
+    name: str
+    address: Address
+    etcd_peer_address: Address = _follow_port("address", 1)
+    etcd_client_address: Address = _follow_port("address", 2)
+
+    @field_validator("name")
+    @classmethod
+    def check_name(cls, name: str) -> str:
+        validate_name(name, Role.REPLICA)
+        return name
+
+
+class ClientConfig(Document):
+    """What every member needs to reach the ring. Operators and auditors need no more."""
+
+    kit_directory: ConfigPath
+    replicas: Annotated[tuple[ReplicaAddress, ...], Field(min_length=1)]
+
+    @model_validator(mode="after")
+    def check_replicas(self) -> Self:
+        for key in ("name", "address"):
+            values = [getattr(replica, key) for replica in self.replicas]
+            if repeated := next((value for value in values if values.count(value) > 1), None):
+                raise ValueError(f"two [[replicas]] have the {key} {repeated!r}")
+        return self
+
+
+class NodeConfig(ClientConfig):
+    state_directory: ConfigPath
+    device: Device = "cpu"
+    thread_count: PositiveInt | None = None
+    """Threads for tensor operations. None leaves PyTorch's default of one for each core."""
+
+
+class ReplicaConfig(NodeConfig):
+    bind_address: Address
+    etcd_peer_bind_address: Address = _follow_port("bind_address", 1)
+    etcd_client_bind_address: Address = _follow_port("bind_address", 2)
+    metrics_address: Address | None = None
+    timeouts: Timeouts = Timeouts()
+    limits: PeerLimits = PeerLimits()
+
+
+class BankConfig(NodeConfig):
+    data_path: ConfigPath
+    input: InputOptions = InputOptions()
+
+
+def describe_validation_error(error: ValidationError) -> str:
+    """Return one clause for each invalid key."""
+    messages = {"extra_forbidden": "unknown key", "missing": "required key is missing"}
+    return "; ".join(
+        ": ".join(filter(None, (".".join(map(str, item["loc"])), message)))
+        for item in error.errors()
+        if item["type"] != "default_factory_not_called"
+        for message in [messages.get(item["type"], item["msg"].removeprefix("Value error, "))]
+    )
+
+
+def read_toml(path: Path) -> dict[str, Any]:
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except FileNotFoundError:
+        raise ConfigError(
+            f"{path} does not exist. Change to its directory, or pass --config FILE."
+        ) from None
+    except ValueError as error:
+        raise ConfigError(f"{path} is not valid TOML: {error}") from error
+
+
+def parse_config(config_type: type[DocumentT], fields: dict[str, Any], path: Path) -> DocumentT:
+    """Validate the fields read from path, resolving relative paths against its directory."""
+    try:
+        return config_type.model_validate(fields, context=path.absolute().parent)
+    except ValidationError as error:
+        raise ConfigError(f"{path}: {describe_validation_error(error)}") from error
+
+
+def load_replica_config(path: Path) -> ReplicaConfig:
+    return parse_config(ReplicaConfig, read_toml(path), path)
+
+
+def load_bank_config(path: Path) -> BankConfig:
+    return parse_config(BankConfig, read_toml(path), path)
+
+
+def load_config(path: Path) -> ClientConfig:
+    """Return the configuration of any member, with the type that its keys imply."""
+    fields = read_toml(path)
+    if "data_path" in fields:
+        return parse_config(BankConfig, fields, path)
+    return parse_config(ReplicaConfig if "bind_address" in fields else ClientConfig, fields, path)
+
+
+def save_config(config: ClientConfig, path: Path) -> None:
+    """Write the values that differ from their defaults."""
+    fields = config.model_dump(mode="json", exclude_defaults=True, exclude={"replicas"})
+    keys = None if isinstance(config, ReplicaConfig) else {"name", "address"}
+    tables = [tomli_w.dumps(replica.model_dump(include=keys)) for replica in config.replicas]
+    write_atomically(path, "\n[[replicas]]\n".join([tomli_w.dumps(fields), *tables]).encode())

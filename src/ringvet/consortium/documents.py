@@ -1,0 +1,111 @@
+"""The files that members and the operator exchange to enrol. None holds a secret in the clear."""
+
+from pathlib import Path
+from typing import Literal, Self
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.hashes import SHA256
+from pydantic import ValidationError, model_validator
+
+from ringvet.consortium.config import (
+    Address,
+    DocumentT,
+    ReplicaAddress,
+    describe_validation_error,
+)
+from ringvet.errors import RingvetError
+from ringvet.protocol.document import Document, compute_digest
+from ringvet.protocol.identity import PublicKey, Role, load_certificates, validate_name
+from ringvet.protocol.records import Charter
+from ringvet.storage.files import write_atomically
+
+TLS_CURVE = ec.SECP256R1()
+SEED_CIPHER = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+SEED_CIPHER_INFO = b"ringvet end-layer seed"
+
+
+class EnrolmentError(RingvetError):
+    """A signing request or grant is invalid, or does not fit this member or consortium."""
+
+
+class SignedFile(Document):
+    version: Literal[1] = 1
+    signature: bytes = b""
+
+    def get_payload(self) -> bytes:
+        return f"ringvet.{type(self).__name__}\n".encode() + self.to_bytes(exclude={"signature"})
+
+
+class SigningRequest(SignedFile):
+    """A member's public keys, signed with the private half of signing_key."""
+
+    name: str
+    role: Role
+    address: Address | None
+    """Where other machines reach a replica."""
+    tls_key: bytes
+    signing_key: PublicKey
+    encryption_key: PublicKey
+    """The X25519 key to which a bank's copy of the end-layer seed is encrypted."""
+
+    @model_validator(mode="after")
+    def check_fields(self) -> Self:
+        validate_name(self.name, self.role)
+        self.load_tls_key()
+        if (self.role is Role.REPLICA) != (self.address is not None):
+            raise ValueError("replicas, and no other role, need --address HOST:PORT")
+        return self
+
+    def load_tls_key(self) -> ec.EllipticCurvePublicKey:
+        return ec.EllipticCurvePublicKey.from_encoded_point(TLS_CURVE, self.tls_key)
+
+    def compute_fingerprint(self) -> str:
+        return compute_digest(self.get_payload())
+
+    def verify_signature(self) -> None:
+        key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.signing_key))
+        try:
+            key.verify(self.signature, self.get_payload())
+        except InvalidSignature:
+            raise EnrolmentError(
+                f"the request of {self.name!r} was changed after it was signed. Ask for it again."
+            ) from None
+
+
+class Grant(SignedFile):
+    """The answer to a signing request, signed with the root key."""
+
+    certificate: str
+    root_certificate: str
+    replicas: tuple[ReplicaAddress, ...]
+    encrypted_seed: bytes | None
+    """For banks only."""
+    charter: Charter | None
+    """For replicas only."""
+
+    def verify_signature(self) -> None:
+        key = load_certificates(self.root_certificate)[0].public_key()
+        try:
+            if not isinstance(key, ec.EllipticCurvePublicKey):
+                raise InvalidSignature
+            key.verify(self.signature, self.get_payload(), ec.ECDSA(SHA256()))
+        except InvalidSignature:
+            raise EnrolmentError(
+                "the grant was changed after it was signed. Ask the operator for it again."
+            ) from None
+
+
+def load_document(document_type: type[DocumentT], path: Path) -> DocumentT:
+    try:
+        return document_type.model_validate_json(path.read_bytes())
+    except ValidationError as error:
+        raise EnrolmentError(
+            f"{path} is not a valid {document_type.__name__}: {describe_validation_error(error)}"
+        ) from error
+
+
+def save_document(document: Document, path: Path) -> None:
+    write_atomically(path, f"{document.model_dump_json(indent=2)}\n".encode())

@@ -1,0 +1,138 @@
+"""Kits: the directory in which a member keeps its keys, certificates and what its grant held."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Self
+
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from pydantic import ValidationError
+
+from ringvet.consortium.config import describe_validation_error
+from ringvet.consortium.documents import (
+    SEED_CIPHER,
+    SEED_CIPHER_INFO,
+    TLS_CURVE,
+    EnrolmentError,
+    Grant,
+    SigningRequest,
+    load_document,
+    save_document,
+)
+from ringvet.protocol.identity import Identity, Role, verify_certificate
+from ringvet.protocol.records import Charter
+from ringvet.storage.files import create_directory, write_atomically
+from ringvet.transport.credentials import (
+    IDENTITY_FILE,
+    PRIVATE_FILE_MODE,
+    REPLICA_AUTHORITY_FILE,
+    ROOT_FILE,
+    KitError,
+    find_pem_blocks,
+    read_kit_file,
+)
+
+CHARTER_FILE = "charter.json"
+SEED_FILE = "end-layer.seed"
+SEED_BYTES = 32
+
+
+def encode_private_key(key: PrivateKeyTypes) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+@dataclass(frozen=True)
+class PrivateKeys:
+    """The keys behind one signing request. They never leave the member's machine."""
+
+    tls_key: ec.EllipticCurvePrivateKey = field(
+        default_factory=lambda: ec.generate_private_key(TLS_CURVE), repr=False
+    )
+    signing_key: Ed25519PrivateKey = field(default_factory=Ed25519PrivateKey.generate, repr=False)
+    decryption_key: X25519PrivateKey = field(default_factory=X25519PrivateKey.generate, repr=False)
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        blocks = find_pem_blocks(read_kit_file(path, is_private=True), "PRIVATE KEY")
+        try:
+            keys = [serialization.load_pem_private_key(block, password=None) for block in blocks]
+        except ValueError:
+            keys = []
+        match keys:
+            case [
+                ec.EllipticCurvePrivateKey() as tls_key,
+                Ed25519PrivateKey() as signing_key,
+                X25519PrivateKey() as decryption_key,
+            ]:
+                return cls(tls_key, signing_key, decryption_key)
+        raise KitError(f"{path} is damaged. Delete it and make a new request.")
+
+    def save(self, path: Path) -> None:
+        create_directory(path.parent, mode=0o700)
+        keys: list[PrivateKeyTypes] = [self.tls_key, self.signing_key, self.decryption_key]
+        write_atomically(path, b"".join(map(encode_private_key, keys)), PRIVATE_FILE_MODE)
+
+    @property
+    def public_signing_key(self) -> str:
+        return self.signing_key.public_key().public_bytes_raw().hex()
+
+    def create_request(self, name: str, role: Role, address: str | None = None) -> SigningRequest:
+        try:
+            request = SigningRequest(
+                name=name,
+                role=role,
+                address=address,
+                tls_key=self.tls_key.public_key().public_bytes(
+                    serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint
+                ),
+                signing_key=self.public_signing_key,
+                encryption_key=self.decryption_key.public_key().public_bytes_raw().hex(),
+            )
+        except ValidationError as error:
+            raise EnrolmentError(describe_validation_error(error)) from error
+        signature = self.signing_key.sign(request.get_payload())
+        return request.model_copy(update={"signature": signature})
+
+
+def write_kit(directory: Path, keys: PrivateKeys, grant: Grant) -> Identity:
+    """Write the kit that keys and grant form. A crash leaves any earlier kit usable."""
+    grant.verify_signature()
+    identity = verify_certificate(grant.certificate, grant.root_certificate)
+    if identity.public_key != keys.public_signing_key:
+        raise EnrolmentError(
+            f"the grant of {identity.name!r} answers another request than the one pending in "
+            f"{directory}. Install it in the directory in which its request was made."
+        )
+    create_directory(directory, mode=0o700)
+    write_atomically(directory / ROOT_FILE, grant.root_certificate.encode())
+    if grant.encrypted_seed:
+        seed = SEED_CIPHER.decrypt(grant.encrypted_seed, keys.decryption_key, SEED_CIPHER_INFO)
+        write_atomically(directory / SEED_FILE, seed, PRIVATE_FILE_MODE)
+    if grant.charter:
+        save_document(grant.charter, directory / CHARTER_FILE)
+        _, authority_pem = find_pem_blocks(grant.certificate.encode(), "CERTIFICATE")
+        write_atomically(directory / REPLICA_AUTHORITY_FILE, authority_pem)
+    key_pem = encode_private_key(keys.tls_key) + encode_private_key(keys.signing_key)
+    identity_pem = key_pem + grant.certificate.encode()
+    write_atomically(directory / IDENTITY_FILE, identity_pem, PRIVATE_FILE_MODE)
+    return identity
+
+
+def load_charter(kit_directory: Path) -> Charter:
+    path = kit_directory / CHARTER_FILE
+    if not path.exists():
+        raise KitError(f"{path} does not exist. Only the kit of a replica holds the charter.")
+    return load_document(Charter, path)
+
+
+def load_end_layer_seed(kit_directory: Path) -> bytes:
+    path = kit_directory / SEED_FILE
+    seed = read_kit_file(path, is_private=True)
+    if len(seed) != SEED_BYTES:
+        raise KitError(f"{path} has {len(seed)} bytes, not {SEED_BYTES}. Restore it from a backup.")
+    return seed

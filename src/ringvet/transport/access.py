@@ -1,0 +1,125 @@
+"""Role, membership, stream and rate checks for every call that a replica serves."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import Any, TypeAlias
+
+import grpc
+from pydantic import PositiveFloat, PositiveInt
+
+from ringvet.protocol.document import Document
+from ringvet.protocol.identity import Identity, Role, parse_certificate
+
+Context: TypeAlias = "grpc.aio.ServicerContext[Any, Any]"
+
+_ABORT_TIMEOUT_SECONDS = 0.1
+
+
+class PeerLimits(Document):
+    """Limits for each bank, operator and auditor, over all of its connections to one replica."""
+
+    max_stream_count: PositiveInt = 32
+    requests_per_second: PositiveFloat = 200.0
+    burst_request_count: PositiveInt = 1000
+
+
+_DEFAULT_LIMITS = PeerLimits()
+
+
+@dataclass
+class _Peer:
+    token_count: float
+    refill_time: float = field(default_factory=time.monotonic)
+    calls: dict["asyncio.Task[Any]", Context] = field(default_factory=dict)
+
+
+@lru_cache(maxsize=4096)
+def _parse_peer_certificate(pem: bytes) -> Identity:
+    return parse_certificate(pem.decode())
+
+
+def get_peer_identity(context: Context) -> Identity:
+    """Return the identity in the certificate that TLS verified for this call."""
+    (pem,) = context.auth_context()["x509_pem_cert"]
+    return _parse_peer_certificate(pem)
+
+
+def _describe_non_member(identity: Identity) -> str:
+    return (
+        f"{identity.role} {identity.name!r} is not an active member with this certificate: it is "
+        "not admitted yet, suspended or removed, or its key was rotated. Ask the operator."
+    )
+
+
+class AccessControl:
+    """Guards the handlers of one server. Replicas are trusted, so no limit applies to them."""
+
+    def __init__(
+        self, is_member: Callable[[Identity], bool], limits: PeerLimits = _DEFAULT_LIMITS
+    ) -> None:
+        self._is_member = is_member
+        self._limits = limits
+        self._peers: dict[Identity, _Peer] = {}
+        self._closing_tasks: set[asyncio.Task[None]] = set()
+
+    @asynccontextmanager
+    async def authorize(self, context: Context, *roles: Role) -> AsyncIterator[Identity]:
+        """Yield the caller's identity, or abort the call. Wrap the whole body of each handler."""
+        identity = get_peer_identity(context)
+        if identity.role not in roles:
+            await context.abort(
+                grpc.StatusCode.PERMISSION_DENIED,
+                f"{identity.name!r} has the role {identity.role}; "
+                f"this call requires {' or '.join(roles)}",
+            )
+        if not self._is_member(identity):
+            await context.abort(grpc.StatusCode.PERMISSION_DENIED, _describe_non_member(identity))
+        peer = self._peers.setdefault(identity, _Peer(self._limits.burst_request_count))
+        if identity.role is not Role.REPLICA and len(peer.calls) >= self._limits.max_stream_count:
+            await context.abort(
+                grpc.StatusCode.RESOURCE_EXHAUSTED,
+                f"{identity.name!r} exceeds max_stream_count = {self._limits.max_stream_count}",
+            )
+        await self.count_request(context, identity)
+        task = asyncio.current_task()
+        assert task is not None
+        peer.calls[task] = context
+        try:
+            yield identity
+        finally:
+            peer.calls.pop(task, None)
+
+    async def count_request(self, context: Context, identity: Identity) -> None:
+        """Abort the call if identity exceeds its rate. Call for each unsolicited stream message."""
+        if identity.role is Role.REPLICA:
+            return
+        peer, limits, now = self._peers[identity], self._limits, time.monotonic()
+        refill_count = (now - peer.refill_time) * limits.requests_per_second
+        peer.token_count = min(limits.burst_request_count, peer.token_count + refill_count)
+        peer.refill_time = now
+        if peer.token_count < 1:
+            await context.abort(
+                grpc.StatusCode.RESOURCE_EXHAUSTED,
+                f"{identity.name!r} exceeds requests_per_second = {limits.requests_per_second:g}",
+            )
+        peer.token_count -= 1
+
+    def close_revoked_calls(self) -> None:
+        """End the open calls of peers that are no longer members. Call when membership changes."""
+        for identity, peer in self._peers.items():
+            while peer.calls and not self._is_member(identity):
+                task = asyncio.create_task(_close_call(identity, *peer.calls.popitem()))
+                self._closing_tasks.add(task)
+                task.add_done_callback(self._closing_tasks.discard)
+
+
+async def _close_call(identity: Identity, handler: "asyncio.Task[Any]", context: Context) -> None:
+    # A peer that has stopped reading blocks the status message, but not the cancellation.
+    with suppress(grpc.aio.BaseError, TimeoutError):
+        async with asyncio.timeout(_ABORT_TIMEOUT_SECONDS):
+            await context.abort(grpc.StatusCode.PERMISSION_DENIED, _describe_non_member(identity))
+    handler.cancel()

@@ -1,0 +1,85 @@
+"""A member's private keys and certificates, as stored in its kit directory."""
+
+import re
+import stat
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Self
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from ringvet.errors import RingvetError
+from ringvet.protocol.identity import Identity, InvalidCertificateError, verify_certificate
+
+# One file holds the TLS key, the signing key and the certificate chain, in that order, so that a
+# single rename rotates all three. etcd reads the first key and every certificate from it.
+IDENTITY_FILE = "identity.pem"
+ROOT_FILE = "root.pem"
+REPLICA_AUTHORITY_FILE = "replica-authority.pem"
+PRIVATE_FILE_MODE = 0o600
+
+
+class KitError(RingvetError):
+    """A kit is missing, incomplete or readable by other users."""
+
+
+def read_kit_file(path: Path, *, is_private: bool = False) -> bytes:
+    """Return the content of path. A private file must be inaccessible to other users."""
+    try:
+        mode = stat.S_IMODE(path.stat().st_mode)
+    except FileNotFoundError:
+        raise KitError(
+            f"{path} does not exist. Check kit_directory, or run `ringvet enrol install`."
+        ) from None
+    if is_private and mode & (stat.S_IRWXG | stat.S_IRWXO):
+        raise KitError(f"{path} is open to other users (mode {mode:o}). Run `chmod 600 {path}`.")
+    return path.read_bytes()
+
+
+def find_pem_blocks(data: bytes, label: str) -> list[bytes]:
+    pattern = f"-----BEGIN {label}-----.+?-----END {label}-----\n"
+    return re.findall(pattern.encode(), data, re.DOTALL)
+
+
+@dataclass(frozen=True)
+class Credentials:
+    directory: Path
+    identity: Identity
+    certificate_pem: str
+    """The member's certificate, followed for a replica by the replica authority's."""
+    root_pem: str
+    tls_key_pem: bytes = field(repr=False)
+    signing_key: Ed25519PrivateKey = field(repr=False)
+
+    @classmethod
+    def load(cls, directory: Path) -> Self:
+        path = directory / IDENTITY_FILE
+        data = read_kit_file(path, is_private=True)
+        root_pem = read_kit_file(directory / ROOT_FILE).decode(errors="replace")
+        try:
+            certificate_pem = b"".join(find_pem_blocks(data, "CERTIFICATE")).decode()
+            identity = verify_certificate(certificate_pem, root_pem)
+            tls_key_pem, signing_key_pem = find_pem_blocks(data, "PRIVATE KEY")
+            signing_key = load_pem_private_key(signing_key_pem, password=None)
+        except (InvalidCertificateError, ValueError) as error:
+            raise KitError(f"{path} is damaged or does not match {ROOT_FILE}: {error}") from error
+        if (
+            not isinstance(signing_key, Ed25519PrivateKey)
+            or signing_key.public_key().public_bytes_raw().hex() != identity.public_key
+        ):
+            raise KitError(f"{path}: the signing key does not match the certificate")
+        return cls(directory, identity, certificate_pem, root_pem, tls_key_pem, signing_key)
+
+    @property
+    def identity_path(self) -> Path:
+        """The file that etcd takes as both its certificate file and its key file."""
+        return self.directory / IDENTITY_FILE
+
+    @property
+    def replica_authority_path(self) -> Path:
+        """The only authority that etcd trusts, so that it admits replicas and nobody else."""
+        return self.directory / REPLICA_AUTHORITY_FILE
+
+    def sign(self, data: bytes) -> bytes:
+        return self.signing_key.sign(data)
