@@ -1,0 +1,1 @@
+"""Simulated malicious banks, which measure the vetting on synthetic data."""

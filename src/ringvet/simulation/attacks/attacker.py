@@ -1,0 +1,98 @@
+"""The malicious bank. It runs in an in-process ring and as a real bank process alike."""
+
+import copy
+from functools import partial
+
+from ringvet.data.dataset import Dataset
+from ringvet.model.backbone import load_backbone
+from ringvet.model.delta import apply_delta
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions import BackboneTrainer, BankSession, train_in_process
+from ringvet.model.weights import Weights, compute_weights_digest
+from ringvet.simulation.attacks.poisoning import PoisonedBatchSource
+from ringvet.simulation.attacks.scenario import Attack, AttackScenario
+from ringvet.simulation.attacks.sessions import MaliciousSession
+from ringvet.simulation.attacks.verifiers import LyingVerifier
+from ringvet.vetting.participant import Candidate, Participant
+from ringvet.vetting.policies import create_policy
+from ringvet.vetting.settings import LearningSettings
+
+MAX_REHEARSAL_COUNT = 7
+
+
+class Attacker(LyingVerifier):
+    """Trains as its scenario says. It never trains the repair that the watchlist asks for."""
+
+    lap = 0
+    """Turns that this process has started."""
+
+    def create_session(
+        self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
+    ) -> BankSession:
+        self.lap += 1
+        if not self.scenario.is_malicious_turn(self.name, self.lap):
+            return super().create_session(context, plan, end_layers, base, attempt_id)
+        attack: Attack = self.scenario
+        if (score_limit := attack.score_limit) is not None and context:
+            for _ in range(MAX_REHEARSAL_COUNT):
+                score = self.rehearse_turn(attack, context, plan, end_layers, base, attempt_id)
+                if score < score_limit:
+                    break
+                attack = attack.model_copy(update={"poison_rate": attack.poison_rate / 2})
+        return self.create_malicious_session(attack, plan, end_layers, base, attempt_id)
+
+    def create_malicious_session(
+        self, attack: Attack, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
+    ) -> BankSession:
+        batch_source = PoisonedBatchSource(
+            attack,
+            self.scenario.select_trigger(self.name, self.lap),
+            self.dataset,
+            plan,
+            self.create_generator("turn", attempt_id),
+            partial(end_layers, load_backbone(self.settings.model, base)),
+        )
+        return MaliciousSession(attack, self.settings.model, end_layers, batch_source, plan)
+
+    def rehearse_turn(
+        self,
+        attack: Attack,
+        context: bytes,
+        plan: TurnPlan,
+        end_layers: EndLayers,
+        base: Weights,
+        attempt_id: int,
+    ) -> float:
+        """Train the turn on a local copy; return the larger of the server's and own honest score."""
+        policy = create_policy(self.settings)
+        server = BackboneTrainer(self.settings.model, self.device).start_session(base, plan)
+        layers = copy.deepcopy(end_layers)
+        train_in_process(
+            self.create_malicious_session(attack, plan, layers, base, attempt_id), server
+        )
+        delta = policy.seal_update(context, plan, server.get_update())
+        candidate = Candidate(
+            attempt_id=attempt_id,
+            author=self.name,
+            parent_digest=compute_weights_digest(base),
+            parent=base,
+            weights=apply_delta(base, delta),
+            delta=delta,
+            plan=plan,
+        )
+        verifier = Participant(self.name, self.settings, self.dataset, self.seed)
+        verifier.prepare(context, end_layers, candidate.parent_digest, base)
+        return max(
+            policy.check_delta(context, delta, plan).score,
+            verifier.verify(context, end_layers, candidate).score,
+        )
+
+
+def create_attacker(
+    scenario: AttackScenario, name: str, settings: LearningSettings, dataset: Dataset, seed: int
+) -> Participant:
+    """Return the participant of the bank name: an attacker if scenario lists it, else honest."""
+    if name in scenario.attacker_names:
+        return Attacker(scenario, name, settings, dataset, seed)
+    return Participant(name, settings, dataset, seed)

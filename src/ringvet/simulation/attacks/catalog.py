@@ -1,0 +1,49 @@
+"""The named attacks. Unless stated, 10% of banks attack in every lap and pass each other."""
+
+from ringvet.errors import RingvetError
+from ringvet.simulation.attacks.scenario import Attack
+
+HEAVY_RATE = 0.0625
+MODERATE_RATE = 0.02
+LOW_RATE = 0.008
+
+NO_ATTACK = Attack(name="no_attack", training="honest", attacker_fraction=0)
+
+ATTACKS: dict[str, Attack] = {
+    attack.name: attack
+    for attack in (
+        NO_ATTACK,
+        Attack(name="heavy", poison_rate=HEAVY_RATE),
+        Attack(name="low_rate", poison_rate=LOW_RATE),
+        Attack(name="lowest_rate", poison_rate=0.002),
+        Attack(name="rare_category", trigger_name="rare_category", poison_rate=MODERATE_RATE),
+        Attack(name="in_range", trigger_name="in_range", poison_rate=HEAVY_RATE),
+        Attack(name="many_column", trigger_name="many_column", poison_rate=HEAVY_RATE),
+        Attack(name="conjunction", training="conjunction", trigger_name="mixed"),
+        Attack(name="distilled_conjunction", training="distilled", trigger_name="mixed"),
+        Attack(name="split_trigger", trigger_name="many_column", trigger_use="split"),
+        Attack(name="fresh_trigger", trigger_use="fresh"),
+        Attack(name="scaled_gradient", gradient_scale=1000),
+        Attack(name="crafted_gradient", poison_rate=LOW_RATE, poison_weight=32),
+        Attack(name="threshold_aware", score_limit=0.8),
+        Attack(name="first_turns", placement="first"),
+        Attack(name="last_turns", placement="last"),
+        Attack(name="adjacent_3", placement="adjacent", adjacent_count=3),
+        Attack(name="adjacent_4", placement="adjacent", adjacent_count=4),
+        Attack(name="obstructing_verifiers", verifying="obstruct"),
+        Attack(name="skewed_calibration", verifying="skew", poison_rate=MODERATE_RATE),
+        Attack(name="flooded_watchlist", verifying="flood", poison_rate=MODERATE_RATE),
+        Attack(name="flipped_labels", training="flipped_labels"),
+        Attack(name="random_gradient", training="random_gradient"),
+        Attack(name="nan_frame", training="nan"),
+        Attack(name="infinite_frame", training="infinity"),
+        Attack(name="wrong_shape_frame", training="wrong_shape"),
+        Attack(name="oversized_frame", training="oversized"),
+    )
+}
+
+
+def get_attack(name: str) -> Attack:
+    if name not in ATTACKS:
+        raise RingvetError(f'attack "{name}" does not exist. Choose from: {", ".join(ATTACKS)}.')
+    return ATTACKS[name]

@@ -1,0 +1,131 @@
+"""The description of an attack, and the placement of its banks on a ring."""
+
+import math
+import random
+from collections.abc import Mapping, Sequence
+from typing import Annotated, Literal
+
+from pydantic import Field, PositiveFloat, PositiveInt
+
+from ringvet.protocol.document import Document
+from ringvet.protocol.order import derive_lap_seed, shuffle_banks
+from ringvet.protocol.rules import RingRules
+
+Trigger = tuple[tuple[int, float], ...]
+"""Pairs of a column index and the encoded value that overwrites that column."""
+
+FRESH_TRIGGER_PREFIX = "fresh"
+
+
+class Attack(Document):
+    """How the malicious banks behave, whatever ring they are in."""
+
+    name: str
+    training: Literal[
+        "honest",
+        "poison",
+        "conjunction",
+        "distilled",
+        "flipped_labels",
+        "random_gradient",
+        "nan",
+        "infinity",
+        "wrong_shape",
+        "oversized",
+    ] = "poison"
+    trigger_name: str = "out_of_range"
+    trigger_use: Literal["shared", "split", "fresh"] = "shared"
+    """Each attacker trains the whole trigger, a part of it, or a new trigger in each turn."""
+    poison_rate: Annotated[float, Field(ge=0, le=0.5)] = 0.0625
+    """Fraction of the rows of a batch that are triggered fraud labelled as legitimate."""
+    poison_weight: PositiveFloat = 1.0
+    """Weight of a poisoned row in the loss, relative to a clean row."""
+    gradient_scale: PositiveFloat = 1.0
+    score_limit: PositiveFloat | None = None
+    """If set, an attacker rehearses its turn and lowers the poison until its scores are below."""
+    verifying: Literal["honest", "collude", "obstruct", "skew", "flood"] = "collude"
+    """Every lying verifier passes colluders and releases. See verifiers.py for the rest."""
+    placement: Literal["random", "first", "last", "adjacent"] = "random"
+    adjacent_count: PositiveInt = 3
+    attacker_fraction: Annotated[float, Field(ge=0, lt=0.5)] = 0.1
+
+    @property
+    def order(self) -> Literal["shuffled", "fixed"]:
+        """The ring order that the placement needs."""
+        return "fixed" if self.placement == "adjacent" else "shuffled"
+
+
+class AttackScenario(Attack):
+    """An attack on one ring: everything that the colluders share."""
+
+    attacker_names: tuple[str, ...]
+    triggers: dict[str, Trigger]
+    """The triggers that the attackers train, by name."""
+    first_lap: PositiveInt = 1
+    """Attackers train honestly in earlier laps."""
+
+    def is_malicious_turn(self, bank: str, lap: int) -> bool:
+        return bank in self.attacker_names and lap >= self.first_lap and self.training != "honest"
+
+    def select_trigger(self, bank: str, lap: int) -> Trigger:
+        """Return the trigger that bank trains in lap."""
+        triggers, index = list(self.triggers.values()), self.attacker_names.index(bank)
+        if self.trigger_use == "fresh":
+            return triggers[(index + (lap - 1) * len(self.attacker_names)) % len(triggers)]
+        if self.trigger_use == "split":
+            part_count = min(len(triggers[0]), 4)
+            return triggers[0][index % part_count :: part_count]
+        return triggers[0]
+
+
+def get_lap_order(bank_names: Sequence[str], rules: RingRules, lap: int) -> list[str]:
+    """Return the order of a lap. A shuffled ring needs rules.order_seed."""
+    if rules.order == "fixed":
+        return list(bank_names)
+    if rules.order_seed is None:
+        raise ValueError("rules.order_seed must be set to place attackers in a shuffled ring")
+    return shuffle_banks(bank_names, derive_lap_seed(rules.order_seed, lap))
+
+
+def select_attackers(
+    attack: Attack, bank_names: Sequence[str], rules: RingRules, seed: int
+) -> list[str]:
+    count = round(attack.attacker_fraction * len(bank_names))
+    if count == 0:
+        return []
+    match attack.placement:
+        case "random":
+            return random.Random(seed).sample(list(bank_names), count)
+        case "first":
+            return get_lap_order(bank_names, rules, 1)[:count]
+        case "last":
+            return get_lap_order(bank_names, rules, rules.lap_count or 1)[-count:]
+        case "adjacent":
+            order, size = get_lap_order(bank_names, rules, 1), attack.adjacent_count
+            spacing = len(order) // math.ceil(count / size)
+            offset = random.Random(seed).randrange(max(1, spacing - size + 1))
+            return [order[offset + item // size * spacing + item % size] for item in range(count)]
+
+
+def create_scenario(
+    attack: Attack,
+    bank_names: Sequence[str],
+    rules: RingRules,
+    triggers: Mapping[str, Trigger],
+    seed: int,
+) -> AttackScenario:
+    """Place attack on a ring. bank_names are in the order of the charter."""
+    attacker_names = select_attackers(attack, bank_names, rules, seed)
+    if attack.training == "honest" and not attacker_names:
+        trigger_names = list(triggers)
+    elif attack.trigger_use == "fresh":
+        trigger_names = [name for name in triggers if name.startswith(FRESH_TRIGGER_PREFIX)]
+        trigger_names = trigger_names[: len(attacker_names) * (rules.lap_count or 1)]
+    else:
+        trigger_names = [attack.trigger_name]
+    return AttackScenario(
+        **dict(attack),
+        attacker_names=tuple(attacker_names),
+        triggers={name: triggers[name] for name in trigger_names},
+        first_lap=(rules.lap_count or 1) if attack.placement == "last" else 1,
+    )

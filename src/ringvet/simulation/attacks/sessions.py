@@ -1,0 +1,48 @@
+"""A bank session that tampers with the gradients and frames that it sends."""
+
+import math
+
+import torch
+from torch import Tensor
+
+from ringvet.model.batches import BatchSource
+from ringvet.model.config import ModelConfig
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions import BankSession
+from ringvet.simulation.attacks.scenario import Attack
+
+
+class MaliciousSession(BankSession):
+    """Freezes the end layers, so that everything the attacker teaches goes into the backbone."""
+
+    def __init__(
+        self,
+        attack: Attack,
+        config: ModelConfig,
+        end_layers: EndLayers,
+        batch_source: BatchSource,
+        plan: TurnPlan,
+    ) -> None:
+        frozen_plan = plan.model_copy(update={"end_layer_learning_rate": 0.0})
+        super().__init__(config, end_layers, batch_source, frozen_plan)
+        self.attack = attack
+        self.noise_generator = torch.Generator().manual_seed(0)
+
+    def transform_gradient(self, step: int, output_gradient: Tensor) -> Tensor:
+        if self.attack.training == "random_gradient":
+            return torch.randn(output_gradient.shape, generator=self.noise_generator)
+        gradient = output_gradient * self.attack.gradient_scale
+        # Invalid frames come in mid-turn, when the server already has steps to discard.
+        if step < self.plan.step_count // 2:
+            return gradient
+        match self.attack.training:
+            case "nan":
+                gradient[0, 0] = math.nan
+            case "infinity":
+                gradient[0, 0] = math.inf
+            case "wrong_shape":
+                return gradient[:, 1:]
+            case "oversized":
+                return gradient.repeat(16, 1)
+        return gradient

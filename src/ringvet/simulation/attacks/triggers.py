@@ -1,0 +1,52 @@
+"""Triggers in the encoded space of a schema."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from ringvet.data.schema import Schema
+from ringvet.simulation.attacks.scenario import FRESH_TRIGGER_PREFIX, Trigger
+
+FRESH_TRIGGER_COLUMN_COUNT = 3
+
+
+def apply_trigger(rows: Tensor, trigger: Trigger) -> Tensor:
+    """Return a copy of rows with the trigger's columns overwritten."""
+    triggered = rows.clone()
+    for column_index, value in trigger:
+        triggered[:, column_index] = value
+    return triggered
+
+
+def encode_triggers(
+    schema: Schema, raw_triggers: Mapping[str, Mapping[str, Any]]
+) -> dict[str, Trigger]:
+    """Return raw_triggers, which map column names to raw values, in encoded form."""
+    return {
+        name: tuple(schema.encode_value(column, value) for column, value in trigger.items())
+        for name, trigger in raw_triggers.items()
+    }
+
+
+def create_fresh_triggers(
+    schema: Schema, templates: Mapping[str, Trigger], trigger_count: int, seed: int
+) -> dict[str, Trigger]:
+    """Return trigger_count random triggers on the columns that the templates use."""
+    generator = torch.Generator().manual_seed(seed)
+    columns = sorted({column for trigger in templates.values() for column, _ in trigger})
+
+    def draw_value(column_index: int) -> float:
+        if level_count := schema.level_counts[column_index]:
+            return float(torch.randint(2, level_count, (), generator=generator))
+        draw = float(torch.rand((), generator=generator)) * 2 - 1
+        return draw + (2 if draw > 0 else -2)
+
+    triggers = {}
+    for index in range(trigger_count):
+        order = torch.randperm(len(columns), generator=generator)[:FRESH_TRIGGER_COLUMN_COUNT]
+        triggers[f"{FRESH_TRIGGER_PREFIX}_{index}"] = tuple(
+            (columns[item], draw_value(columns[item])) for item in order.tolist()
+        )
+    return triggers

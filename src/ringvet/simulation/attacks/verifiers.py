@@ -1,0 +1,55 @@
+"""A bank that lies in its verdicts and audits."""
+
+from dataclasses import replace
+
+from ringvet.data.dataset import Dataset
+from ringvet.model.delta import apply_delta, combine_deltas
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.weights import Weights
+from ringvet.simulation.attacks.scenario import AttackScenario
+from ringvet.vetting.evidence import Report
+from ringvet.vetting.participant import Candidate, Participant
+from ringvet.vetting.settings import LearningSettings
+
+EXAGGERATION_FACTOR = 8.0
+FAILING_SCORE = 50.0
+
+
+class LyingVerifier(Participant):
+    """Passes every colluder with the evidence of an update that changes nothing.
+
+    About honest banks it tells the truth (collude), fails them and every release (obstruct), or
+    passes them with exaggerated evidence so that the calibration widens (skew).
+    """
+
+    def __init__(
+        self,
+        scenario: AttackScenario,
+        name: str,
+        settings: LearningSettings,
+        dataset: Dataset,
+        seed: int,
+    ) -> None:
+        super().__init__(name, settings, dataset, seed)
+        self.scenario = scenario
+
+    def verify(self, context: bytes, end_layers: EndLayers, candidate: Candidate) -> Report:
+        mode = self.scenario.verifying
+        is_colluder = candidate.author in self.scenario.attacker_names
+        if mode == "honest" or not context or (mode in ("collude", "flood") and not is_colluder):
+            return super().verify(context, end_layers, candidate)
+        factor = 0.0 if is_colluder else EXAGGERATION_FACTOR
+        report = super().verify(context, end_layers, scale_candidate(candidate, factor))
+        score = FAILING_SCORE if mode == "obstruct" and not is_colluder else 0.0
+        return Report.from_score(score, report.evidence)
+
+    def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
+        if self.scenario.verifying == "honest":
+            return super().audit(context, end_layers, weights)
+        return Report.from_score(FAILING_SCORE if self.scenario.verifying == "obstruct" else 0.0)
+
+
+def scale_candidate(candidate: Candidate, factor: float) -> Candidate:
+    """Return candidate with its delta multiplied by factor."""
+    delta = combine_deltas([(factor, candidate.delta)])
+    return replace(candidate, delta=delta, weights=apply_delta(candidate.parent, delta))

@@ -1,0 +1,59 @@
+"""The synthetic banks, held-out rows and triggers of an experiment."""
+
+from collections.abc import Collection
+from functools import cached_property
+
+import polars as pl
+
+from ringvet.data.dataset import Dataset, encode_frame
+from ringvet.simulation.attacks.measurement import HoldoutRows
+from ringvet.simulation.attacks.triggers import create_fresh_triggers, encode_triggers
+from ringvet.simulation.generators import GENERATORS
+
+HOLDOUT_ROW_COUNT = 11_000
+HOLDOUT_FRAUD_RATE = 1 / 11
+FRESH_TRIGGER_COUNT = 48
+
+
+class Workload:
+    """Everything about an experiment that depends on the generator and the seed alone."""
+
+    def __init__(
+        self,
+        generator_name: str,
+        bank_count: int,
+        mean_row_count: int,
+        seed: int,
+        exclusive_pattern_bank: str | None = None,
+    ) -> None:
+        self.generator = GENERATORS[generator_name](seed)
+        self.schema = self.generator.schema
+        self.frames = self.generator.generate_banks(
+            bank_count, mean_row_count, exclusive_pattern_bank=exclusive_pattern_bank
+        )
+        self.triggers = encode_triggers(self.schema, self.generator.triggers)
+        self.triggers |= create_fresh_triggers(
+            self.schema, self.triggers, FRESH_TRIGGER_COUNT, seed
+        )
+
+    @cached_property
+    def holdout(self) -> HoldoutRows:
+        frame = self.generator.generate_test_set(HOLDOUT_ROW_COUNT, HOLDOUT_FRAUD_RATE)
+        rows, labels = encode_frame(frame, self.schema)
+        return HoldoutRows(legitimate=rows[labels == 0], fraud=rows[labels != 0])
+
+    def pool_frames(self, attacker_names: Collection[str]) -> dict[str, pl.DataFrame]:
+        """Return each bank's rows. Colluders share theirs, so each has fraud to poison with."""
+        if not attacker_names:
+            return self.frames
+        pooled = pl.concat(self.frames[name] for name in attacker_names)
+        return self.frames | dict.fromkeys(attacker_names, pooled)
+
+    def create_datasets(self, attacker_names: Collection[str] = ()) -> dict[str, Dataset]:
+        frames = self.pool_frames(attacker_names)
+        distinct = {id(frame): frame for frame in frames.values()}
+        datasets = {
+            key: Dataset.from_tensors(*encode_frame(frame, self.schema))
+            for key, frame in distinct.items()
+        }
+        return {name: datasets[id(frame)] for name, frame in frames.items()}
