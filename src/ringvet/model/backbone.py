@@ -30,7 +30,7 @@ class Backbone(nn.Module):
         self.vector = vector
         self.layers = create_empty_backbone(config)
         placeholders = list(self.layers.parameters())
-        views = vector.split([placeholder.numel() for placeholder in placeholders])
+        views = vector.split_with_sizes([placeholder.numel() for placeholder in placeholders])
         # .data gives each view its own version counter, so that the optimizer may update vector
         # while the graphs of pipelined steps are still open.
         parameters = {

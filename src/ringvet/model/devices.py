@@ -31,7 +31,7 @@ def parse_device(name: str | torch.device) -> torch.device:
 def has_native_bfloat16(device: torch.device) -> bool:
     """Return whether device has bfloat16 matrix instructions. Emulation is slower than float32."""
     if device.type == "cuda":
-        return torch.cuda.is_bf16_supported(including_emulation=False)
+        return bool(torch.cuda.is_bf16_supported(including_emulation=False))
     capabilities = torch.cpu.get_capabilities()
     return any(capabilities.get(name) for name in ("avx512_bf16", "amx_bf16"))
 

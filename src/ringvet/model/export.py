@@ -53,7 +53,7 @@ class ScoringModel:
     @torch.no_grad()
     def compute_logits(self, rows: Tensor) -> Tensor:
         """Return the fraud logit of each encoded row."""
-        batches = rows.split(_BATCH_ROW_COUNT)
+        batches = torch.split(rows, _BATCH_ROW_COUNT)
         return torch.cat([self.end_layers(self.backbone, batch) for batch in batches])
 
     def compute_scores(self, rows: Tensor) -> Tensor:

@@ -3,6 +3,7 @@
 from torch import Tensor, nn
 
 from ringvet.model.config import ModelConfig
+from ringvet.model.linear import Linear
 
 
 def create_normalization(width: int) -> nn.Module:
@@ -17,9 +18,9 @@ class ResidualBlock(nn.Module):
         super().__init__()
         self.layers = nn.Sequential(
             create_normalization(width),
-            nn.Linear(width, hidden_width),
+            Linear(width, hidden_width),
             nn.GELU(),
-            nn.Linear(hidden_width, width),
+            Linear(hidden_width, width),
         )
 
     def forward(self, inputs: Tensor) -> Tensor:
@@ -29,7 +30,7 @@ class ResidualBlock(nn.Module):
 
 def create_head(config: ModelConfig, feature_count: int) -> nn.Module:
     """Return a module from feature_count values per row to config.input_width."""
-    head = nn.Linear(feature_count, config.input_width)
+    head = Linear(feature_count, config.input_width)
     nn.init.orthogonal_(head.weight)
     return head
 
@@ -37,13 +38,13 @@ def create_head(config: ModelConfig, feature_count: int) -> nn.Module:
 def create_backbone(config: ModelConfig) -> nn.Module:
     """Return a module from config.input_width values per row to config.output_width."""
     return nn.Sequential(
-        nn.Linear(config.input_width, config.width),
+        Linear(config.input_width, config.width),
         *(ResidualBlock(config.width, config.hidden_width) for _ in range(config.block_count)),
         create_normalization(config.width),
-        nn.Linear(config.width, config.output_width),
+        Linear(config.width, config.output_width),
     )
 
 
 def create_tail(config: ModelConfig) -> nn.Module:
     """Return a module from config.output_width values per row to one fraud logit."""
-    return nn.Linear(config.output_width, 1)
+    return Linear(config.output_width, 1)

@@ -39,7 +39,7 @@ class BackboneTrainer:
         self._optimizer = Adam([self.master_weights])
         self._gradient = torch.zeros_like(self.master_weights)
         sizes = [parameter.numel() for parameter in self._parameters]
-        self._gradient_views = self._gradient.split(sizes)
+        self._gradient_views = self._gradient.split_with_sizes(sizes)
 
     def start_session(self, base: Weights, plan: TurnPlan) -> "ServerSession":
         """Start a turn from base with a fresh optimizer. Any earlier session becomes invalid."""

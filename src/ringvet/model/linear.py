@@ -1,0 +1,58 @@
+"""A linear layer that multiplies float32 matrices with oneDNN on the CPU.
+
+PyTorch sends them to MKL, which does not use AVX-512 on AMD processors. oneDNN is 2.5 times
+as fast there (journal/backbone-speed.md).
+"""
+
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+# Below this many multiplications, oneDNN's call overhead exceeds its gain.
+_MIN_MULTIPLICATION_COUNT = 2_000_000
+_HAS_ONEDNN = hasattr(torch.ops.mkldnn, "_linear_pointwise")
+
+
+def _prefers_onednn(inputs: Tensor, weight: Tensor) -> bool:
+    return (
+        _HAS_ONEDNN
+        and inputs.is_cpu
+        and inputs.dtype == torch.float32
+        and inputs.numel() * len(weight) >= _MIN_MULTIPLICATION_COUNT
+    )
+
+
+class _OneDnnLinear(torch.autograd.Function):
+    @staticmethod
+    def forward(context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Any:
+        context.save_for_backward(inputs, weight)
+        return torch.ops.mkldnn._linear_pointwise.default(inputs, weight, bias, "none", [], "")
+
+    @staticmethod
+    def backward(context: Any, *output_gradients: Tensor) -> tuple[Tensor | None, ...]:
+        inputs, weight = context.saved_tensors
+        needs_inputs, needs_weight, needs_bias = context.needs_input_grad
+        gradient = output_gradients[0].contiguous()
+        return (
+            apply_linear(gradient, weight.T) if needs_inputs else None,
+            apply_linear(gradient.T, inputs.T) if needs_weight else None,
+            gradient.sum(0) if needs_bias else None,
+        )
+
+
+def apply_linear(inputs: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
+    """Return inputs @ weight.T + bias through the fastest available library."""
+    if not _prefers_onednn(inputs, weight):
+        return nn.functional.linear(inputs, weight, bias)
+    if inputs.dim() != 2:
+        return apply_linear(inputs.flatten(0, -2), weight, bias).view(*inputs.shape[:-1], -1)
+    outputs: Tensor = _OneDnnLinear.apply(inputs, weight, bias)  # type: ignore[no-untyped-call]
+    return outputs
+
+
+class Linear(nn.Linear):
+    """A drop-in replacement for torch.nn.Linear."""
+
+    def forward(self, input: Tensor) -> Tensor:
+        return apply_linear(input, self.weight, self.bias)
