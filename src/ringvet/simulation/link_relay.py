@@ -1,16 +1,12 @@
-"""The TCP relay that runs inside a link emulator process. See links.py for the interface."""
+"""Delay, bandwidth and blocking for relayed TCP connections. See links.py for the interface."""
 
 import asyncio
-import json
-import sys
 import time
-from collections import defaultdict, deque
+from collections import deque
 from dataclasses import dataclass
-from typing import Any, cast
+from socket import socket
+from typing import cast
 
-import uvloop
-
-LOOPBACK_HOST = "127.0.0.1"
 MIN_READ_BYTES = 1500
 MAX_READ_BYTES = 256 * 1024
 # One read takes about this long on the wire, so connections that share a link interleave finely.
@@ -78,7 +74,6 @@ class Endpoint(asyncio.BufferedProtocol):
     def __init__(self, direction: Direction, read_buffer: memoryview) -> None:
         self.transport: asyncio.Transport | None = None
         self.is_writable = True
-        self._is_closed = False
         self._direction = direction
         self._read_buffer = read_buffer
         self._chunks: deque[tuple[float, bytes]] = deque()  # an empty chunk closes the connection
@@ -92,8 +87,7 @@ class Endpoint(asyncio.BufferedProtocol):
         self.peer.forward_chunks()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.is_writable = self._is_closed = True
-        self._direction.endpoints.add(self)
+        self.is_writable = True
         self._enqueue_chunk(b"")
         self.peer.forward_chunks()
 
@@ -143,7 +137,7 @@ class Endpoint(asyncio.BufferedProtocol):
     def write_chunk(self, chunk: bytes) -> bool:
         """Send chunk on this socket. Return False if the socket is still connecting."""
         if self.transport is None:
-            return self._is_closed
+            return False
         if not chunk:
             self.transport.close()
         elif not self.transport.is_closing():
@@ -167,52 +161,17 @@ class Endpoint(asyncio.BufferedProtocol):
 
 
 class Link:
-    """Two directions and the listening sockets whose connections share them."""
+    """Two directions that all connections of the link share."""
 
     def __init__(self) -> None:
         self.upstream = Direction()
         self.downstream = Direction()
         self._read_buffer = memoryview(bytearray(MAX_READ_BYTES))
-        self._connect_tasks: set[asyncio.Task[None]] = set()
 
-    async def add_route(self, target_port: int) -> int:
-        server = await asyncio.get_running_loop().create_server(
-            lambda: self._accept_connection(target_port), LOOPBACK_HOST, 0
-        )
-        return int(server.sockets[0].getsockname()[1])
-
-    async def set_conditions(self, **fields: Any) -> None:
-        conditions = LinkConditions(**fields)
-        self.upstream.apply_conditions(conditions, conditions.block_upstream)
-        self.downstream.apply_conditions(conditions, conditions.block_downstream)
-
-    async def get_byte_counts(self) -> tuple[int, int]:
-        return self.upstream.byte_count, self.downstream.byte_count
-
-    def _accept_connection(self, target_port: int) -> Endpoint:
+    async def relay_connection(self, client_socket: socket, target_socket: socket) -> None:
+        loop = asyncio.get_running_loop()
         client = Endpoint(self.upstream, self._read_buffer)
         target = Endpoint(self.downstream, self._read_buffer)
         client.peer, target.peer = target, client
-        task = asyncio.create_task(self._connect_target(target, target_port))
-        self._connect_tasks.add(task)
-        task.add_done_callback(self._connect_tasks.discard)
-        return client
-
-    async def _connect_target(self, target: Endpoint, port: int) -> None:
-        try:
-            await asyncio.get_running_loop().create_connection(lambda: target, LOOPBACK_HOST, port)
-        except OSError as error:
-            target.connection_lost(error)
-
-
-async def serve_commands() -> None:
-    """Answer JSON commands [link name, method name, arguments] from stdin until it closes."""
-    links: defaultdict[str, Link] = defaultdict(Link)
-    while line := await asyncio.to_thread(sys.stdin.readline):
-        link_name, method_name, arguments = json.loads(line)
-        result = await getattr(links[link_name], method_name)(**arguments)
-        print(json.dumps(result), flush=True)
-
-
-if __name__ == "__main__":
-    uvloop.run(serve_commands())
+        await loop.create_connection(lambda: target, sock=target_socket)
+        await loop.create_connection(lambda: client, sock=client_socket)

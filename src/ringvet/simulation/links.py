@@ -12,8 +12,9 @@ from dataclasses import asdict
 from typing import Any, Self
 
 from ringvet.errors import RingvetError
-from ringvet.simulation import link_relay
-from ringvet.simulation.link_relay import LOOPBACK_HOST, LinkConditions
+from ringvet.simulation import link_server
+from ringvet.simulation.link_relay import LinkConditions
+from ringvet.simulation.link_server import LOOPBACK_HOST
 
 __all__ = ["LinkConditions", "LinkEmulator", "LinkError"]
 
@@ -32,7 +33,7 @@ class LinkEmulator:
     def __init__(self, process_count: int = 1) -> None:
         self._processes = [
             subprocess.Popen(
-                [sys.executable, "-m", link_relay.__name__],
+                [sys.executable, "-m", link_server.__name__],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 text=True,
@@ -51,22 +52,32 @@ class LinkEmulator:
 
     def add_route(self, link_name: str, target_address: str) -> str:
         """Return a new loopback address whose connections reach target_address over the link."""
+        return self.add_shared_route({link_name: ""}, target_address)
+
+    def add_shared_route(self, markers: dict[str, str], target_address: str) -> str:
+        """Return one address for several links, for a target that advertises only one.
+
+        markers maps each link's name to a part of the command line of the descendant process whose
+        connections use that link. The empty marker matches any process. Needs process_count=1.
+        """
         host, _, port = target_address.rpartition(":")
         if host not in (LOOPBACK_HOST, "localhost"):
             raise LinkError(
                 f"target_address {target_address!r} is not on the loopback interface. "
                 f"Use {LOOPBACK_HOST}:PORT."
             )
-        listening_port = self._send_command(link_name, "add_route", {"target_port": int(port)})
+        listening_port = self._send_command(next(iter(markers)), "add_route", markers, int(port))
         return f"{LOOPBACK_HOST}:{listening_port}"
 
     def set_conditions(self, link_name: str, conditions: LinkConditions) -> None:
         """Replace the link's conditions, for open connections too."""
-        self._send_command(link_name, "set_conditions", asdict(conditions))
+        self._send_command(link_name, "set_conditions", link_name, asdict(conditions))
 
     def get_byte_counts(self, link_name: str) -> tuple[int, int]:
         """Return the bytes that the link has carried upstream and downstream."""
-        upstream_bytes, downstream_bytes = self._send_command(link_name, "get_byte_counts", {})
+        upstream_bytes, downstream_bytes = self._send_command(
+            link_name, "get_byte_counts", link_name
+        )
         return upstream_bytes, downstream_bytes
 
     def close(self) -> None:
@@ -75,12 +86,12 @@ class LinkEmulator:
             process.communicate()
         self._processes.clear()
 
-    def _send_command(self, link_name: str, method_name: str, arguments: dict[str, Any]) -> Any:
+    def _send_command(self, link_name: str, method_name: str, *arguments: object) -> Any:
         with self._lock:
             link_index = self._link_indices.setdefault(link_name, len(self._link_indices))
             process = self._processes[link_index % len(self._processes)]
             assert process.stdin is not None and process.stdout is not None
-            print(json.dumps([link_name, method_name, arguments]), file=process.stdin, flush=True)
+            print(json.dumps([method_name, arguments]), file=process.stdin, flush=True)
             reply = process.stdout.readline()
         if not reply:
             raise LinkError(f"relay process {process.pid} of link {link_name!r} has exited.")

@@ -1,0 +1,1 @@
+"""Seeded fault injection into a local cluster. See docs/fault-testing.md."""

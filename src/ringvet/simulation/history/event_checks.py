@@ -1,0 +1,186 @@
+"""The promises that need the events: what each process saw, stored, trained on and was served."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import accumulate
+from math import inf
+
+from ringvet.simulation.history.events import RecordedHistory
+from ringvet.simulation.history.ledger_checks import Violations, expect
+from ringvet.simulation.history.ledger_model import Json, LedgerModel, compute_entry_hash
+
+
+class Timeline:
+    """The longest ledger that a set of observations had seen, as a function of time."""
+
+    def __init__(self, events: Iterable[Json]) -> None:
+        observations = sorted((event["time"], event["length"]) for event in events)
+        self._times = [time for time, _ in observations]
+        self._lengths = list(accumulate((length for _, length in observations), max))
+
+    def get_length(self, time: float) -> int:
+        count = bisect_left(self._times, time)
+        return self._lengths[count - 1] if count else 0
+
+    def get_first_time(self, index: int) -> float:
+        """Return when the entry at index was first seen."""
+        count = bisect_right(self._lengths, index)
+        return float(self._times[count]) if count < len(self._times) else inf
+
+
+def list_events(history: RecordedHistory, event_type: str, process: str) -> list[Json]:
+    return [event for event in history.events[event_type] if event["process"] == process]
+
+
+def check_observers(history: RecordedHistory) -> Violations:
+    """Whatever any process saw is a prefix of the final ledger, and no read returns the past."""
+    hashes = [compute_entry_hash(entry) for entry in history.entries]
+    timeline = Timeline(history.events["entry_applied"])
+    reported: set[tuple[str, int]] = set()
+    for event in history.events["entry_applied"] + history.events["state_read"]:
+        index, process = event["length"] - 1, event["process"]
+        if (process, index) in reported or hashes[index : index + 1] == [event["hash"]]:
+            continue
+        reported.add((process, index))
+        yield from expect(index < len(hashes), "P1", f"entry {index}, seen by {process}, is lost")
+        yield from expect(index >= len(hashes), "P2", f"{process} saw another entry {index}")
+    for event in history.events["state_read"]:
+        known_length = timeline.get_length(event["start_time"])
+        description = f"{event['process']} read {event['length']} entries after {known_length}"
+        yield from expect(event["length"] >= known_length, "P2", description)
+
+
+def check_durability(history: RecordedHistory, model: LedgerModel) -> Violations:
+    """A majority of replicas had synced each delta before anyone saw it accepted."""
+    replicas = model.list_members("replica")
+    timeline = Timeline(history.events["entry_applied"])
+    syncs = defaultdict(list)
+    for event in sorted(history.events["directory_synced"], key=lambda item: item["start_time"]):
+        syncs[event["process"], event["inode"]].append(event)
+    durable_times: defaultdict[str, dict[str, float]] = defaultdict(dict)
+    for event in history.events["object_renamed"]:
+        events = syncs[event["process"], event["inode"]]
+        index = bisect_left(events, event["time"], key=lambda item: item["start_time"])
+        if index < len(events):
+            durable_times[event["digest"]].setdefault(event["process"], events[index]["time"])
+    for attempt in model.attempts.values():
+        digest = attempt.candidate.get("delta_digest")
+        if attempt.is_accepted and attempt.closed_index and digest:
+            accept_time = timeline.get_first_time(attempt.closed_index)
+            count = sum(durable_times[digest].get(name, inf) < accept_time for name in replicas)
+            description = (
+                f"checkpoint {attempt.id} was accepted when {count} replicas had synced it"
+            )
+            yield from expect(2 * count > len(replicas), "P1", description)
+
+
+def check_bases(history: RecordedHistory, model: LedgerModel) -> Violations:
+    """Both ends of every sealed turn trained from the weights that the ledger names."""
+    timeline = Timeline(history.events["entry_applied"])
+    load_times = defaultdict(list)
+    for event in history.events["backbone_loaded"]:
+        load_times[event["digest"]].append(event["time"])
+    for attempt in model.attempts.values():
+        if attempt.kind == "train" and attempt.is_accepted and attempt.closed_index:
+            accept_time = timeline.get_first_time(attempt.closed_index)
+            is_loaded = min(load_times[model.get_parent_digest(attempt)], default=inf) < accept_time
+            yield from expect(is_loaded, "P3", f"no leader loaded the base of attempt {attempt.id}")
+    for event in history.events["turn_started"]:
+        if turn := model.attempts.get(event["attempt_id"]):
+            is_base = event["base_digest"] == model.get_parent_digest(turn)
+            yield from expect(is_base, "P3", f"attempt {turn.id} was trained on other weights")
+
+
+def check_verdicts(history: RecordedHistory, model: LedgerModel) -> Violations:
+    """Every pass vote on an accepted checkpoint came from scoring those very weights."""
+    scored = {(event["process"], event["digest"]) for event in history.events["candidate_scored"]}
+    for attempt in model.attempts.values():
+        for verdict in attempt.decision.get("verdicts", ()) if attempt.is_accepted else ():
+            is_scored = (verdict["signer"], verdict["digest"]) in scored
+            description = f"{verdict['signer']} passed checkpoint {attempt.id} without scoring it"
+            yield from expect(is_scored or not verdict["assessment"]["passed"], "P4", description)
+
+
+def check_serving(history: RecordedHistory, model: LedgerModel) -> Violations:
+    """No bank is given a flagged release, or an object that was already pruned or flagged."""
+    timeline = Timeline(history.events["entry_applied"])
+    for event in history.events["state_read"]:
+        if release := model.attempts.get(event["release_id"]):
+            known_length = max(event["length"], timeline.get_length(event["start_time"]))
+            is_clean = release.is_accepted and (release.flagged_index or inf) >= known_length
+            description = f"{event['process']} was served the flagged release {release.id}"
+            yield from expect(is_clean, "P3", description)
+    retired_indices: defaultdict[str | None, float] = defaultdict(float)
+    for attempt in model.attempts.values():
+        refused_index = None if attempt.is_accepted else attempt.closed_index
+        retired_index = min(attempt.pruned_index or inf, attempt.flagged_index or inf)
+        for digest in (attempt.candidate.get("digest"), attempt.candidate.get("delta_digest")):
+            retired_indices[digest] = max(retired_indices[digest], refused_index or retired_index)
+    replicas = model.list_members("replica")
+    timelines = [Timeline(list_events(history, "entry_applied", name)) for name in replicas]
+    for event in history.events["object_fetched"]:
+        # A download is not linearizable: it is stale only if every replica knew better.
+        known_length = min(timeline.get_length(event["start_time"]) for timeline in timelines)
+        is_current = retired_indices[event["digest"]] >= known_length
+        description = f"{event['process']} was served the retired object {event['digest'][:16]}"
+        yield from expect(is_current or event["process"] in replicas, "P3", description)
+
+
+def iterate_turn_ids(model: LedgerModel, checkpoint_id: int, bank: str) -> Iterator[int]:
+    """Yield the turns of bank whose deltas are in checkpoint_id, newest first."""
+    while checkpoint_id:
+        checkpoint = model.attempts[checkpoint_id]
+        if checkpoint.turn_id and checkpoint.opening["bank"] == bank:
+            yield checkpoint.turn_id
+        checkpoint_id = checkpoint.opening["parent_id"]
+
+
+def check_end_layers(history: RecordedHistory, model: LedgerModel) -> Violations:
+    """A bank trains and exports with the end layers of its newest turn in the backbone.
+
+    A bank whose disk lost that version may use an older one in the backbone, or the seed's.
+    """
+    trained = {event["attempt_id"]: event for event in history.events["turn_trained"]}
+    started = history.events["turn_started"]
+    seed_digest = started[0]["end_layers_digest"] if started else None
+    uses = [
+        (event, model.attempts[event["attempt_id"]].opening["parent_id"])
+        for event in started
+        if event["attempt_id"] in model.attempts
+    ]
+    releases = {
+        attempt.candidate["digest"]: attempt.id
+        for attempt in model.attempts.values()
+        if attempt.kind == "release" and attempt.is_accepted
+    }
+    for event in history.events["model_exported"]:
+        is_release = event["weights_digest"] in releases
+        yield from expect(is_release, "P3", f"{event['process']} exported unreleased weights")
+        if is_release:
+            uses.append((event, releases[event["weights_digest"]]))
+    loss_times = defaultdict(list)
+    for event in history.events["disk_damaged"]:
+        loss_times[event["target"]].append(event["time"])
+    for event, checkpoint_id in uses:
+        bank, allowed_digests = event["process"], set()
+        for turn_id in iterate_turn_ids(model, checkpoint_id, bank):
+            allowed_digests.add(trained[turn_id]["end_layers_digest"])
+            if not any(
+                trained[turn_id]["time"] < time < event["time"] for time in loss_times[bank]
+            ):
+                break
+        else:
+            allowed_digests.add(seed_digest)
+        description = f"{bank} used end layers that are out of step with checkpoint {checkpoint_id}"
+        yield from expect(event["end_layers_digest"] in allowed_digests, "P6", description)
+
+
+def measure_checkpoint_traffic(history: RecordedHistory, model: LedgerModel) -> float:
+    """Return the bytes that banks downloaded per decided candidate, in whole checkpoints (P8)."""
+    banks = set(model.members) - set(model.list_members("replica"))
+    downloads = [event for event in history.events["object_fetched"] if event["process"] in banks]
+    sizes = Counter(event["byte_count"] for event in downloads)
+    candidate_count = sum(bool(attempt.candidate) for attempt in model.attempts.values())
+    total_bytes = sum(size * count for size, count in sizes.items())
+    return float(total_bytes / max(sizes, default=1) / candidate_count)

@@ -1,0 +1,199 @@
+"""The promises that the ledger alone can confirm. Each check sees the state before an entry."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from statistics import median
+
+from ringvet.simulation.history.ledger_model import (
+    AttemptModel,
+    Json,
+    LedgerModel,
+    compute_entry_hash,
+)
+
+COLLUDER_COUNT = 3
+EVIDENCE_REASONS = ("server_check_failed", "committee_vote_failed", "panel_vote_failed")
+SERVER_FAULT_REASONS = ("interrupted", "candidate_lost")
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    description: str
+
+
+Violations = Iterator[Violation]
+
+
+def expect(condition: object, promise: str, description: str) -> Violations:
+    if not condition:
+        yield Violation(promise, description)
+
+
+def check_ledger(entries: Sequence[Json]) -> tuple[LedgerModel, list[Violation]]:
+    """Return the final state of entries and the promises that they break."""
+    model, previous_hash = LedgerModel(entries[0]), ""
+    violations: list[Violation] = []
+    for index, entry in enumerate(entries):
+        is_chained = (entry["index"], entry["previous_hash"]) == (index, previous_hash)
+        violations += expect(is_chained, "P2", f"entry {index} breaks the hash chain")
+        is_signed = model.is_signed(entry, "LedgerEntry", "replica")
+        violations += expect(is_signed, "P2", f"entry {index} is not signed by a replica")
+        violations += check_record(model, index, entry["record"])
+        model.apply_entry(entry)
+        previous_hash = compute_entry_hash(entry)
+    violations += check_turn_sequence(model, entries)
+    return model, violations
+
+
+def check_record(model: LedgerModel, index: int, record: Json) -> Violations:
+    attempt = model.open_attempt
+    if record["type"] == "attempt_opened":
+        yield from expect(not attempt, "P4", f"attempt {index} opens before the last is decided")
+        yield from check_base(model, index, record)
+    elif "attempt_id" not in record:
+        return
+    elif attempt is None or attempt.id != record["attempt_id"]:
+        yield Violation("P4", f"entry {index} is for attempt {record['attempt_id']}, not open")
+    elif record["type"] == "checkpoint_accepted":
+        yield from check_receipts(model, attempt, record)
+        yield from check_vote(model, attempt, record)
+    elif record["type"] == "attempt_refused":
+        yield from check_refusal(model, attempt, record)
+
+
+def check_base(model: LedgerModel, index: int, record: Json) -> Violations:
+    parent_id = record["parent_id"]
+    subject = f"attempt {index} starts from checkpoint {parent_id}"
+    if record["kind"] != "review":
+        is_tip = parent_id == model.lineage[-1]
+        yield from expect(is_tip, "P2", f"{subject}, not from the tip {model.lineage[-1]}")
+    if record["kind"] == "restore":
+        return
+    yield from expect(parent_id in model.window, "P3", f"{subject}, which is not in the window")
+    if model.rules["base_selection"] == "lowest_risk" and record["kind"] != "review":
+        risks = {
+            item: age + model.attempts[item].decision.get("anomaly", 0.0)
+            for age, item in enumerate(reversed(model.window))
+        }
+        is_lowest = parent_id in risks and risks[parent_id] == min(risks.values())
+        yield from expect(is_lowest, "P3", f"{subject}, but the risks are {risks}")
+        is_bounded = len(model.window) <= model.rules["window_size"]
+        yield from expect(is_bounded, "P3", f"{subject}, in a window of {len(model.window)}")
+
+
+def collect_assessments(
+    model: LedgerModel, attempt: AttemptModel, statements: list[Json], type_name: str
+) -> dict[str, Json]:
+    """Return the assessment of each member who validly signed one for this very candidate."""
+    binding = attempt.id, model.get_parent_digest(attempt), attempt.candidate.get("digest")
+    role = "bank" if type_name == "Verdict" else "replica"
+    return {
+        statement["signer"]: statement["assessment"]
+        for statement in statements
+        if (statement["attempt_id"], statement["parent_digest"], statement["digest"]) == binding
+        and model.is_signed(statement, type_name, role)
+    }
+
+
+def check_receipts(model: LedgerModel, attempt: AttemptModel, record: Json) -> Violations:
+    receipts = collect_assessments(model, attempt, record["receipts"], "Receipt")
+    subject = f"checkpoint {attempt.id} is accepted"
+    has_majority = 2 * len(receipts) > len(model.list_members("replica"))
+    yield from expect(has_majority, "P1", f"{subject} with {len(receipts)} valid receipts")
+    is_checked = all(receipt["passed"] for receipt in receipts.values())
+    yield from expect(is_checked, "P4", f"{subject} although a server check failed")
+    seats = attempt.panel or attempt.committee
+    scores = [item["assessment"]["score"] for item in record["verdicts"] if item["signer"] in seats]
+    anomaly = max([median(scores or [0.0]), *(item["score"] for item in receipts.values())])
+    is_correct = record["anomaly"] == anomaly < 1
+    yield from expect(is_correct, "P1", f"{subject} with risk {record['anomaly']}, not {anomaly}")
+
+
+def check_vote(model: LedgerModel, attempt: AttemptModel, record: Json) -> Violations:
+    verdicts = collect_assessments(model, attempt, record["verdicts"], "Verdict")
+    seats, author = attempt.panel or attempt.committee, attempt.opening["bank"]
+    passing = {name for name in seats if name in verdicts and verdicts[name]["passed"]}
+    subject = f"checkpoint {attempt.id} is accepted"
+    description = f"{subject} with {len(passing)} pass votes from {len(seats)} seats"
+    yield from expect(2 * len(passing) > len(seats), "P4", description)
+    has_next = not attempt.committee or attempt.committee[0] in verdicts
+    yield from expect(has_next, "P1", f"{subject} without the next bank's verdict")
+    yield from expect(author not in seats, "P7", f"{subject} with its author among the verifiers")
+    other_count = len(set(model.list_members("bank")) - {author})
+    seat_count = min(model.rules["committee_size"], other_count)
+    yield from expect(len(set(seats)) >= seat_count, "P7", f"{subject} by {len(seats)} seats")
+    if other_count > COLLUDER_COUNT:
+        yield from expect(len(passing) >= COLLUDER_COUNT, "P7", description)
+    if attempt.kind == "train":
+        completion = attempt.candidate.get("completion")
+        is_complete = (
+            completion
+            and (completion["signer"], completion["attempt_id"]) == (author, attempt.id)
+            and model.is_signed(completion, "Completion", "bank")
+        )
+        yield from expect(is_complete, "P6", f"{subject} before its bank stored its end layers")
+
+
+def check_refusal(model: LedgerModel, attempt: AttemptModel, record: Json) -> Violations:
+    """A sealed or replayed delta is discarded only on signed evidence."""
+    reason = record["reason"]
+    subject = f"attempt {attempt.id} is refused as {reason}"
+    if reason == "server_check_failed":
+        receipts = collect_assessments(model, attempt, record["receipts"], "Receipt")
+        has_failure = any(not receipt["passed"] for receipt in receipts.values())
+        yield from expect(has_failure, "P4", f"{subject} without a failed check")
+    elif reason in EVIDENCE_REASONS:
+        verdicts = collect_assessments(model, attempt, record["verdicts"], "Verdict")
+        seats = attempt.panel or attempt.committee
+        fail_count = sum(not verdicts[name]["passed"] for name in seats if name in verdicts)
+        description = f"{subject} with {fail_count} fail votes from {len(seats)} seats"
+        yield from expect(2 * fail_count >= len(seats) > 0, "P4", description)
+    elif reason not in (*SERVER_FAULT_REASONS, "member_inactive"):
+        is_training = attempt.kind == "train" and not attempt.candidate
+        yield from expect(is_training, "P4", f"{subject} although its bank is not at fault")
+
+
+def check_turn_sequence(model: LedgerModel, entries: Sequence[Json]) -> Violations:
+    """Check who trains after each decision, and that no turn commits twice."""
+    previous: AttemptModel | None = None
+    for entry in entries:
+        record = entry["record"]
+        if record["type"] in ("turn_skipped", "command_applied"):
+            previous = None
+        if record["type"] != "attempt_opened" or record["kind"] != "train":
+            continue
+        bank = record["bank"]
+        if previous and previous.decision.get("reason") in SERVER_FAULT_REASONS:
+            description = f"the server's fault cost attempt {previous.id} its turn"
+            yield from expect(bank == previous.opening["bank"], "P4", description)
+        elif previous and previous.is_accepted:
+            excused = {previous.opening["bank"], *previous.unavailable}
+            excused.update(verdict["signer"] for verdict in previous.decision["verdicts"])
+            description = f"{bank} trains after checkpoint {previous.id} without a verdict on it"
+            yield from expect(bank in excused, "P1", description)
+        previous = model.attempts[entry["index"]]
+    commit_counts = Counter(
+        (attempt.opening["bank"], attempt.opening["lap"])
+        for attempt in model.attempts.values()
+        if attempt.kind == "train" and attempt.is_accepted
+    )
+    for (bank, lap), count in commit_counts.items():
+        yield from expect(count == 1, "P2", f"{bank} has {count} accepted turns in lap {lap}")
+
+
+def check_progress_is_kept(model: LedgerModel) -> Violations:
+    """Every accepted turn is in the lineage unless evidence removed it. Call after all replays."""
+    accounted = {model.attempts[item].turn_id for item in model.lineage} | model.poisoned_turn_ids
+    accounted.update(
+        attempt.turn_id
+        for attempt in model.attempts.values()
+        if attempt.decision.get("reason") in EVIDENCE_REASONS
+    )
+    kept_counts = Counter(model.attempts[item].turn_id for item in model.lineage)
+    for attempt in model.attempts.values():
+        if attempt.kind == "train" and attempt.is_accepted:
+            subject = f"the accepted turn {attempt.id}"
+            yield from expect(attempt.id in accounted, "P1", f"{subject} left the lineage")
+            yield from expect(kept_counts[attempt.id] <= 1, "P2", f"{subject} is applied twice")

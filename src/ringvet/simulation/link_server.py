@@ -1,0 +1,91 @@
+"""The main module of a relay process: listening sockets and the commands of links.py."""
+
+import asyncio
+import json
+import socket
+import sys
+from collections import defaultdict
+from collections.abc import Coroutine
+from contextlib import suppress
+from typing import Any
+
+import psutil
+import uvloop
+
+from ringvet.simulation.link_relay import Link, LinkConditions
+
+LOOPBACK_HOST = "127.0.0.1"
+
+
+def find_link_name(markers: dict[str, str], client_port: int) -> str | None:
+    """Return the link of the process that connects from client_port, or None if it has exited."""
+    if any(markers.values()):
+        for process in psutil.Process(psutil.Process().ppid()).children(recursive=True):
+            with suppress(psutil.Error):
+                command_line = " ".join(process.cmdline())
+                for link_name, marker in markers.items():
+                    if marker and marker in command_line:
+                        connections = process.net_connections("tcp4")
+                        if any(
+                            item.laddr.port == client_port for item in connections if item.laddr
+                        ):
+                            return link_name
+    return next((link_name for link_name, marker in markers.items() if not marker), None)
+
+
+class LinkServer:
+    def __init__(self) -> None:
+        self._links: defaultdict[str, Link] = defaultdict(Link)
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def serve_commands(self) -> None:
+        """Answer JSON commands [method name, arguments] from stdin until it closes."""
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            method_name, arguments = json.loads(line)
+            print(json.dumps(getattr(self, method_name)(*arguments)), flush=True)
+
+    def add_route(self, markers: dict[str, str], target_port: int) -> int:
+        listener = socket.create_server((LOOPBACK_HOST, 0))
+        listener.setblocking(False)
+        self._start_task(self._accept_connections(listener, markers, target_port))
+        return int(listener.getsockname()[1])
+
+    def set_conditions(self, link_name: str, fields: dict[str, Any]) -> None:
+        link, conditions = self._links[link_name], LinkConditions(**fields)
+        link.upstream.apply_conditions(conditions, conditions.block_upstream)
+        link.downstream.apply_conditions(conditions, conditions.block_downstream)
+
+    def get_byte_counts(self, link_name: str) -> tuple[int, int]:
+        link = self._links[link_name]
+        return link.upstream.byte_count, link.downstream.byte_count
+
+    async def _accept_connections(
+        self, listener: socket.socket, markers: dict[str, str], target_port: int
+    ) -> None:
+        while True:
+            client, (_, client_port) = await asyncio.get_running_loop().sock_accept(listener)
+            self._start_task(self._connect_target(client, client_port, markers, target_port))
+
+    async def _connect_target(
+        self, client: socket.socket, client_port: int, markers: dict[str, str], target_port: int
+    ) -> None:
+        target = socket.socket()
+        target.setblocking(False)
+        with suppress(OSError):
+            await asyncio.get_running_loop().sock_connect(target, (LOOPBACK_HOST, target_port))
+            if link_name := await asyncio.to_thread(find_link_name, markers, client_port):
+                for connection in (client, target):
+                    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                await self._links[link_name].relay_connection(client, target)
+                return
+        client.close()
+        target.close()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+
+if __name__ == "__main__":
+    uvloop.run(LinkServer().serve_commands())
