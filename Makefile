@@ -1,0 +1,33 @@
+PYTHON ?= python3
+BIN := .venv/bin
+
+.PHONY: install demo test lint proto lock
+
+install: .venv/.installed $(BIN)/etcd
+
+.venv/.installed: pyproject.toml requirements.lock
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[dev]'
+	touch $@
+
+$(BIN)/etcd: | .venv/.installed
+	scripts/install-etcd $(BIN)
+
+demo: install
+	$(BIN)/ringvet demo
+
+test: install
+	$(BIN)/pytest --numprocesses auto --dist loadgroup
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+proto: install
+	PATH=$(BIN):$$PATH python -m grpc_tools.protoc -Isrc --python_out=src --grpc_python_out=src \
+		--mypy_out=src --mypy_grpc_out=src src/ringvet/transport/*.proto
+
+lock:
+	$(BIN)/pip freeze --exclude-editable | sed 's/+cpu$$//' > requirements.lock
