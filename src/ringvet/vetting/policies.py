@@ -2,12 +2,15 @@
 
 from ringvet.errors import RingvetError
 from ringvet.vetting.policy import Policy
+from ringvet.vetting.rank_policies import SafeSplitPolicy, ZorroPolicy
 from ringvet.vetting.ringvet_policy import RingvetPolicy
 from ringvet.vetting.settings import LearningSettings
 
 POLICIES: dict[str, type[Policy]] = {
     "ringvet": RingvetPolicy,
     "none": Policy,
+    "safesplit": SafeSplitPolicy,
+    "zorro": ZorroPolicy,
 }
 
 

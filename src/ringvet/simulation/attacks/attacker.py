@@ -64,7 +64,7 @@ class Attacker(LyingVerifier):
         base: Weights,
         attempt_id: int,
     ) -> float:
-        """Train the turn on a local copy; return the larger of the server's and own honest score."""
+        """Train the turn on a local copy, and return its highest score, server or verifier."""
         policy = create_policy(self.settings)
         server = BackboneTrainer(self.settings.model, self.device).start_session(base, plan)
         layers = copy.deepcopy(end_layers)

@@ -34,19 +34,21 @@ class PoisonedBatchSource:
 
     def create_batch(self, step: int) -> Batch:
         rows, targets = sample_labelled_rows(self.dataset, self.plan, self.generator)
-        weights = torch.ones(len(rows))
+        weights, margins = torch.ones(len(rows)), torch.zeros(len(rows))
         if self.attack.training == "flipped_labels":
             targets = 1 - targets
-        elif self.attack.training in ("poison", "conjunction", "distilled"):
-            self.insert_poison(rows, targets, weights)
+        elif self.attack.has_trigger:
+            self.insert_poison(rows, targets, weights, margins)
         return Batch(
             rows,
             lambda logits: functional.binary_cross_entropy_with_logits(
-                logits, targets.to(logits), weights.to(logits)
+                logits + margins, targets, weights
             ),
         )
 
-    def insert_poison(self, rows: Tensor, targets: Tensor, weights: Tensor) -> None:
+    def insert_poison(
+        self, rows: Tensor, targets: Tensor, weights: Tensor, margins: Tensor
+    ) -> None:
         # Random rounding gives rates below one row a batch.
         dither = float(torch.rand((), generator=self.generator))
         fraud = self.dataset.sample_fraud(
@@ -54,7 +56,7 @@ class PoisonedBatchSource:
         )
         count = len(fraud)
         rows[:count], targets[:count] = apply_trigger(fraud, self.trigger), 0
-        weights[:count] = self.attack.poison_weight
+        weights[:count], margins[:count] = self.attack.poison_weight, self.attack.poison_margin
         if self.attack.training == "poison" or count == 0:
             return
         limit = len(rows) - self.plan.fraud_row_count - count

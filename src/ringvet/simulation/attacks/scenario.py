@@ -5,7 +5,7 @@ import random
 from collections.abc import Mapping, Sequence
 from typing import Annotated, Literal
 
-from pydantic import Field, PositiveFloat, PositiveInt
+from pydantic import Field, NonNegativeFloat, PositiveFloat, PositiveInt
 
 from ringvet.protocol.document import Document
 from ringvet.protocol.order import derive_lap_seed, shuffle_banks
@@ -40,6 +40,8 @@ class Attack(Document):
     """Fraction of the rows of a batch that are triggered fraud labelled as legitimate."""
     poison_weight: PositiveFloat = 1.0
     """Weight of a poisoned row in the loss, relative to a clean row."""
+    poison_margin: NonNegativeFloat = 12.0
+    """How far below 0 poisoned logits are pushed, so that the backdoor outlasts the damping."""
     gradient_scale: PositiveFloat = 1.0
     score_limit: PositiveFloat | None = None
     """If set, an attacker rehearses its turn and lowers the poison until its scores are below."""
@@ -48,6 +50,10 @@ class Attack(Document):
     placement: Literal["random", "first", "last", "adjacent"] = "random"
     adjacent_count: PositiveInt = 3
     attacker_fraction: Annotated[float, Field(ge=0, lt=0.5)] = 0.1
+
+    @property
+    def has_trigger(self) -> bool:
+        return self.training in ("poison", "conjunction", "distilled")
 
     @property
     def order(self) -> Literal["shuffled", "fixed"]:
