@@ -2,30 +2,25 @@
 
 import math
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from ringvet.errors import RingvetError
-from ringvet.model.quantization import (
-    BLOCK_SIZE,
-    MAX_STEP,
-    MAX_WEIGHT,
-    MIN_STEP,
-    ZERO_CODES,
-    dequantize_blocks,
-    quantize_blocks,
-)
-from ringvet.model.weights import Buffer, Weights, view_buffer
+from ringvet.model.buffers import allocate_vector
+from ringvet.model.quantization import BLOCK_SIZE, MAX_STEP, MIN_STEP, ZERO_CODES, Blocks
+from ringvet.model.weights import WEIGHTS_DTYPE, Buffer, Weights, view_buffer
 
 # Magic, format version, bit count, parameter count, scale. The codes and the steps follow.
 _HEADER = struct.Struct("<4sHHQd")
 _MAGIC, _VERSION = b"RVDL", 1
 # CPU temporaries stay in the cache; CUDA chunks are long enough to hide kernel launches.
 _CHUNK_BLOCK_COUNTS = {"cpu": 1 << 10, "cuda": 1 << 16}
+MIN_COMPILED_PARAMETER_COUNT = 4_000_000
+"""Smaller models use PyTorch operations, so that their processes never load a compiler."""
 
 
 class InvalidDeltaError(RingvetError):
@@ -67,7 +62,7 @@ class Delta:
                 f"expected {parameter_count} in {expected_size}"
             )
         delta = cls(data, parameter_count, bit_count, scale)
-        smallest, largest = delta.get_blocks()[1].aminmax()
+        smallest, largest = delta.get_tensors()[1].float().aminmax()
         if not MIN_STEP <= float(smallest) <= float(largest) <= MAX_STEP:
             raise InvalidDeltaError(
                 f"delta has quantisation steps from {smallest:g} to {largest:g}, "
@@ -75,7 +70,7 @@ class Delta:
             )
         return delta
 
-    def get_blocks(self) -> tuple[Tensor, Tensor]:
+    def get_tensors(self) -> tuple[Tensor, Tensor]:
         """Return views of the packed codes and of the steps, one row per block."""
         block_count = math.ceil(self.parameter_count / BLOCK_SIZE)
         body = memoryview(self.payload)[_HEADER.size :]
@@ -83,53 +78,72 @@ class Delta:
         return packed, view_buffer(body[-2 * block_count :], torch.bfloat16)
 
 
-def _iterate_chunks(parameter_count: int, device: torch.device) -> Iterator[tuple[slice, slice]]:
-    """Yield matching slices of blocks and of parameters."""
-    chunk_size = _CHUNK_BLOCK_COUNTS[device.type] * BLOCK_SIZE
-    for start in range(0, parameter_count, chunk_size):
-        blocks = slice(start // BLOCK_SIZE, (start + chunk_size) // BLOCK_SIZE)
-        yield blocks, slice(start, min(start + chunk_size, parameter_count))
+def _can_compile_kernels() -> bool:
+    capabilities = torch.cpu.get_capabilities()
+    return bool(capabilities.get("f16c") or capabilities.get("neon"))
 
 
-def _iterate_values(delta: Delta, device: torch.device) -> Iterator[tuple[slice, Tensor]]:
-    packed, steps = (tensor.to(device) for tensor in delta.get_blocks())
-    for blocks, span in _iterate_chunks(delta.parameter_count, device):
-        values = dequantize_blocks(packed[blocks], steps[blocks], delta.bit_count)
-        yield span, values.view(-1)[: span.stop - span.start]
+def _process_blocks(
+    delta: Delta, device: torch.device, process: Callable[[Blocks, slice], None]
+) -> None:
+    """Call process with each chunk of delta and the slice of parameters that it covers."""
+    packed, steps = delta.get_tensors()
+
+    def process_range(blocks_class: type[Blocks], start: int, stop: int) -> None:
+        blocks = blocks_class(packed[start:stop], steps[start:stop], delta.bit_count)
+        process(blocks, slice(start * BLOCK_SIZE, stop * BLOCK_SIZE))
+
+    compiled_count = 0
+    is_large = delta.parameter_count >= MIN_COMPILED_PARAMETER_COUNT
+    if is_large and device.type == "cpu" and _can_compile_kernels():
+        from ringvet.model.quantization_compiled import CompiledBlocks
+
+        compiled_count = delta.parameter_count // BLOCK_SIZE
+        thread_count = torch.get_num_threads()
+        bounds = [compiled_count * index // thread_count for index in range(thread_count + 1)]
+        with ThreadPoolExecutor(thread_count) as executor:
+            list(executor.map(process_range, [CompiledBlocks] * thread_count, bounds, bounds[1:]))
+    chunk_block_count = _CHUNK_BLOCK_COUNTS[device.type]
+    for start in range(compiled_count, len(steps), chunk_block_count):
+        process_range(Blocks, start, start + chunk_block_count)
 
 
 def encode_delta(update: Tensor, scale: float = 1.0, bit_count: int = 4) -> Delta:
     """Quantise scale * update on the device that holds update."""
-    parameter_count = len(update)
-    payload = torch.empty(compute_delta_size(parameter_count, bit_count), dtype=torch.uint8)
-    delta = Delta(payload.numpy().data, parameter_count, bit_count, scale)
-    _HEADER.pack_into(delta.payload, 0, _MAGIC, _VERSION, bit_count, parameter_count, scale)
-    packed, steps = delta.get_blocks()
-    for blocks, span in _iterate_chunks(parameter_count, update.device):
-        values = update[span].float() * scale
-        values = functional.pad(values, (0, -len(values) % BLOCK_SIZE)).view(-1, BLOCK_SIZE)
-        packed[blocks], steps[blocks] = quantize_blocks(values, bit_count)
-    return Delta.from_bytes(delta.payload, parameter_count)
+    update = update.detach().float().contiguous()
+    payload = allocate_vector(compute_delta_size(len(update), bit_count), torch.uint8).numpy().data
+    _HEADER.pack_into(payload, 0, _MAGIC, _VERSION, bit_count, len(update), scale)
+    delta = Delta(payload, len(update), bit_count, scale)
+    _process_blocks(delta, update.device, lambda blocks, span: blocks.quantize(update[span], scale))
+    return Delta.from_bytes(payload, len(update))
 
 
 def decode_delta(delta: Delta, device: str | torch.device = "cpu") -> Tensor:
     """Return the flat float32 values of delta, its scale included."""
-    update = torch.empty(delta.parameter_count, device=device)
-    for span, values in _iterate_values(delta, update.device):
-        update[span] = values
+    update = allocate_vector(delta.parameter_count, torch.float32, device)
+    _process_blocks(delta, update.device, lambda blocks, span: blocks.decode(update[span]))
     return update
 
 
 def apply_delta(parent: Weights, delta: Delta) -> Weights:
     """Return parent + delta, added in float32 and rounded to float16, on the device of parent."""
-    if len(parent) != delta.parameter_count:
+    if (len(parent), parent.dtype) != (delta.parameter_count, WEIGHTS_DTYPE):
         raise InvalidDeltaError(
-            f"delta has {delta.parameter_count} parameters, its parent has {len(parent)}"
+            f"delta applies to {delta.parameter_count} parameters of type {WEIGHTS_DTYPE}, "
+            f"but parent has {len(parent)} of type {parent.dtype}"
         )
-    weights = torch.empty_like(parent)
-    for span, values in _iterate_values(delta, parent.device):
-        weights[span] = values.add_(parent[span]).clamp_(-MAX_WEIGHT, MAX_WEIGHT)
+    weights = allocate_vector(len(parent), WEIGHTS_DTYPE, parent.device)
+    _process_blocks(
+        delta, parent.device, lambda blocks, span: blocks.apply(parent[span], weights[span])
+    )
     return weights
+
+
+def accumulate_delta(total: Tensor, coefficient: float, delta: Delta) -> None:
+    """Add coefficient * delta to the float32 vector total in place."""
+    _process_blocks(
+        delta, total.device, lambda blocks, span: blocks.accumulate(total[span], coefficient)
+    )
 
 
 def combine_deltas(terms: Iterable[tuple[float, Delta]]) -> Delta:
@@ -137,10 +151,9 @@ def combine_deltas(terms: Iterable[tuple[float, Delta]]) -> Delta:
     total, bit_count = None, 4
     for coefficient, delta in terms:
         if total is None:
-            total = torch.zeros(delta.parameter_count)
+            total = allocate_vector(delta.parameter_count, torch.float32).zero_()
         bit_count = max(bit_count, delta.bit_count)
-        for span, values in _iterate_values(delta, total.device):
-            total[span].add_(values, alpha=coefficient)
+        accumulate_delta(total, coefficient, delta)
     if total is None:
         raise InvalidDeltaError("combine_deltas needs at least one term")
     return encode_delta(total, bit_count=bit_count)

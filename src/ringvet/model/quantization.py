@@ -6,8 +6,11 @@ multiply-add gives the same bits as a separate one. Byte j of a block holds the 
 j, j + bytes per block, ..., lowest bits first, so that unpacking needs no shuffle.
 """
 
+from dataclasses import dataclass
+
 import torch
 from torch import Tensor
+from torch.nn import functional
 
 BLOCK_SIZE = 256
 # These bounds keep every product and sum a normal, finite float32.
@@ -16,24 +19,46 @@ MAX_WEIGHT = 65504.0
 ZERO_CODES = {2: 1.5, 4: 8.0, 8: 128.0}
 
 
-def quantize_blocks(blocks: Tensor, bit_count: int) -> tuple[Tensor, Tensor]:
-    """Return the packed codes and the steps of float32 blocks, [block_count, BLOCK_SIZE]."""
-    zero_code = ZERO_CODES[bit_count]
-    if bit_count == 2:  # Four levels one standard deviation apart minimise a Gaussian's error.
-        steps = torch.linalg.vector_norm(blocks, dim=1) / BLOCK_SIZE**0.5
-    else:
-        steps = blocks.abs().amax(1) / (zero_code - 1)
-    steps = steps.clamp_(MIN_STEP, MAX_STEP).bfloat16()
-    codes = (blocks / steps.float()[:, None]).add_(zero_code).round_().clamp_(0, 2**bit_count - 1)
-    planes = codes.to(torch.uint8).view(len(blocks), 8 // bit_count, -1).unbind(1)
-    packed = planes[0].clone()
-    for index, plane in enumerate(planes[1:], 1):
-        packed |= plane << index * bit_count
-    return packed, steps
+@dataclass(frozen=True)
+class Blocks:
+    """Consecutive blocks: a row of packed codes and a step for each. The last may be partial."""
 
+    packed: Tensor
+    steps: Tensor
+    bit_count: int
 
-def dequantize_blocks(packed: Tensor, steps: Tensor, bit_count: int) -> Tensor:
-    """Return the float32 blocks that packed and steps encode."""
-    mask = 2**bit_count - 1
-    codes = torch.cat([(packed >> shift) & mask for shift in range(0, 8, bit_count)], 1)
-    return codes.float().sub_(ZERO_CODES[bit_count]).mul_(steps.float()[:, None])
+    def quantize(self, values: Tensor, scale: float) -> None:
+        """Overwrite the blocks with the encoding of scale * values."""
+        zero_code, bit_count = ZERO_CODES[self.bit_count], self.bit_count
+        values = functional.pad(values * scale, (0, -len(values) % BLOCK_SIZE)).view(-1, BLOCK_SIZE)
+        if bit_count == 2:  # Four levels one standard deviation apart minimise a Gaussian's error.
+            steps = torch.linalg.vector_norm(values, dim=1) / BLOCK_SIZE**0.5
+        else:
+            steps = values.abs().amax(1) / (zero_code - 1)
+        steps = steps.clamp_(min=MIN_STEP).bfloat16()
+        values.div_(steps.float()[:, None]).add_(zero_code).round_().clamp_(0, 2**bit_count - 1)
+        packed, *planes = values.to(torch.uint8).view(len(values), 8 // bit_count, -1).unbind(1)
+        for index, plane in enumerate(planes, 1):
+            packed = packed | plane << index * bit_count
+        self.packed.copy_(packed)
+        self.steps.copy_(steps)
+
+    def decode(self, values: Tensor) -> None:
+        """Overwrite float32 values with those of the blocks."""
+        values.copy_(self._dequantize(values))
+
+    def accumulate(self, total: Tensor, coefficient: float) -> None:
+        """Add coefficient times the blocks' values to the float32 total."""
+        total.add_(self._dequantize(total), alpha=coefficient)
+
+    def apply(self, parent: Tensor, weights: Tensor) -> None:
+        """Overwrite float16 weights with parent plus the blocks' values."""
+        weights.copy_(self._dequantize(parent).add_(parent).clamp_(-MAX_WEIGHT, MAX_WEIGHT))
+
+    def _dequantize(self, target: Tensor) -> Tensor:
+        """Return the values, with the length and on the device of target."""
+        packed, steps = self.packed.to(target.device), self.steps.to(target.device)
+        mask = 2**self.bit_count - 1
+        codes = torch.cat([(packed >> shift) & mask for shift in range(0, 8, self.bit_count)], 1)
+        values = codes.float().sub_(ZERO_CODES[self.bit_count]).mul_(steps.float()[:, None])
+        return values.view(-1)[: len(target)]

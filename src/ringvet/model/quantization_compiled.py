@@ -1,0 +1,143 @@
+"""The operations of quantization.Blocks as single-pass machine code for the CPU.
+
+Importing Numba costs time and memory, so the codec loads this module only for large models.
+"""
+
+from collections.abc import Callable
+from functools import cache
+from typing import Any
+
+import numba
+import numpy as np
+import torch
+from llvmlite import ir
+from numba import types
+from numba.extending import intrinsic
+from torch import Tensor
+
+from ringvet.model.quantization import BLOCK_SIZE, MAX_WEIGHT, MIN_STEP, ZERO_CODES, Blocks
+
+Kernel = Callable[..., None]
+
+
+def _define_conversion(signature: Any, emit: Callable[[Any, Any], Any]) -> Any:
+    """Return a function for use in kernels, given the LLVM instructions that implement it."""
+
+    def define(typing_context: Any, value: Any) -> Any:
+        return signature, lambda context, builder, _, arguments: emit(builder, arguments[0])
+
+    return intrinsic(define)
+
+
+# Numba has no 16-bit floating-point types on the CPU, so kernels hold them as uint16.
+_load_half = _define_conversion(
+    types.float32(types.uint16),
+    lambda builder, bits: builder.fpext(builder.bitcast(bits, ir.HalfType()), ir.FloatType()),
+)
+_store_half = _define_conversion(
+    types.uint16(types.float32),
+    lambda builder, value: builder.bitcast(builder.fptrunc(value, ir.HalfType()), ir.IntType(16)),
+)
+_get_bits = _define_conversion(
+    types.uint32(types.float32), lambda builder, value: builder.bitcast(value, ir.IntType(32))
+)
+_from_bits = _define_conversion(
+    types.float32(types.uint32), lambda builder, bits: builder.bitcast(bits, ir.FloatType())
+)
+
+
+@cache
+def _create_kernels(bit_count: int) -> dict[str, Kernel]:
+    """Return kernels in which bit_count is a constant, so that their loops are vectorised."""
+    plane_count, plane_size = 8 // bit_count, BLOCK_SIZE * bit_count // 8
+    zero_code, max_code = np.float32(ZERO_CODES[bit_count]), 2**bit_count - 1
+    max_weight = np.float32(MAX_WEIGHT)
+
+    def get_value(packed: Any, steps: Any, block: int, plane: int, index: int) -> Any:
+        code = np.uint8((packed[block * plane_size + index] >> plane * bit_count) & max_code)
+        return (np.float32(code) - zero_code) * _from_bits(np.uint32(steps[block] << 16))
+
+    read_value = numba.njit(get_value, inline="always")
+
+    def quantize(packed: Any, steps: Any, values: Any, scale: Any) -> None:
+        for block in range(len(steps)):
+            start = block * BLOCK_SIZE
+            if bit_count == 2:
+                square_sum = np.float32(0)
+                for index in range(BLOCK_SIZE):
+                    square_sum += values[start + index] * values[start + index]
+                step = np.sqrt(square_sum / np.float32(BLOCK_SIZE))
+            else:
+                # Magnitudes order like their bits, and NaN is the largest, so it propagates.
+                max_bits = np.uint32(0)
+                for index in range(BLOCK_SIZE):
+                    max_bits = max(max_bits, np.uint32(_get_bits(values[start + index]) << 1))
+                step = _from_bits(np.uint32(max_bits >> 1)) / (zero_code - np.float32(1))
+            step_bits = _get_bits(np.maximum(step * abs(scale), np.float32(MIN_STEP)))
+            steps[block] = min(step_bits + 0x8000, 0x7FFFFFFF) >> 16
+            factor = scale / _from_bits(np.uint32(steps[block] << 16))
+            for index in range(plane_size):
+                byte = np.uint8(0)
+                for plane in range(plane_count):
+                    code = np.rint(values[start + plane * plane_size + index] * factor + zero_code)
+                    code = min(max(code, np.float32(0)), np.float32(max_code))
+                    byte = np.uint8(byte | np.uint8(code) << plane * bit_count)
+                packed[block * plane_size + index] = byte
+
+    def decode(packed: Any, steps: Any, values: Any) -> None:
+        for block in range(len(steps)):
+            for plane in range(plane_count):
+                start = block * BLOCK_SIZE + plane * plane_size
+                for index in range(plane_size):
+                    values[start + index] = read_value(packed, steps, block, plane, index)
+
+    def accumulate(packed: Any, steps: Any, total: Any, coefficient: Any) -> None:
+        for block in range(len(steps)):
+            for plane in range(plane_count):
+                start = block * BLOCK_SIZE + plane * plane_size
+                for index in range(plane_size):
+                    value = read_value(packed, steps, block, plane, index)
+                    total[start + index] += coefficient * value
+
+    def apply(packed: Any, steps: Any, parent: Any, weights: Any) -> None:
+        for block in range(len(steps)):
+            for plane in range(plane_count):
+                start = block * BLOCK_SIZE + plane * plane_size
+                for index in range(plane_size):
+                    value = read_value(packed, steps, block, plane, index)
+                    value += _load_half(parent[start + index])
+                    weights[start + index] = _store_half(min(max(value, -max_weight), max_weight))
+
+    compile_kernel = numba.njit(nogil=True, error_model="numpy")
+    return {
+        # Only the encoder may reorder sums: its output is data, not something to reproduce.
+        "quantize": numba.njit(quantize, nogil=True, error_model="numpy", fastmath={"reassoc"}),
+        "decode": compile_kernel(decode),
+        "accumulate": compile_kernel(accumulate),
+        "apply": compile_kernel(apply),
+    }
+
+
+def _to_array(tensor: Tensor) -> Any:
+    return (tensor.view(torch.uint16) if tensor.itemsize == 2 else tensor).view(-1).numpy()
+
+
+class CompiledBlocks(Blocks):
+    """Whole blocks and contiguous CPU tensors only. The kernels do not check bounds."""
+
+    def quantize(self, values: Tensor, scale: float) -> None:
+        self._run_kernel("quantize", [values], np.float32(scale))
+
+    def decode(self, values: Tensor) -> None:
+        self._run_kernel("decode", [values])
+
+    def accumulate(self, total: Tensor, coefficient: float) -> None:
+        self._run_kernel("accumulate", [total], np.float32(coefficient))
+
+    def apply(self, parent: Tensor, weights: Tensor) -> None:
+        self._run_kernel("apply", [parent, weights])
+
+    def _run_kernel(self, name: str, vectors: list[Tensor], *scalars: np.float32) -> None:
+        assert all(len(vector) == len(self.steps) * BLOCK_SIZE for vector in vectors)
+        arrays = [_to_array(tensor) for tensor in (self.packed, self.steps, *vectors)]
+        _create_kernels(self.bit_count)[name](*arrays, *scalars)
