@@ -31,6 +31,7 @@ from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.channels import get_tls_name
 from ringvet.transport.credentials import PRIVATE_FILE_MODE, read_kit_file
 
+AUTHORITY_DIRECTORY = Path("authority")
 DEFAULT_VALIDITY = timedelta(days=730)
 
 _AUTHORITY_VALIDITY = timedelta(days=7300)
@@ -185,6 +186,7 @@ class Authority:
             certificate=certificate,
             root_certificate=self.root.certificate_pem,
             replicas=tuple(replicas),
+            settings=charter.settings,
             encrypted_seed=encrypted_seed,
             charter=charter if request.role is Role.REPLICA else None,
         )

@@ -81,6 +81,8 @@ class Grant(SignedFile):
     certificate: str
     root_certificate: str
     replicas: tuple[ReplicaAddress, ...]
+    settings: str
+    """The charter's learning settings, with which a bank can check its data before it connects."""
     encrypted_seed: bytes | None
     """For banks only."""
     charter: Charter | None

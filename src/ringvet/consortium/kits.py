@@ -34,8 +34,11 @@ from ringvet.transport.credentials import (
     find_pem_blocks,
     read_kit_file,
 )
+from ringvet.vetting.settings import LearningSettings
 
+KIT_DIRECTORY = Path("kit")
 CHARTER_FILE = "charter.json"
+SETTINGS_FILE = "settings.json"
 SEED_FILE = "end-layer.seed"
 SEED_BYTES = 32
 
@@ -110,6 +113,7 @@ def write_kit(directory: Path, keys: PrivateKeys, grant: Grant) -> Identity:
         )
     create_directory(directory, mode=0o700)
     write_atomically(directory / ROOT_FILE, grant.root_certificate.encode())
+    write_atomically(directory / SETTINGS_FILE, grant.settings.encode())
     if grant.encrypted_seed:
         seed = SEED_CIPHER.decrypt(grant.encrypted_seed, keys.decryption_key, SEED_CIPHER_INFO)
         write_atomically(directory / SEED_FILE, seed, PRIVATE_FILE_MODE)
@@ -128,6 +132,10 @@ def load_charter(kit_directory: Path) -> Charter:
     if not path.exists():
         raise KitError(f"{path} does not exist. Only the kit of a replica holds the charter.")
     return load_document(Charter, path)
+
+
+def load_settings(kit_directory: Path) -> LearningSettings:
+    return load_document(LearningSettings, kit_directory / SETTINGS_FILE)
 
 
 def load_end_layer_seed(kit_directory: Path) -> bytes:
