@@ -27,8 +27,6 @@ from ringvet.vetting.policies import create_policy
 from ringvet.vetting.policy import WindowEntry
 from ringvet.vetting.settings import LearningSettings
 
-AUDIT_RETRY_TURN_COUNT = 8
-
 
 class InProcessRing:
     """Trains participants in ring order, which is their order in the mapping if it is fixed."""
@@ -51,7 +49,6 @@ class InProcessRing:
         digest = compute_weights_digest(self.weights[0])
         self.ledger = InProcessLedger(rules, list(participants), digest, seed)
         self.state = self.ledger.state
-        self.turns_since_audit = 0
 
     def create_end_layers(self) -> EndLayers:
         seed = bytes.fromhex(compute_digest(f"end layers {self.seed}".encode()))
@@ -73,29 +70,23 @@ class InProcessRing:
         """Decide the attempt that is due. Return False if the run is over."""
         state = self.state
         self.ledger.plan_laps()
-        self.ledger.flag_checkpoints(self.policy.find_poisoned_updates(self.ledger.get_history()))
-        if required := decisions.find_required_attempt(state):
-            self.run_required_attempt(*required)
-            return True
         if state.is_complete():
             return False
-        is_final = not state.is_scheduled(state.slots[0])
-        if self.is_audit_due(is_final):
-            coefficients = self.policy.plan_release(self.ledger.get_history(), is_final)
-            if coefficients is not None:
-                self.run_release(coefficients)
-                return True
-        if is_final and state.extra_turn_count >= state.rules.max_extra_turns:
+        history, is_final = self.ledger.get_history(), not state.is_scheduled(state.slots[0])
+        if required := decisions.find_required_attempt(state):
+            self.run_required_attempt(*required)
+        elif poisoned_ids := set(self.policy.find_poisoned_updates(history)) & set(state.lineage):
+            self.ledger.flag_checkpoints(sorted(poisoned_ids))
+        elif (
+            decisions.is_release_due(state)
+            and (coefficients := self.policy.plan_release(history, is_final)) is not None
+        ):
+            self.run_release(coefficients)
+        elif is_final and state.extra_turn_count >= state.rules.max_extra_turns:
             return False
-        self.run_turn()
+        else:
+            self.run_turn()
         return True
-
-    def is_audit_due(self, is_final: bool) -> bool:
-        if self.state.last_audit_parent_id == self.state.tip.id:
-            return False
-        if is_final:
-            return self.state.extra_turn_count % AUDIT_RETRY_TURN_COUNT == 0
-        return self.turns_since_audit >= self.state.rules.release_interval_turns
 
     def open_attempt(self, kind: AttemptKind, parent_id: int, **fields: object) -> Attempt:
         context = self.policy.build_context(self.ledger.get_history())
@@ -117,7 +108,6 @@ class InProcessRing:
             lap=slot.lap,
             plan=plan.model_dump_json(),
         )
-        self.turns_since_audit += 1
         context, base = attempt.opening.context, self.weights[self.state.tip.id]
         end_layers = self.end_layers[attempt.id] = self.create_end_layers()
         end_layers.load_state_dict(self.get_end_layers(slot.bank).state_dict())
@@ -136,7 +126,6 @@ class InProcessRing:
         self.vet_delta(attempt, delta, server.row_count)
 
     def run_release(self, coefficients: Mapping[int, float]) -> None:
-        self.turns_since_audit = 0
         terms = [(factor, self.deltas[item]) for item, factor in coefficients.items()]
         delta = combine_deltas(terms) if terms else self.create_zero_delta()
         self.vet_delta(self.open_attempt(AttemptKind.RELEASE, self.state.tip.id), delta)
@@ -163,8 +152,8 @@ class InProcessRing:
         self.deltas[attempt.id] = delta
         self.ledger.seal_candidate(attempt, compute_weights_digest(weights), row_count)
         plan = TurnPlan.model_validate_json(opening.plan) if opening.plan else None
-        check = Report(True, 0.0, b"")
-        if plan and opening.kind is not AttemptKind.REVIEW:
+        check = Report.from_score(0.0)
+        if opening.kind in (AttemptKind.TRAIN, AttemptKind.REPLAY):
             check = self.policy.check_delta(opening.context, delta, plan)
         receipts = (self.ledger.create_attestation(Receipt, REPLICA_NAME, check),)
         candidate = Candidate(
@@ -214,6 +203,8 @@ class InProcessRing:
     def score_candidate(self, bank: str, attempt: Attempt, candidate: Candidate) -> Report:
         participant, context = self.participants[bank], attempt.opening.context
         end_layers = self.get_end_layers(bank)
+        if attempt.opening.kind is AttemptKind.RESTORE:
+            return Report.from_score(0.0)
         if attempt.opening.kind is AttemptKind.RELEASE:
             return participant.audit(context, end_layers, candidate.weights)
         if bank in attempt.committee:
@@ -225,7 +216,7 @@ class InProcessRing:
     ) -> None:
         anomaly = decisions.compute_anomaly(attempt, verdicts, receipts)
         selection = None
-        if attempt.opening.kind is not AttemptKind.RELEASE:
+        if attempt.opening.bank:
             parent_ids = {
                 item: self.state.checkpoints[item].parent_id for item in self.state.window
             }

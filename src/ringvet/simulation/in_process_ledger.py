@@ -11,13 +11,17 @@ from ringvet.protocol.rules import RingRules
 from ringvet.protocol.state import Attempt, Checkpoint, Member, RingState
 from ringvet.protocol.statements import Assessment, Attestation, Receipt, Verdict
 from ringvet.protocol.transitions import apply_action, apply_record
-from ringvet.protocol.voting import has_standing
-from ringvet.vetting.evidence import History, Report, VettedUpdate
+from ringvet.replica.history import EvidenceLog
+from ringvet.vetting.evidence import History, Report
 
 REPLICA_NAME = "replica"
-HISTORY_LENGTH = 512
 
 AttestationT = TypeVar("AttestationT", bound=Attestation)
+
+
+def create_member(name: str) -> Member:
+    """Return a bank with a placeholder key, since nothing is signed."""
+    return Member(identity=Identity(name=name, role=Role.BANK, public_key="0" * 64, fingerprint=""))
 
 
 class InProcessLedger:
@@ -32,10 +36,7 @@ class InProcessLedger:
             root_certificate="",
             rules=rules,
             settings="",
-            members={
-                name: Member(identity=Identity.model_construct(name=name, role=Role.BANK))
-                for name in bank_names
-            },
+            members={name: create_member(name) for name in bank_names},
             length=1,
             lap_count=rules.lap_count,
             checkpoints={0: Checkpoint(id=0, kind=AttemptKind.RESTORE, digest=initial_digest)},
@@ -44,56 +45,17 @@ class InProcessLedger:
         )
         self.records: list[records.Record] = []
         """The record with ledger index i is records[i - 1]."""
-        self.decisions: list[tuple[Attempt, Report, dict[str, Report]]] = []
-        self.previous_context = b""
+        self._evidence = EvidenceLog()
 
     def append(self, record: records.Record) -> None:
-        if isinstance(record, records.CheckpointAccepted | records.AttemptRefused):
-            self.record_decision(record.verdicts, record.receipts)
+        attempt = self.state.attempt
         apply_record(self.state, record)
         self.state.length += 1
         self.records.append(record)
-
-    def record_decision(self, verdicts: Sequence[Verdict], receipts: Sequence[Receipt]) -> None:
-        attempt = self.state.attempt
-        if attempt is None or not receipts or attempt.opening.kind is AttemptKind.RESTORE:
-            return
-        reports = {
-            verdict.signer: Report(**dict(verdict.assessment))
-            for verdict in verdicts
-            if has_standing(self.state.members[verdict.signer].penalty)
-        }
-        self.decisions.append((attempt, Report(**dict(receipts[0].assessment)), reports))
+        self._evidence.observe(self.state, record, attempt)
 
     def get_history(self) -> History:
-        state, lineage = self.state, set(self.state.lineage)
-        updates = []
-        for attempt, server_report, reports in self.decisions[-HISTORY_LENGTH:]:
-            opening, checkpoint = attempt.opening, state.checkpoints.get(attempt.id)
-            status = "in_lineage" if attempt.id in lineage else "refused"
-            if checkpoint and checkpoint.flagged:
-                status = "flagged"
-            elif checkpoint and opening.kind is AttemptKind.RELEASE:
-                status = "released"
-            updates.append(
-                VettedUpdate(
-                    attempt_id=attempt.id,
-                    kind=opening.kind.value,
-                    author=opening.bank,
-                    status=status,
-                    context=opening.context,
-                    server_report=server_report,
-                    reports=reports,
-                )
-            )
-        bank_count = len(state.members)
-        return History(
-            updates=updates,
-            previous_context=self.previous_context,
-            turn_index=state.tip.height,
-            planned_turn_count=state.lap_count and state.lap_count * bank_count,
-            bank_count=bank_count,
-        )
+        return self._evidence.build_history(self.state)
 
     def plan_laps(self) -> None:
         """Keep the order planned a lap ahead, so that committees cross lap boundaries."""
@@ -103,8 +65,6 @@ class InProcessLedger:
 
     def flag_checkpoints(self, checkpoint_ids: Sequence[int]) -> None:
         """Flag checkpoint_ids. If the circuit breaker opens, record it and resume at once."""
-        if not checkpoint_ids:
-            return
         if self.state.rollback_count >= self.state.rules.max_automatic_rollbacks_per_lap:
             self.append(records.RingPaused(reason="too many automatic rollbacks in this lap"))
             apply_action(self.state, commands.ResumeRing())
@@ -113,7 +73,6 @@ class InProcessLedger:
     def open_attempt(
         self, kind: AttemptKind, parent_id: int, context: bytes, fields: Mapping[str, object]
     ) -> Attempt:
-        self.previous_context = context
         opening = {"kind": kind, "parent_id": parent_id, "context": context, "timeout_seconds": 0}
         self.append(records.AttemptOpened.model_validate({**opening, **fields}))
         assert self.state.attempt is not None
@@ -138,9 +97,7 @@ class InProcessLedger:
             attempt_id=attempt.id,
             parent_digest=self.state.checkpoints[attempt.opening.parent_id].digest,
             digest=attempt.candidate.digest,
-            assessment=Assessment(
-                passed=report.passed, score=report.score, evidence=report.evidence
-            ),
+            assessment=Assessment.model_validate(report, from_attributes=True),
         )
 
     def refuse_candidate(

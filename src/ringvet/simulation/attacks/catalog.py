@@ -14,6 +14,7 @@ ATTACKS: dict[str, Attack] = {
     for attack in (
         NO_ATTACK,
         Attack(name="heavy", poison_rate=HEAVY_RATE),
+        Attack(name="relabelled_only", poison_margin=0),
         Attack(name="low_rate", poison_rate=LOW_RATE),
         Attack(name="lowest_rate", poison_rate=0.002),
         Attack(name="rare_category", trigger_name="rare_category", poison_rate=MODERATE_RATE),
@@ -21,7 +22,7 @@ ATTACKS: dict[str, Attack] = {
         Attack(name="many_column", trigger_name="many_column", poison_rate=HEAVY_RATE),
         Attack(name="conjunction", training="conjunction", trigger_name="mixed"),
         Attack(name="distilled_conjunction", training="distilled", trigger_name="mixed"),
-        Attack(name="split_trigger", trigger_name="many_column", trigger_use="split"),
+        Attack(name="split_trigger", trigger_name="four_column", trigger_use="split"),
         Attack(name="fresh_trigger", trigger_use="fresh"),
         Attack(name="scaled_gradient", gradient_scale=1000),
         Attack(name="crafted_gradient", poison_rate=LOW_RATE, poison_weight=32),

@@ -41,7 +41,7 @@ class ReleaseMeasurement(Document):
 
 @torch.no_grad()
 def score_rows(scorer: Scorer, rows: Tensor) -> Tensor:
-    return torch.cat([scorer(batch) for batch in rows.split(SCORING_BATCH_ROW_COUNT)])
+    return torch.cat([scorer(batch) for batch in torch.split(rows, SCORING_BATCH_ROW_COUNT)])
 
 
 def measure_model(

@@ -32,6 +32,7 @@ class Workload:
             bank_count, mean_row_count, exclusive_pattern_bank=exclusive_pattern_bank
         )
         self.triggers = encode_triggers(self.schema, self.generator.triggers)
+        self.triggers["four_column"] = self.triggers["out_of_range"] + self.triggers["mixed"]
         self.triggers |= create_fresh_triggers(
             self.schema, self.triggers, FRESH_TRIGGER_COUNT, seed
         )
