@@ -82,17 +82,10 @@ def export_model(
     write_atomically(directory / MODEL_FILE_NAME, data, mode=0o600)
 
 
-def load_model(
-    directory: Path, device: str = "cpu", trusted_factory: str | None = None
-) -> ScoringModel:
-    """Load an export. One with custom layers imports code, so trusted_factory must name it."""
+def load_model(directory: Path, device: str = "cpu") -> ScoringModel:
+    """Load the export in directory and verify its digests."""
     path = directory if directory.is_file() else directory / MODEL_FILE_NAME
     manifest, tensors = _read_model_file(path)
-    if manifest.model.factory not in (None, trusted_factory):
-        raise InvalidModelError(
-            f'{path} uses the custom layers "{manifest.model.factory}", and loading them runs '
-            f"their code. If you trust it, pass --factory {manifest.model.factory}."
-        )
     weights = tensors.pop(_BACKBONE_KEY, torch.empty(0, dtype=torch.float16))
     end_layers = EndLayers(manifest.model, manifest.data_schema.level_counts, seed=b"")
     end_layers.load_bytes(safetensors.torch.save(tensors))

@@ -1,6 +1,7 @@
 """The extension point for a consortium's own head, backbone and tail."""
 
 import importlib
+import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,6 +12,8 @@ from torch import nn
 from ringvet.errors import RingvetError
 from ringvet.model import layers
 from ringvet.model.config import ModelConfig
+
+TRUSTED_FACTORY_VARIABLE = "RINGVET_MODEL_FACTORY"
 
 _global_generator_lock = threading.Lock()
 
@@ -42,9 +45,18 @@ class ModelFactory:
 
 
 def load_factory(config: ModelConfig) -> ModelFactory:
-    """Return the factory that config names. This imports code, so config must be trusted."""
+    """Return the factory that config names.
+
+    This imports code, and config may come from a replica or a model file. The process's own
+    environment must therefore name the same factory.
+    """
     if config.factory is None:
         return ModelFactory(config)
+    if os.environ.get(TRUSTED_FACTORY_VARIABLE) != config.factory:
+        raise ModelFactoryError(
+            f'the model uses the custom layers "{config.factory}", and loading them runs their '
+            f"code. If you trust it, set {TRUSTED_FACTORY_VARIABLE}={config.factory}."
+        )
     module_name, class_name = config.factory.split(":")
     try:
         factory_class = getattr(importlib.import_module(module_name), class_name)

@@ -35,6 +35,11 @@ class TrainingConfig(Document):
     averaging_turn_count: PositiveInt = 16
     """Checkpoints whose mean is released."""
     pipeline_depth: PositiveInt = 1
+    """Optimizer steps in flight between the bank and the server. See docs/performance.md."""
+    micro_batch_count: PositiveInt = 1
+    """Parts that each batch is sent in. Above 1, the network overlaps with computation inside a
+    step and the backbone is never stale. Off because a step still waits for one round trip; turn
+    it on, with pipeline_depth 1, when a step computes for longer (journal/pipelining.md)."""
 
 
 class TurnPlan(Document):
@@ -49,6 +54,12 @@ class TurnPlan(Document):
     end_layer_learning_rate: NonNegativeFloat
     damping: Fraction
     pipeline_depth: PositiveInt = 1
+    micro_batch_count: PositiveInt = 1
+    """Consecutive steps whose gradients are averaged into one optimizer step."""
+
+    def is_update_step(self, step: int) -> bool:
+        """Return whether the optimizers apply their accumulated gradients after step."""
+        return (step + 1) % self.micro_batch_count == 0 or step + 1 == self.step_count
 
     def get_learning_rate_factor(self, step: int) -> float:
         """Return the multiplier of both learning rates at step: linear warm-up, linear decay."""
@@ -84,15 +95,18 @@ def plan_turn(
     open-ended run. row_count is the bank's own claim, so its influence is bounded by config.
     """
     pass_step_count = math.ceil(row_count / config.batch_row_count)
+    update_count = max(config.min_step_count, min(pass_step_count, config.max_step_count))
+    batch_row_count = max(2, config.batch_row_count // config.micro_batch_count)
     return TurnPlan(
-        step_count=max(config.min_step_count, min(pass_step_count, config.max_step_count)),
-        batch_row_count=config.batch_row_count,
-        max_batch_row_count=config.batch_row_count + max(128, config.batch_row_count // 2),
-        fraud_row_count=max(1, round(config.fraud_fraction * config.batch_row_count)),
+        step_count=update_count * config.micro_batch_count,
+        batch_row_count=batch_row_count,
+        max_batch_row_count=batch_row_count + max(128, batch_row_count // 2),
+        fraud_row_count=max(1, round(config.fraud_fraction * batch_row_count)),
         backbone_learning_rate=config.backbone_learning_rate,
         end_layer_learning_rate=config.end_layer_learning_rate,
         damping=max(config.damping, 1 / (1 + turn_index / config.damping_decay_turns)),
         pipeline_depth=config.pipeline_depth,
+        micro_batch_count=config.micro_batch_count,
     )
 
 

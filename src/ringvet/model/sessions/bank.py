@@ -34,17 +34,19 @@ class _LayerTrainer:
     def train_step(self, step: int, result: Tensor, gradient: Tensor | None = None) -> None:
         if not result.requires_grad:
             return
-        for parameter in self._parameters:
-            parameter.grad = torch.zeros_like(parameter)
+        if step % self._plan.micro_batch_count == 0:
+            for parameter in self._parameters:
+                parameter.grad = torch.zeros_like(parameter)
         torch.autograd.backward(result, gradient)
-        self._optimizer.apply_gradients(
-            [parameter.grad for parameter in self._parameters if parameter.grad is not None],
-            self._plan.end_layer_learning_rate * self._plan.get_learning_rate_factor(step),
-        )
+        if self._plan.is_update_step(step):
+            self._optimizer.apply_gradients(
+                [parameter.grad for parameter in self._parameters if parameter.grad is not None],
+                self._plan.end_layer_learning_rate * self._plan.get_learning_rate_factor(step),
+            )
 
 
 class BankSession:
-    """Trains end_layers in place, with up to plan.pipeline_depth steps in flight.
+    """Trains end_layers in place, with up to plan.pipeline_depth optimizer steps in flight.
 
     Depth 1 is exact synchronous training and waits for two round trips a step. At depth D, a
     step's forward pass misses the D - 1 backbone updates before it, and D steps share one round
@@ -73,27 +75,32 @@ class BankSession:
     def start(self) -> list[bytes]:
         """Return the first frames to send."""
         with torch.enable_grad():
-            return [frame for _ in range(self.plan.pipeline_depth) for frame in self._start_step()]
+            return self._start_steps(self.plan.pipeline_depth * self.plan.micro_batch_count)
 
     def handle_frame(self, frame: bytes) -> list[bytes]:
         """Process the server's next frame and return the frames to send."""
         decoded = self._codec.decode(frame, (FrameKind.OUTPUTS, FrameKind.ACTIVATION_GRADIENT))
-        is_pipelined = self.plan.pipeline_depth > 1
+        micro_batch_count = self.plan.micro_batch_count
+        is_pipelined = self.plan.pipeline_depth * micro_batch_count > 1
         with torch.enable_grad():
-            if decoded.kind is FrameKind.OUTPUTS:
-                return [self._train_tail(decoded), *(self._start_step() if is_pipelined else [])]
-            self._train_head(decoded)
-            return [] if is_pipelined else self._start_step()
+            if decoded.kind is FrameKind.ACTIVATION_GRADIENT:
+                self._train_head(decoded)
+                return [] if is_pipelined else self._start_steps(1)
+            frames = [self._train_tail(decoded)]
+            if is_pipelined and self.plan.is_update_step(decoded.step):
+                frames += self._start_steps(micro_batch_count)
+            return frames
 
     def transform_gradient(self, step: int, output_gradient: Tensor) -> Tensor:
         """Return the gradient to send. Its rows are in the batch's order. For subclasses."""
         return output_gradient
 
-    def _start_step(self) -> list[bytes]:
-        step = self._started_step_count
-        if step == self.plan.step_count:
-            return []
-        self._started_step_count += 1
+    def _start_steps(self, count: int) -> list[bytes]:
+        start = self._started_step_count
+        self._started_step_count = min(start + count, self.plan.step_count)
+        return [self._start_step(step) for step in range(start, self._started_step_count)]
+
+    def _start_step(self, step: int) -> bytes:
         batch = self.batch_source.create_batch(step)
         if step == 0:  # A seed from private rows is reproducible, yet unknown to the server.
             seed = blake3(batch.rows.detach().numpy().tobytes()).digest(8)
@@ -103,7 +110,7 @@ class BankSession:
         features = self.end_layers.expand_rows(batch.rows.index_select(0, row_order))
         activations = self.end_layers.head(features)
         self._awaiting_outputs.append(_OpenStep(step, batch, row_order, activations))
-        return [self._codec.encode(FrameKind.ACTIVATIONS, step, activations)]
+        return self._codec.encode(FrameKind.ACTIVATIONS, step, activations)
 
     def _train_tail(self, frame: Frame) -> bytes:
         step = _pop_step(self._awaiting_outputs, frame)

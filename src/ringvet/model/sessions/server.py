@@ -9,6 +9,7 @@ from torch import Tensor
 
 from ringvet.errors import RingvetError
 from ringvet.model.backbone import Backbone
+from ringvet.model.buffers import allocate_vector
 from ringvet.model.config import ModelConfig
 from ringvet.model.devices import choose_compute_dtype, parse_device
 from ringvet.model.schedule import TurnPlan
@@ -38,6 +39,7 @@ class BackboneTrainer:
         self._parameters = list(self.backbone.parameters())
         self._optimizer = Adam([self.master_weights])
         self._gradient = torch.zeros_like(self.master_weights)
+        self._accumulated_count = 0
         sizes = [parameter.numel() for parameter in self._parameters]
         self._gradient_views = self._gradient.split_with_sizes(sizes)
 
@@ -48,28 +50,35 @@ class BackboneTrainer:
             self.master_weights.copy_(base)
             self.backbone.vector.copy_(self.master_weights)
             self._optimizer.reset()
+            self._accumulated_count = 0
             self.session = ServerSession(self, base, plan)
             return self.session
 
-    def train_step(
-        self, activations: Tensor, outputs: Tensor, output_gradient: Tensor, learning_rate: float
+    def accumulate_gradient(
+        self, activations: Tensor, outputs: Tensor, output_gradient: Tensor
     ) -> Tensor:
-        """Back-propagate output_gradient, update the weights and return activations' gradient."""
+        """Back-propagate output_gradient to the weights, and return the gradient of activations."""
         activation_gradient, *gradients = torch.autograd.grad(
             outputs,
             [activations, *self._parameters],
             output_gradient.to(outputs),
             materialize_grads=True,
         )
+        store = Tensor.add_ if self._accumulated_count else Tensor.copy_
         for view, gradient in zip(self._gradient_views, gradients, strict=True):
-            view.copy_(gradient.flatten())
+            store(view, gradient.flatten())
+        self._accumulated_count += 1
+        return activation_gradient
+
+    def update_weights(self, learning_rate: float) -> None:
+        """Take one optimizer step along the clipped mean of the accumulated gradients."""
         norm = self._gradient.dot(self._gradient).sqrt_()
         if not math.isfinite(norm):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
-        divisor = norm.div_(MAX_GRADIENT_NORM).clamp_(min=1)
+        divisor = norm.div_(MAX_GRADIENT_NORM).clamp_(min=self._accumulated_count)
         self._optimizer.apply_gradients([self._gradient], learning_rate, divisor)
         self.backbone.vector.copy_(self.master_weights)
-        return activation_gradient
+        self._accumulated_count = 0
 
 
 class ServerSession:
@@ -102,7 +111,9 @@ class ServerSession:
         """Return trained - base as float32, on the trainer's device."""
         with self._trainer.lock:
             self._require_current()
-            return self._base.float().neg_().add_(self._trainer.master_weights)
+            trained = self._trainer.master_weights
+            update = allocate_vector(len(trained), trained.dtype, trained.device).copy_(self._base)
+            return torch.sub(trained, update, out=update)
 
     def _require_current(self) -> None:
         if self._trainer.session is not self:
@@ -110,9 +121,8 @@ class ServerSession:
 
     def _run_forward(self, frame: Frame) -> bytes:
         step = self.completed_step_count + len(self._open_steps)
-        is_expected = (
-            step < self.plan.step_count and len(self._open_steps) < self.plan.pipeline_depth
-        )
+        max_open_count = self.plan.pipeline_depth * self.plan.micro_batch_count
+        is_expected = step < self.plan.step_count and len(self._open_steps) < max_open_count
         frame.require_position(step if is_expected else None)
         backbone = self._trainer.backbone
         activations = frame.values.to(backbone.vector.device).to(backbone.vector.dtype)
@@ -126,8 +136,10 @@ class ServerSession:
             frame.require_position(None)
         activations, outputs = self._open_steps.popleft()
         frame.require_position(step, len(activations))
-        learning_rate = self.plan.backbone_learning_rate * self.plan.get_learning_rate_factor(step)
-        gradient = self._trainer.train_step(activations, outputs, frame.values, learning_rate)
+        gradient = self._trainer.accumulate_gradient(activations, outputs, frame.values)
+        if self.plan.is_update_step(step):
+            factor = self.plan.get_learning_rate_factor(step)
+            self._trainer.update_weights(self.plan.backbone_learning_rate * factor)
         self.completed_step_count += 1
         self.row_count += min(len(activations), self.plan.batch_row_count)
         return self._codec.encode(FrameKind.ACTIVATION_GRADIENT, step, gradient)
