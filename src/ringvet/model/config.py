@@ -25,6 +25,8 @@ class ModelConfig(Document):
     """Run the backbone in bfloat16 on devices with native support, in float32 on others."""
     cut_encoding: CutEncoding = "float32"
     """The wire format of activations and gradients."""
+    delta_bit_count: DeltaBitCount = 4
+    """Bits per parameter in a delta."""
     factory: ImportPath | None = None
     """`module:name` of a ringvet.model.factory.ModelFactory subclass with custom layers."""
 

@@ -3,7 +3,10 @@
 import errno
 import os
 import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import BinaryIO
 
 from ringvet.errors import RingvetError
 from ringvet.storage.failpoints import reach_failpoint
@@ -35,8 +38,9 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
     sync_directory(directory.parent)
 
 
-def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
-    """Replace path with data, so that a crash leaves either the old or the new content."""
+@contextmanager
+def open_atomically(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
+    """Yield a file that replaces path on success. A crash leaves the old or the new content."""
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
     try:
         create_directory(path.parent)
@@ -44,21 +48,27 @@ def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
         with open(
             os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb"
         ) as file:
-            file.write(data)
+            yield file
             file.flush()
             reach_failpoint("file.before_fsync")
             os.fsync(file.fileno())
         reach_failpoint("file.before_rename")
         temporary_path.replace(path)
         sync_directory(path.parent)
-    except OSError as error:
+    except BaseException as error:
         temporary_path.unlink(missing_ok=True)
-        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
             raise DiskFullError(
-                f"cannot write {len(data):,} bytes to {path}: {error.strerror}. "
+                f"cannot write {path}: {error.strerror}. "
                 "Free space on that file system or enlarge it."
             ) from error
         raise
+
+
+def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
+    """Replace path with data, so that a crash leaves either the old or the new content."""
+    with open_atomically(path, mode) as file:
+        file.write(data)
 
 
 def remove_temporary_files(directory: Path) -> None:
