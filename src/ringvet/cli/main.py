@@ -4,13 +4,50 @@ import sys
 
 import typer
 
+from ringvet.cli import (
+    bank,
+    bench,
+    checkpoint,
+    consortium,
+    data,
+    doctor,
+    enrol,
+    ledger,
+    ledger_export,
+    member,
+    predict,
+    replica,
+    schema,
+    simulate,
+    status,
+)
 from ringvet.errors import RingvetError
 
 app = typer.Typer(
     help="Train one fraud model across banks that do not trust each other.",
     no_args_is_help=True,
     pretty_exceptions_enable=False,
+    add_completion=False,
 )
+
+TRY, DEPLOY, WATCH = "On one machine", "Run a consortium", "Watch and audit"
+
+app.command("demo", rich_help_panel=TRY)(simulate.run_demo)
+app.command("simulate", rich_help_panel=TRY)(simulate.simulate)
+app.command("predict", rich_help_panel=TRY)(predict.predict)
+app.add_typer(schema.app, name="schema", rich_help_panel=TRY)
+app.add_typer(data.app, name="data", rich_help_panel=TRY)
+app.add_typer(bench.app, name="bench", rich_help_panel=TRY)
+app.add_typer(consortium.app, name="consortium", rich_help_panel=DEPLOY)
+app.add_typer(enrol.app, name="enrol", rich_help_panel=DEPLOY)
+app.add_typer(member.app, name="member", rich_help_panel=DEPLOY)
+app.add_typer(replica.app, name="replica", rich_help_panel=DEPLOY)
+app.add_typer(bank.app, name="bank", rich_help_panel=DEPLOY)
+app.add_typer(checkpoint.app, name="checkpoint", rich_help_panel=DEPLOY)
+app.command("status", rich_help_panel=WATCH)(status.show_status)
+app.command("doctor", rich_help_panel=WATCH)(doctor.run_doctor)
+app.add_typer(ledger.app, name="ledger", rich_help_panel=WATCH)
+ledger.app.command("export")(ledger_export.export_ledger)
 
 
 def main() -> None:

@@ -17,6 +17,7 @@ from ringvet.protocol.voting import (
 )
 
 PANEL_KINDS = frozenset({AttemptKind.RELEASE, AttemptKind.REVIEW})
+AUDIT_RETRY_TURNS = 8
 
 
 def get_votes(verdicts: Iterable[Verdict]) -> dict[str, bool]:
@@ -115,3 +116,18 @@ def find_required_attempt(state: RingState) -> tuple[AttemptKind, Checkpoint | N
     if state.replay_queue:
         return AttemptKind.REPLAY, state.checkpoints[state.replay_queue[0]]
     return None
+
+
+def is_release_due(state: RingState) -> bool:
+    """Return whether the tip should be audited before the next turn."""
+    if state.tip.id == state.last_audit_parent_id or not state.tip.height:
+        return False
+    if state.last_audit_parent_id not in state.lineage:
+        return True
+    turn_count = state.tip.height - state.checkpoints[state.last_audit_parent_id].height
+    if not state.is_scheduled(state.slots[0]):
+        return state.extra_turn_count == 0 or turn_count >= AUDIT_RETRY_TURNS
+    released_id = state.release.parent_id if state.release else 0
+    if released_id != state.last_audit_parent_id and turn_count >= AUDIT_RETRY_TURNS:
+        return True
+    return turn_count >= state.rules.release_interval_turns

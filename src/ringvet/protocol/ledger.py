@@ -26,6 +26,8 @@ class LedgerEntry(Statement):
 
     version: Literal[1] = 1
     index: NonNegativeInt
+    epoch: NonNegativeInt = 0
+    """Number of recoveries that an operator forced. Only a higher epoch may drop entries."""
     previous_hash: str
     """The hash of the entry before, or the empty string for index 0."""
     record: Annotated[Record, Field(discriminator="type")]
@@ -74,7 +76,7 @@ def create_initial_state(record: RunStarted) -> RingState:
 
 
 def validate_entry(state: RingState | None, entry: LedgerEntry) -> RingState:
-    """Raise InvalidRecordError unless entry extends state (P2). Return the state that it extends."""
+    """Return the state that entry extends (P2), or raise InvalidRecordError."""
     try:
         if state is not None:
             validate_record(state, entry.record)

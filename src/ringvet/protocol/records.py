@@ -52,6 +52,15 @@ RETRIED_REASONS = frozenset({RefusalReason.INTERRUPTED, RefusalReason.CANDIDATE_
 DEFERRED_REASONS = frozenset(
     {RefusalReason.TIMEOUT, RefusalReason.DISCONNECTED, RefusalReason.DECLINED}
 )
+STREAM_REASONS = frozenset(
+    {
+        RefusalReason.NO_DATA,
+        RefusalReason.NON_FINITE,
+        RefusalReason.WRONG_SHAPE,
+        RefusalReason.OVERSIZED,
+        RefusalReason.MALFORMED,
+    }
+)
 VOTE_REASONS = frozenset({RefusalReason.COMMITTEE_VOTE_FAILED, RefusalReason.PANEL_VOTE_FAILED})
 
 

@@ -65,6 +65,19 @@ class Attempt(MutableState):
     def verifiers(self) -> tuple[str, ...]:
         return tuple(dict.fromkeys(self.committee + self.panel))
 
+    def describe_candidate(self) -> Checkpoint:
+        """Return the sealed candidate as the checkpoint that it would become."""
+        assert self.candidate is not None
+        return Checkpoint(
+            id=self.id,
+            kind=self.opening.kind,
+            parent_id=self.opening.parent_id,
+            digest=self.candidate.digest,
+            delta_digest=self.candidate.delta_digest,
+            bank=self.opening.bank,
+            plan=self.opening.plan,
+        )
+
 
 class RingState(MutableState):
     run_id: str
@@ -128,6 +141,13 @@ class RingState(MutableState):
         """Return whether checkpoint_id is neither pruned nor flagged."""
         return checkpoint_id in self.window or checkpoint_id in self.releases
 
+    def list_servable_checkpoints(self) -> list[Checkpoint]:
+        """Return what a bank may download: the window, the releases and the open candidate."""
+        checkpoints = [self.checkpoints[item] for item in (*self.window, *self.releases)]
+        if self.attempt and self.attempt.candidate:
+            checkpoints.append(self.attempt.describe_candidate())
+        return checkpoints
+
     def is_complete(self) -> bool:
         """Return whether every lap is trained and the tip is released."""
         return (
@@ -138,6 +158,10 @@ class RingState(MutableState):
             and self.release is not None
             and self.release.parent_id == self.tip.id
         )
+
+    def list_updates(self) -> list[int]:
+        """Return the ids of the lineage's checkpoints that carry a bank's delta, oldest first."""
+        return [item for item in self.lineage if self.checkpoints[item].bank]
 
     def list_lineage_turns(self, bank: str) -> list[int]:
         """Return the ids of bank's turns whose deltas are in the lineage, newest first.

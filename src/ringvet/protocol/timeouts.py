@@ -12,8 +12,7 @@ class Timeouts(Document):
 
     heartbeat_interval_seconds: PositiveFloat = 0.4
     heartbeat_timeout_seconds: PositiveFloat = 2.0
-    """Silence after which a bank counts as dead, or a bank looks for another leader."""
-    idle_heartbeat_interval_seconds: PositiveFloat = 10.0
+    """Silence after which a bank counts as dead, or a download moves to another replica."""
     startup_timeout_seconds: PositiveFloat = 60.0
     """Wait for every bank to connect before the first turn of a run."""
     rejoin_timeout_seconds: PositiveFloat = 20.0

@@ -10,7 +10,6 @@ from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import (
     PINNED_RELEASE_COUNT,
     Attempt,
-    Checkpoint,
     Member,
     RingState,
     Slot,
@@ -105,28 +104,19 @@ def update_standing(
 def apply_acceptance(state: RingState, record: records.CheckpointAccepted) -> None:
     attempt = get_open_attempt(state, record.attempt_id)
     opening = attempt.opening
-    assert attempt.candidate is not None
-    trained_attempt_id = attempt.id if opening.kind is AttemptKind.TRAIN else None
-    if opening.source_id is not None:
-        trained_attempt_id = state.checkpoints[opening.source_id].trained_attempt_id
-    state.checkpoints[attempt.id] = Checkpoint(
-        id=attempt.id,
-        kind=opening.kind,
-        parent_id=opening.parent_id,
-        digest=attempt.candidate.digest,
-        delta_digest=attempt.candidate.delta_digest,
-        bank=opening.bank,
-        trained_attempt_id=trained_attempt_id,
-        plan=opening.plan,
-        anomaly=record.anomaly,
-        height=state.checkpoints[opening.parent_id].height + (opening.bank is not None),
-        objectors=tuple(
-            name
-            for name, vote in get_votes(record.verdicts).items()
-            if not vote and has_standing(state.members[name].penalty)
-        ),
-        judged_by_panel=bool(attempt.panel) or not can_appeal(state, opening.bank),
+    state.checkpoints[attempt.id] = checkpoint = attempt.describe_candidate()
+    if opening.kind is AttemptKind.TRAIN:
+        checkpoint.trained_attempt_id = attempt.id
+    elif opening.source_id is not None:
+        checkpoint.trained_attempt_id = state.checkpoints[opening.source_id].trained_attempt_id
+    checkpoint.anomaly = record.anomaly
+    checkpoint.height = state.checkpoints[opening.parent_id].height + (opening.bank is not None)
+    checkpoint.objectors = tuple(
+        name
+        for name, vote in get_votes(record.verdicts).items()
+        if not vote and has_standing(state.members[name].penalty)
     )
+    checkpoint.judged_by_panel = bool(attempt.panel) or not can_appeal(state, opening.bank)
     update_standing(state, attempt, record.verdicts, passed=True)
     if opening.kind is AttemptKind.RELEASE:
         state.releases = [*state.releases, attempt.id][-PINNED_RELEASE_COUNT:]
@@ -199,9 +189,7 @@ def flag_checkpoints(state: RingState, poisoned_ids: Collection[int]) -> None:
         if checkpoint.id in flagged or checkpoint.parent_id in flagged:
             flagged.add(checkpoint.id)
             checkpoint.flagged = True
-    replay_ids = [
-        item for item in state.lineage if item in flagged and state.checkpoints[item].bank
-    ]
+    replay_ids = [item for item in state.list_updates() if item in flagged]
     state.replay_queue = [
         item for item in (*replay_ids, *state.replay_queue) if item not in poisoned_ids
     ]

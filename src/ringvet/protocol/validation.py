@@ -121,6 +121,8 @@ def validate_sealing(state: RingState, record: records.CandidateSealed) -> None:
     if opening.source_id is not None:
         source = state.checkpoints[opening.source_id]
         require(record.delta_digest == source.delta_digest, f"{subject} has another delta")
+        is_same = opening.kind is AttemptKind.REPLAY or record.digest == source.digest
+        require(is_same, f"{subject} reviews another checkpoint")
     if opening.kind is AttemptKind.TRAIN:
         completion = record.completion
         if not completion or (completion.signer, completion.attempt_id) != (
@@ -216,6 +218,14 @@ def validate_refusal(state: RingState, record: records.AttemptRefused) -> None:
     """An update is discarded for its content only with signed evidence."""
     attempt = get_open_attempt(state, record.attempt_id)
     validate_attestations(state, attempt, record.verdicts, record.receipts)
+    allowed_reasons = set(records.RETRIED_REASONS)
+    if attempt.candidate:
+        allowed_reasons |= {*records.VOTE_REASONS, RefusalReason.SERVER_CHECK_FAILED}
+    elif attempt.slot:
+        allowed_reasons |= records.DEFERRED_REASONS | records.STREAM_REASONS
+    if attempt.slot and not state.is_active(attempt.slot.bank):
+        allowed_reasons.add(RefusalReason.MEMBER_INACTIVE)
+    require(record.reason in allowed_reasons, f"attempt {attempt.id}: {record.reason} is no cause")
     if record.reason in records.VOTE_REASONS:
         require_outcome(state, attempt, record.verdicts, Outcome.FAILED)
     if record.reason is RefusalReason.SERVER_CHECK_FAILED:

@@ -1,0 +1,162 @@
+"""The bank process: follows the ring, and does whatever the ledger asks of this bank."""
+
+import asyncio
+import secrets
+from collections.abc import Callable, Coroutine
+from functools import partial
+from itertools import islice
+from typing import Any
+
+import grpc
+import structlog
+import torch
+
+from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.trainer import Turn
+from ringvet.bank.verifier import Verifier
+from ringvet.bank.view import RingView
+from ringvet.bank.workspace import Workspace
+from ringvet.concurrency import run_until_first_completes
+from ringvet.consortium.config import BankConfig
+from ringvet.consortium.connection import create_client
+from ringvet.consortium.kits import load_end_layer_seed, load_settings
+from ringvet.data.dataset import Dataset, open_dataset
+from ringvet.model.sessions import InvalidFrameError
+from ringvet.protocol.order import iterate_successors
+from ringvet.protocol.state import Attempt
+from ringvet.storage.files import DiskFullError, create_directory
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
+from ringvet.transport.credentials import Credentials
+from ringvet.vetting.participant import Participant
+from ringvet.vetting.settings import LearningSettings
+
+logger = structlog.get_logger()
+
+ParticipantFactory = Callable[[str, LearningSettings, Dataset, int], Participant]
+
+RETRY_INTERVAL_SECONDS = 0.2
+IDLE_RELEASE_SECONDS = 5.0
+RECOVERABLE_ERRORS = (
+    ClusterUnavailableError,
+    RequestRefusedError,
+    InvalidFrameError,
+    DiskFullError,
+    grpc.aio.AioRpcError,
+    asyncio.InvalidStateError,
+)
+
+
+class BankAgent:
+    """Picks its next job from the ring state alone, so a missed event costs nothing."""
+
+    def __init__(self, workspace: Workspace) -> None:
+        self._workspace, self._view = workspace, workspace.view
+        self._verifier = Verifier(workspace)
+        self._trained_attempt_id: int | None = None
+        self._prepared_key: tuple[int, int] | None = None
+
+    async def run(self) -> None:
+        await run_until_first_completes(self._run_jobs(), self._verifier.submit_verdicts())
+
+    async def _run_jobs(self) -> None:
+        while True:
+            try:
+                await self._workspace.reconcile_end_layers()
+                await self._select_job()
+            except RECOVERABLE_ERRORS as error:
+                logger.warning("job_failed", error=str(error))
+                await self._view.changes.wait(RETRY_INTERVAL_SECONDS)
+
+    def _find_assigned_attempt(self) -> Attempt | None:
+        """Return the open attempt if it awaits this bank's training or verdict."""
+        name, attempt = self._workspace.name, self._workspace.state.attempt
+        if attempt is None or self._view.leader is None:
+            return None
+        if attempt.candidate is None:
+            is_trainer = attempt.slot is not None and attempt.slot.bank == name
+            return attempt if is_trainer and attempt.id != self._trained_attempt_id else None
+        is_awaited = name in attempt.verifiers and not self._verifier.has_scored(attempt.id)
+        return attempt if is_awaited else None
+
+    def _select_job(self) -> Coroutine[Any, Any, None]:
+        if self._view.leader is None:
+            return self._release_memory()
+        if attempt := self._find_assigned_attempt():
+            if attempt.candidate:
+                return self._verifier.score_attempt(attempt)
+            return self._train(attempt, self._view.leader)
+        state = self._workspace.state
+        key = (state.tip.id, state.attempt.id if state.attempt else 0)
+        if key == self._prepared_key or not state.is_servable(state.tip.id):
+            return self._view.changes.wait()
+        return run_until_first_completes(
+            self._prepare(key), self._view.changes.wait_until(self._find_assigned_attempt)
+        )
+
+    async def _release_memory(self) -> None:
+        """Drop the cached checkpoints once this bank has been idle for longer than a failover."""
+        await self._view.changes.wait(IDLE_RELEASE_SECONDS)
+        if self._view.leader is None:
+            self._workspace.cache.clear()
+            self._prepared_key = None
+            await self._workspace.thread.run(self._workspace.participant.release_memory)
+            await self._view.changes.wait_until(lambda: self._view.leader)
+
+    async def _train(self, attempt: Attempt, leader: str) -> None:
+        workspace, self._trained_attempt_id = self._workspace, attempt.id
+
+        def is_closed() -> bool:
+            return not workspace.state.attempt or workspace.state.attempt.id != attempt.id
+
+        await run_until_first_completes(
+            Turn(workspace, self._verifier, attempt).run(leader),
+            self._view.changes.wait_until(is_closed),
+        )
+
+    async def _prepare(self, key: tuple[int, int]) -> None:
+        """While another bank trains, fetch the tip and do the work that needs no candidate."""
+        workspace, state = self._workspace, self._workspace.state
+        tip, attempt = state.tip, state.attempt
+        successors = islice(iterate_successors(state, None, ()), state.rules.window_check_depth)
+        if workspace.name in successors and self._view.context:
+            for checkpoint in self._verifier.list_unscored_checkpoints():
+                await self._verifier.score_checkpoint(checkpoint)
+        weights = await workspace.cache.get_weights(tip.digest)
+        if attempt and attempt.slot and attempt.slot.bank != workspace.name:
+            _, end_layers = await workspace.get_end_layers()
+            context = attempt.opening.context
+            prepare = workspace.participant.prepare
+            await workspace.thread.run(prepare, context, end_layers, tip.digest, weights)
+        self._prepared_key = key
+
+
+async def run_bank(
+    config: BankConfig, create_participant: ParticipantFactory | None = None
+) -> None:
+    """Take part in the ring until cancelled. create_participant replaces the honest bank."""
+    credentials = Credentials.load(config.kit_directory)
+    settings, seed = load_settings(config.kit_directory), load_end_layer_seed(config.kit_directory)
+    create_directory(config.state_directory, 0o700)
+    if config.thread_count:
+        torch.set_num_threads(config.thread_count)
+    create_participant = create_participant or partial(Participant, device=config.device)
+
+    async def run_agent(client: RingClient, view: RingView) -> None:
+        dataset = await asyncio.to_thread(
+            open_dataset,
+            config.data_path,
+            settings.data_schema,
+            config.state_directory / "cache",
+            config.input,
+        )
+        logger.info("data_loaded", row_count=dataset.row_count, fraud_count=dataset.fraud_count)
+        name = credentials.identity.name
+        participant = create_participant(name, settings, dataset, secrets.randbits(63))
+        store = EndLayerStore(config.state_directory, settings, seed)
+        view.announce_readiness(participant.dataset.row_count)
+        await view.changes.wait_until(lambda: view.state)
+        await BankAgent(Workspace(credentials, client, view, settings, participant, store)).run()
+
+    async with create_client(config, credentials) as client:
+        view = RingView(client, config.state_directory)
+        await run_until_first_completes(view.run(), run_agent(client, view))

@@ -1,0 +1,126 @@
+"""Scores candidates and window checkpoints on the bank's own data, and signs verdicts."""
+
+import asyncio
+
+import structlog
+
+from ringvet.bank.workspace import Workspace
+from ringvet.model.schedule import TurnPlan
+from ringvet.protocol.records import AttemptKind
+from ringvet.protocol.state import Attempt, Checkpoint
+from ringvet.protocol.statements import Assessment, Verdict
+from ringvet.storage.failpoints import reach_failpoint
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
+from ringvet.vetting.evidence import Report
+from ringvet.vetting.participant import Candidate
+
+logger = structlog.get_logger()
+
+SUBMIT_TIMEOUT_SECONDS = 1.0
+MAX_VERDICT_COUNT = 64
+
+
+class Verifier:
+    def __init__(self, workspace: Workspace) -> None:
+        self._workspace = workspace
+        self._verdicts: dict[int, Verdict] = {}
+        self._objections: list[Verdict] = []
+
+    def has_scored(self, attempt_id: int) -> bool:
+        return attempt_id in self._verdicts
+
+    async def score_attempt(self, attempt: Attempt) -> None:
+        await self._score(attempt.describe_candidate(), attempt.opening.context)
+
+    async def score_checkpoint(self, checkpoint: Checkpoint) -> None:
+        await self._score(checkpoint, self._workspace.view.context)
+
+    def list_unscored_checkpoints(self) -> list[Checkpoint]:
+        """Return the newest updates of the window that this bank has not scored, oldest first."""
+        workspace = self._workspace
+        state = workspace.state
+        return [
+            checkpoint
+            for checkpoint_id in state.window[-state.rules.window_check_depth :]
+            if (checkpoint := state.checkpoints[checkpoint_id]).bank not in (None, workspace.name)
+            and checkpoint.parent_id in state.window
+            and not self.has_scored(checkpoint_id)
+        ]
+
+    async def _score(self, subject: Checkpoint, context: bytes) -> None:
+        workspace = self._workspace
+        assert subject.parent_id is not None
+        parent_digest = workspace.state.checkpoints[subject.parent_id].digest
+        report = await self._create_report(subject, parent_digest, context)
+        reach_failpoint("bank.candidate_scored")
+        logger.info("candidate_scored", attempt_id=subject.id, passed=report.passed)
+        self._verdicts[subject.id] = verdict = Verdict.create(
+            workspace.credentials,
+            workspace.state.run_id,
+            attempt_id=subject.id,
+            parent_digest=parent_digest,
+            digest=subject.digest,
+            assessment=Assessment.model_validate(report, from_attributes=True),
+        )
+        if len(self._verdicts) > MAX_VERDICT_COUNT:
+            del self._verdicts[next(iter(self._verdicts))]
+        if not report.passed and subject.id in workspace.state.window:
+            self._objections.append(verdict)
+        workspace.view.changes.notify()
+
+    async def _create_report(
+        self, subject: Checkpoint, parent_digest: str, context: bytes
+    ) -> Report:
+        workspace, cache = self._workspace, self._workspace.cache
+        participant = workspace.participant
+        if subject.delta_digest is None:
+            # A restore has the weights of a checkpoint that was already vetted: the digest decides.
+            await cache.get_weights(subject.digest)
+            return Report(passed=True, score=0.0, evidence=b"")
+        _, end_layers = await workspace.get_end_layers()
+        if subject.kind is AttemptKind.RELEASE:
+            weights = await cache.get_weights(subject.digest)
+            return await workspace.thread.run(participant.audit, context, end_layers, weights)
+        parent, delta = await asyncio.gather(
+            cache.get_weights(parent_digest), cache.get_delta(subject.delta_digest)
+        )
+        candidate = Candidate(
+            attempt_id=subject.id,
+            author=subject.bank,
+            parent_digest=parent_digest,
+            parent=parent,
+            weights=await cache.get_weights(subject.digest),
+            delta=delta,
+            plan=TurnPlan.model_validate_json(subject.plan) if subject.plan else None,
+        )
+        return await workspace.thread.run(participant.verify, context, end_layers, candidate)
+
+    async def submit_verdicts(self) -> None:
+        """Send the open attempt's verdict to each leader in turn, and each objection once."""
+        workspace, view = self._workspace, self._workspace.view
+        submitted = None
+        while True:
+            attempt = workspace.state.attempt
+            verdict = self._verdicts.get(attempt.id) if attempt else None
+            # A new seating or a new snapshot may mean a ballot that lacks the verdict.
+            key = attempt and (attempt.id, workspace.name in attempt.verifiers, view.snapshot_count)
+            if verdict and key != submitted and view.leader:
+                if await self._submit(verdict):
+                    submitted = key
+            elif self._objections:
+                verdict = self._objections[0]
+                if await self._submit(verdict) or verdict.attempt_id not in workspace.state.window:
+                    self._objections.pop(0)
+            else:
+                await view.changes.wait()
+
+    async def _submit(self, verdict: Verdict) -> bool:
+        """Return whether a leader answered."""
+        try:
+            await self._workspace.client.submit_attestation(verdict, SUBMIT_TIMEOUT_SECONDS)
+            reach_failpoint("bank.verdict_sent")
+        except RequestRefusedError as error:
+            logger.info("verdict_refused", attempt_id=verdict.attempt_id, error=str(error))
+        except ClusterUnavailableError:
+            return False
+        return True

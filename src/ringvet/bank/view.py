@@ -1,0 +1,158 @@
+"""A bank's view of the ring, from whichever replica leads."""
+
+import asyncio
+from pathlib import Path
+
+import grpc
+import structlog
+
+from ringvet.concurrency import ChangeNotifier, run_until_first_completes
+from ringvet.errors import RingvetError
+from ringvet.protocol.ledger import LedgerEntry, fold_entry
+from ringvet.protocol.state import RingState
+from ringvet.storage.files import DiskFullError, write_atomically
+from ringvet.transport import ring_pb2 as messages
+from ringvet.transport.client import CALL_TIMEOUT_SECONDS, RingClient
+
+logger = structlog.get_logger()
+
+RECONNECT_INTERVAL_SECONDS = 0.2
+LOCKED_OUT_INTERVAL_SECONDS = 2.0
+HEARTBEAT = messages.FollowRequest(heartbeat=messages.Empty())
+
+
+class ForkedLedgerError(RingvetError):
+    """A replica's ledger does not extend the newest entry that this bank has seen."""
+
+
+class RingView:
+    """Folds the entries that the leader sends while this bank is needed.
+
+    The bank is also a witness: it keeps the newest entry that it has seen, shows it to every
+    replica, and refuses a ledger that does not contain it.
+    """
+
+    def __init__(self, client: RingClient, state_directory: Path) -> None:
+        self.changes = ChangeNotifier()
+        self.state: RingState | None = None
+        self.leader: str | None = None
+        """The replica that is sending entries, or None while this bank is idle."""
+        self.snapshot_count = 0
+        self.context = b""
+        self._client = client
+        self._row_count = asyncio.get_running_loop().create_future()
+        self._witness_path = state_directory / "witness.json"
+        self._witness: LedgerEntry | None = None
+        if self._witness_path.exists():
+            self._witness = LedgerEntry.from_bytes(self._witness_path.read_bytes())
+        self._stored_witness = self._witness
+        self._witness_lock = asyncio.Lock()
+        self._has_new_decision = asyncio.Event()
+
+    def announce_readiness(self, row_count: int) -> None:
+        """Until this call, the bank is a witness only."""
+        self._row_count.set_result(row_count)
+
+    async def run(self) -> None:
+        followers = map(self._follow_forever, self._client.replica_names)
+        await run_until_first_completes(self._store_decisions(), *followers)
+
+    async def _store_decisions(self) -> None:
+        while True:
+            await self._has_new_decision.wait()
+            self._has_new_decision.clear()
+            try:
+                await self.store_witness()
+            except DiskFullError as error:
+                logger.error("witness_not_stored", error=str(error))
+
+    async def store_witness(self) -> None:
+        """Make the newest entry seen durable. Call before acting on it irreversibly."""
+        async with self._witness_lock:
+            if (witness := self._witness) and witness is not self._stored_witness:
+                await asyncio.to_thread(write_atomically, self._witness_path, witness.to_bytes())
+                self._stored_witness = witness
+
+    async def _follow_forever(self, replica: str) -> None:
+        previous_error = None
+        while True:
+            delay, message = RECONNECT_INTERVAL_SECONDS, "the replica closed the stream"
+            try:
+                await self._follow(replica)
+            except grpc.aio.AioRpcError as error:
+                message = f"{error.code().name}: {error.details()}"
+                if error.code() is grpc.StatusCode.PERMISSION_DENIED:
+                    delay = LOCKED_OUT_INTERVAL_SECONDS
+            except RingvetError as error:
+                message = str(error)
+            if message != previous_error:
+                logger.warning("replica_disconnected", replica=replica, error=message)
+            previous_error = message
+            self._set_idle(replica)
+            await asyncio.sleep(delay)
+
+    async def _follow(self, replica: str) -> None:
+        call = self._client.get_stub(replica).Follow()
+        try:
+            await call.wait_for_connection()
+            hello = messages.Hello(witnessed_entry=self._witness.to_bytes() if self._witness else b"")
+            await call.write(messages.FollowRequest(hello=hello))
+            await run_until_first_completes(asyncio.wait([self._row_count]), call.code())
+            if not call.done():
+                await call.write(messages.FollowRequest(ready_row_count=self._row_count.result()))
+            async for event in call:
+                match event.WhichOneof("kind"):
+                    case "heartbeat":
+                        await call.write(HEARTBEAT)
+                    case "snapshot":
+                        await self._load_snapshot(replica, event.snapshot)
+                    case "entry" if replica == self.leader:
+                        self._fold_entry(LedgerEntry.from_bytes(event.entry))
+                    case "idle":
+                        self._set_idle(replica)
+        except asyncio.InvalidStateError:
+            await call.read()  # A write to a finished call hides its status, which a read raises.
+        finally:
+            call.cancel()
+
+    async def _load_snapshot(self, replica: str, snapshot: messages.Snapshot) -> None:
+        state = RingState.model_validate_json(snapshot.state)
+        last_entry = LedgerEntry.from_bytes(snapshot.last_entry)
+        if (witness := self._witness) and witness.epoch >= last_entry.epoch:
+            entry = last_entry
+            if witness.index < last_entry.index:
+                request = messages.LedgerRange(start=witness.index, limit=1)
+                stub = self._client.get_stub(replica)
+                reply = await stub.ReadLedger(request, timeout=CALL_TIMEOUT_SECONDS)
+                entry = LedgerEntry.from_bytes(b"".join(reply.entries))
+            if entry != witness:
+                raise ForkedLedgerError(
+                    f"the ledger of {replica} (run {state.run_id}, {state.length} entries) lacks "
+                    f"entry {witness.index} of run {witness.run_id} in {self._witness_path}"
+                )
+            if self._witness.index > last_entry.index:
+                raise ForkedLedgerError(f"{replica} was replaced as leader")
+        logger.info("snapshot_loaded", length=state.length, head_hash=state.head_hash)
+        self.leader, self.snapshot_count = replica, self.snapshot_count + 1
+        self._client.prefer_replica(replica)
+        self._advance(state, last_entry)
+
+    def _fold_entry(self, entry: LedgerEntry) -> None:
+        state = fold_entry(self.state, entry)
+        logger.info(
+            "entry_applied", index=entry.index, type=entry.record.type, hash=state.head_hash
+        )
+        self._advance(state, entry)
+
+    def _advance(self, state: RingState, entry: LedgerEntry) -> None:
+        self.state, self._witness = state, entry
+        if state.attempt:
+            self.context = state.attempt.opening.context
+        else:
+            self._has_new_decision.set()
+        self.changes.notify()
+
+    def _set_idle(self, replica: str) -> None:
+        if self.leader == replica:
+            self.leader = None
+            self.changes.notify()

@@ -1,0 +1,98 @@
+"""What a bank's training and verifying share once the run's settings are known."""
+
+import zlib
+
+from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.view import RingView
+from ringvet.concurrency import ComputeThread
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.weights import count_parameters
+from ringvet.protocol.state import RingState
+from ringvet.storage.files import Buffer
+from ringvet.transport.checkpoints import CheckpointCache, Derivation
+from ringvet.transport.client import RingClient
+from ringvet.transport.credentials import Credentials
+from ringvet.vetting.participant import Participant
+from ringvet.vetting.settings import LearningSettings
+
+# Below this size, a download is faster from the leader than from a follower that has yet to get it.
+SPREAD_PARAMETER_COUNT = 4_000_000
+
+
+class Workspace:
+    def __init__(
+        self,
+        credentials: Credentials,
+        client: RingClient,
+        view: RingView,
+        settings: LearningSettings,
+        participant: Participant,
+        end_layer_store: EndLayerStore,
+    ) -> None:
+        self.name = credentials.identity.name
+        self.credentials, self.client, self.view = credentials, client, view
+        self.participant, self.end_layer_store = participant, end_layer_store
+        self.thread = ComputeThread("compute")
+        self._parameter_count = count_parameters(settings.model)
+        self.cache = CheckpointCache(
+            self._parameter_count,
+            self.state.rules.window_check_depth + 2,
+            self._fetch_object,
+            self._find_derivation,
+        )
+        self._end_layers: tuple[int | None, EndLayers] | None = None
+        self._pending_ids = set(end_layer_store.list_pending())
+
+    @property
+    def state(self) -> RingState:
+        assert self.view.state is not None
+        return self.view.state
+
+    async def get_end_layers(self) -> tuple[int | None, EndLayers]:
+        """Return the version that is in step with the lineage, and its layers, read-only."""
+        version = self.end_layer_store.find_version(self.state, self.name)
+        if self._end_layers is None or self._end_layers[0] != version:
+            self._end_layers = version, await self.thread.run(self.end_layer_store.load, version)
+        return self._end_layers
+
+    async def store_pending_end_layers(self, attempt_id: int, end_layers: EndLayers) -> None:
+        await self.thread.run(self.end_layer_store.store_pending, attempt_id, end_layers)
+        self._pending_ids.add(attempt_id)
+
+    async def reconcile_end_layers(self) -> None:
+        """Commit the pending end layers of accepted turns, and discard those of refused ones."""
+        for attempt_id in sorted(self._pending_ids):
+            state, store = self.state, self.end_layer_store
+            if attempt_id >= state.length or (state.attempt and state.attempt.id == attempt_id):
+                continue
+            is_accepted = attempt_id in state.list_accepted_turns(self.name)
+            await self.view.store_witness()
+            await self.thread.run(store.commit if is_accepted else store.discard, attempt_id)
+            self._pending_ids.remove(attempt_id)
+
+    async def _fetch_object(self, digest: str) -> Buffer:
+        first_replica, names = None, self.client.replica_names
+        if self._parameter_count >= SPREAD_PARAMETER_COUNT:
+            attempt = self.state.attempt
+            seats = attempt.verifiers if attempt else ()
+            index = seats.index(self.name) if self.name in seats else zlib.crc32(self.name.encode())
+            first_replica = names[index % len(names)]
+        return await self.client.fetch_object(digest, first_replica)
+
+    def _find_derivation(self, digest: str) -> Derivation | None:
+        """Rebuild from deltas if servable ones lead to digest from a checkpoint in memory."""
+        state = self.state
+        derivations = {
+            item.digest: (parent.digest, item.delta_digest)
+            for item in state.list_servable_checkpoints()
+            if item.delta_digest and item.parent_id is not None
+            if (parent := state.checkpoints.get(item.parent_id)) and parent.digest != item.digest
+        }
+        ancestor = digest
+        for _ in derivations:
+            if ancestor not in derivations:
+                break
+            ancestor = derivations[ancestor][0]
+            if ancestor in self.cache.weights:
+                return derivations[digest]
+        return None

@@ -1,0 +1,79 @@
+"""ringvet simulate and ringvet demo."""
+
+import time
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from ringvet.cli import input_options
+
+Order = StrEnum("Order", ["shuffled", "fixed"])
+PolicyName = StrEnum("PolicyName", ["ringvet", "none", "safesplit", "zorro"])
+ModelName = StrEnum("ModelName", ["tiny", "small", "full"])
+ReplicaCount = Annotated[
+    int | None, typer.Option(min=1, max=7, help="Default: 3, or 1 without etcd.")
+]
+
+
+def run_demo(
+    output: Annotated[
+        Path | None, typer.Option(help="Run directory. Default: a new one under runs/.")
+    ] = None,
+    replicas: ReplicaCount = None,
+    seed: Annotated[int, typer.Option(min=0, max=2**32)] = 0,
+) -> None:
+    """Train 20 synthetic banks, 2 of them malicious, beside an undefended control."""
+    from ringvet.simulation.demo import run_demo
+
+    run_demo(output or Path("runs", time.strftime("demo-%Y%m%d-%H%M%S")), replicas, seed)
+
+
+def simulate(
+    data: Annotated[Path, typer.Option(help="Directory with one CSV or Parquet file per bank.")],
+    schema: Annotated[Path, typer.Option(help="Schema from `ringvet schema infer`.")],
+    output: Annotated[Path, typer.Option(help="Run directory. An existing run is resumed.")],
+    laps: Annotated[
+        int | None, typer.Option(min=1, help="Laps to train. Default: chosen from the data.")
+    ] = None,
+    replicas: ReplicaCount = None,
+    seed: Annotated[int | None, typer.Option(min=0, max=2**32, help="Default: 0.")] = None,
+    order: Annotated[Order | None, typer.Option(help="Default: shuffled.")] = None,
+    policy: Annotated[
+        PolicyName | None, typer.Option(help="Default: ringvet. The others are for comparison.")
+    ] = None,
+    model: Annotated[
+        ModelName | None, typer.Option(help="Default: small. full has 60M parameters.")
+    ] = None,
+    separator: input_options.Separator = None,
+    decimal_separator: input_options.DecimalSeparator = None,
+    encoding: input_options.Encoding = None,
+    timestamp_format: input_options.TimestampFormat = None,
+    missing_values: input_options.MissingValues = None,
+) -> None:
+    """Train on your own files, with one process for each replica and each bank."""
+    from ringvet.data.schema import load_schema
+    from ringvet.simulation.console import RunDisplay, print_run_summary
+    from ringvet.simulation.planning import find_bank_files, plan_simulation, resolve_options
+    from ringvet.simulation.run import run_simulation
+
+    bank_files, data_schema = find_bank_files(data), load_schema(schema)
+    options = resolve_options(
+        output,
+        bank_files,
+        data_schema,
+        lap_count=laps,
+        replica_count=replicas,
+        seed=seed,
+        order=order and order.value,
+        policy=policy and policy.value,
+        model=model and model.value,
+    )
+    file_format = input_options.create_input_options(
+        separator, decimal_separator, encoding, timestamp_format, missing_values
+    )
+    spec = plan_simulation(bank_files, data_schema, input_options=file_format, **options)
+    with RunDisplay() as display:
+        report = run_simulation(output, spec, display.add_run("Training", spec))
+    print_run_summary(output, report)

@@ -1,0 +1,118 @@
+"""asyncio building blocks that replicas and banks share."""
+
+import asyncio
+import signal
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any, Generic, ParamSpec, TypeVar
+
+import uvloop
+
+Result = TypeVar("Result")
+Parameters = ParamSpec("Parameters")
+
+
+class ChangeNotifier:
+    """Wakes tasks that wait for a condition on shared state."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def wait(self, timeout_seconds: float | None = None) -> None:
+        """Return at the next change, or after timeout_seconds."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._event.wait()
+
+    async def wait_until(self, predicate: Callable[[], object]) -> None:
+        while not predicate():
+            await self._event.wait()
+
+
+class ComputeThread:
+    """Runs blocking calls in order on one thread, so that heartbeats continue meanwhile.
+
+    A call that has started always finishes before the next one, even if its caller is cancelled.
+    """
+
+    def __init__(self, name: str) -> None:
+        self._executor = ThreadPoolExecutor(1, name)
+
+    async def run(
+        self,
+        function: Callable[Parameters, Result],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result:
+        return await asyncio.wrap_future(self._executor.submit(function, *args, **kwargs))
+
+
+class AsyncCache(Generic[Result]):
+    """A least-recently-used cache whose loads are shared and outlive a cancelled caller."""
+
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
+        self._values: OrderedDict[str, Result] = OrderedDict()
+        self._loads: dict[str, asyncio.Task[Result]] = {}
+
+    def __contains__(self, key: str | None) -> bool:
+        return key in self._values or key in self._loads
+
+    def peek(self, key: str) -> Result | None:
+        return self._values.get(key)
+
+    def put(self, key: str, value: Result) -> None:
+        self._values[key] = value
+        self._values.move_to_end(key)
+        while len(self._values) > self._capacity:
+            self._values.popitem(last=False)
+
+    async def get(self, key: str, load: Callable[[str], Awaitable[Result]]) -> Result:
+        if key in self._values:
+            self._values.move_to_end(key)
+            return self._values[key]
+        if key not in self._loads:
+            self._loads[key] = task = asyncio.create_task(self._load(key, load))
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        return await asyncio.shield(self._loads[key])
+
+    def clear(self) -> None:
+        self._values.clear()
+
+    async def _load(self, key: str, load: Callable[[str], Awaitable[Result]]) -> Result:
+        try:
+            value = await load(key)
+            self.put(key, value)
+            return value
+        finally:
+            del self._loads[key]
+
+
+async def run_until_first_completes(*coroutines: Coroutine[Any, Any, Result]) -> Result:
+    """Return the result of the first coroutine to return or raise, and cancel the others."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    return next(task for task in tasks if task in done).result()
+
+
+def run_until_signalled(service: Coroutine[Any, Any, None]) -> None:
+    """Run service on a new event loop, and cancel it on SIGTERM or SIGINT."""
+
+    async def run_service() -> None:
+        stop_requested = asyncio.Event()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+        await run_until_first_completes(service, stop_requested.wait())
+
+    uvloop.run(run_service())

@@ -1,0 +1,39 @@
+"""Connects a member to the replicas that its configuration lists."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from ringvet.consortium.config import ClientConfig
+from ringvet.protocol.commands import Action
+from ringvet.protocol.state import RingState
+from ringvet.transport.client import RingClient
+from ringvet.transport.credentials import Credentials
+
+Result = TypeVar("Result")
+
+
+def create_client(config: ClientConfig, credentials: Credentials | None = None) -> RingClient:
+    """Return a client of every replica but the member itself. Use it as a context manager."""
+    credentials = credentials or config.load_credentials()
+    name = credentials.identity.name
+    return RingClient({r.name: r.address for r in config.replicas if r.name != name}, credentials)
+
+
+def call_ring(config: ClientConfig, call: Callable[[RingClient], Awaitable[Result]]) -> Result:
+    """Run call on a new event loop, with a client of every replica."""
+
+    async def run_call() -> Result:
+        addresses = {replica.name: replica.address for replica in config.replicas}
+        async with RingClient(addresses, config.load_credentials()) as client:
+            return await call(client)
+
+    return asyncio.run(run_call())
+
+
+def fetch_state(config: ClientConfig) -> RingState:
+    return call_ring(config, RingClient.get_state)
+
+
+def submit_command(config: ClientConfig, action: Action) -> None:
+    call_ring(config, lambda client: client.submit_command(action))

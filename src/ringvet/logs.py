@@ -1,0 +1,33 @@
+"""Structured logging: one JSON object per line on standard error."""
+
+import json
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import structlog
+
+
+def configure_logging(process_name: str) -> None:
+    """Send every later log event of this process to standard error, tagged with process_name."""
+    structlog.configure(
+        processors=[
+            lambda _logger, _method, event: {"process": process_name, **event},
+            structlog.processors.add_log_level,
+            structlog.processors.TimeStamper(key="unix_seconds"),
+            structlog.processors.format_exc_info,
+            structlog.processors.JSONRenderer(),
+        ],
+        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+    )
+
+
+def read_log_events(path: Path) -> Iterator[dict[str, Any]]:
+    """Yield the events in a log file, skipping what libraries printed between them."""
+    with path.open(errors="replace") as file:
+        for line in file:
+            if line.startswith('{"process"'):
+                with suppress(json.JSONDecodeError):
+                    yield json.loads(line)

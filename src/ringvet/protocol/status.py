@@ -1,0 +1,33 @@
+"""What a replica reports about itself. None of it is in the ledger."""
+
+from ringvet.protocol.document import Document
+
+
+class Activity(Document):
+    """What is awaited, from whom and until when."""
+
+    awaiting: str
+    awaiting_from: tuple[str, ...] = ()
+    remaining_seconds: float | None = None
+    """Time until the deadline, or None if the wait has no deadline."""
+
+    def describe(self) -> str:
+        names = ", ".join(self.awaiting_from[:8])
+        if len(self.awaiting_from) > 8:
+            names += f" and {len(self.awaiting_from) - 8} more"
+        source = f" from {names}" if names else ""
+        deadline = (
+            "" if self.remaining_seconds is None else f" for {self.remaining_seconds:.0f} s more"
+        )
+        return f"awaiting {self.awaiting}{source}{deadline}"
+
+
+class ReplicaStatus(Document):
+    name: str
+    is_leader: bool
+    is_ready: bool
+    """Whether the replica has caught up with the ledger and the checkpoints."""
+    ledger_length: int
+    connected_banks: tuple[str, ...]
+    missing_object_count: int
+    activity: Activity

@@ -1,0 +1,178 @@
+"""Runs one attempt from its opening to its decision."""
+
+import asyncio
+from collections.abc import Mapping
+from functools import partial
+from time import monotonic
+
+import structlog
+
+from ringvet.concurrency import run_until_first_completes
+from ringvet.model.weights import Weights
+from ringvet.protocol import records
+from ringvet.protocol.decisions import compute_anomaly, rank_window
+from ringvet.protocol.records import AttemptKind, RefusalReason
+from ringvet.protocol.state import Attempt
+from ringvet.protocol.voting import Outcome
+from ringvet.replica.ballot import Ballot
+from ringvet.replica.candidates import CandidateBuilder
+from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
+from ringvet.replica.term import Term
+from ringvet.replica.training import AttemptFailedError, TrainingStream
+from ringvet.vetting.policy import Policy, WindowEntry
+
+logger = structlog.get_logger()
+
+STORAGE_RETRY_SECONDS = 0.5
+
+
+class AttemptRunner:
+    """The one gate at which a candidate is accepted or refused."""
+
+    def __init__(
+        self, term: Term, store: CheckpointStore, builder: CandidateBuilder, policy: Policy
+    ) -> None:
+        self.stream: TrainingStream | None = None
+        self.ballot: Ballot | None = None
+        self._term, self._store, self._builder, self._policy = term, store, builder, policy
+
+    async def run_new_attempt(
+        self, opening: records.AttemptOpened, coefficients: Mapping[int, float] | None = None
+    ) -> None:
+        if opening.kind is AttemptKind.TRAIN and opening.bank:
+            # The bank may call Train as soon as the record is applied, before the append returns.
+            self.stream = TrainingStream(opening.bank)
+        try:
+            await self._term.append(opening)
+            if attempt := self._term.state.attempt:
+                await self._run(attempt, coefficients or {})
+        finally:
+            self._close_stream()
+
+    async def resume_attempt(self, attempt: Attempt) -> None:
+        """Finish vetting a sealed attempt that an earlier term left open, or refuse it."""
+        if attempt.candidate is None:
+            await self._refuse(attempt, RefusalReason.INTERRUPTED, "the leader changed")
+        else:
+            await self._run(attempt, {})
+
+    def _close_stream(self) -> None:
+        if self.stream:
+            self.stream.closed.set()
+            self.stream = None
+
+    async def _run(self, attempt: Attempt, coefficients: Mapping[int, float]) -> None:
+        self.ballot = ballot = Ballot(self._term, attempt)
+        try:
+            # An operator's flag closes the attempt from outside.
+            await run_until_first_completes(
+                self._seal_and_decide(ballot, coefficients),
+                self._term.log.wait_until_closed(attempt),
+            )
+        finally:
+            self.ballot = None
+
+    async def _seal_and_decide(self, ballot: Ballot, coefficients: Mapping[int, float]) -> None:
+        term, attempt = self._term, ballot.attempt
+        try:
+            if attempt.candidate:
+                term.set_activity(f"the candidate of attempt {attempt.id} from a peer")
+                await self._store.cache.get_weights(attempt.candidate.digest)
+            elif self.stream:
+                await term.append(await self._builder.train(term, attempt, self.stream))
+            else:
+                await term.append(await self._builder.derive(term.state, attempt, coefficients))
+        except AttemptFailedError as error:
+            await self._refuse(attempt, error.reason, error.detail)
+            return
+        except STORAGE_ERRORS as error:
+            await asyncio.sleep(0 if attempt.candidate else STORAGE_RETRY_SECONDS)
+            await self._refuse(attempt, RefusalReason.CANDIDATE_LOST, str(error))
+            return
+        self._close_stream()
+        started_at = monotonic()
+        outcome = await ballot.decide()
+        term.phase_seconds["vet"] = monotonic() - started_at
+        if attempt.opening.kind is AttemptKind.REVIEW:
+            await term.append(
+                records.ReviewConcluded(
+                    attempt_id=attempt.id,
+                    confirmed=outcome is Outcome.FAILED,
+                    verdicts=ballot.verdicts,
+                )
+            )
+        elif outcome is Outcome.FAILED:
+            await self._refuse_candidate(ballot)
+        elif attempt.slot and not term.state.is_active(attempt.slot.bank):
+            await self._refuse(attempt, RefusalReason.MEMBER_INACTIVE, "the author left the ring")
+        else:
+            await self._accept(ballot)
+
+    async def _accept(self, ballot: Ballot) -> None:
+        state, attempt = self._term.state, ballot.attempt
+        verdicts, receipts = ballot.verdicts, ballot.receipts
+        anomaly = compute_anomaly(attempt, verdicts, receipts)
+        base_id, pruned_id = rank_window(state, attempt, anomaly)
+        if state.rules.base_selection == "policy" and attempt.opening.bank:
+            base_id, pruned_id = await self._select_base(attempt) or (base_id, pruned_id)
+        logger.info("checkpoint_accepted", attempt_id=attempt.id, anomaly=anomaly)
+        await self._term.append(
+            records.CheckpointAccepted(
+                attempt_id=attempt.id,
+                anomaly=anomaly,
+                verdicts=verdicts,
+                receipts=receipts,
+                base_id=base_id,
+                pruned_id=pruned_id,
+            )
+        )
+
+    async def _select_base(self, attempt: Attempt) -> tuple[int, int | None] | None:
+        """Let a comparison policy rank the window, with the candidate last."""
+        state, loop = self._term.state, asyncio.get_running_loop()
+        assert attempt.candidate is not None
+
+        def load_weights(digest: str) -> Weights:
+            loading = self._store.cache.get_weights(digest)
+            return asyncio.run_coroutine_threadsafe(loading, loop).result()
+
+        window = [state.checkpoints[item] for item in state.window]
+        rows = [(item.id, item.digest, item.parent_id) for item in window]
+        rows.append((attempt.id, attempt.candidate.digest, attempt.opening.parent_id))
+        entries = [
+            WindowEntry(
+                checkpoint_id,
+                partial(load_weights, digest),
+                partial(load_weights, state.checkpoints[parent_id or 0].digest),
+            )
+            for checkpoint_id, digest, parent_id in rows
+        ]
+        return await asyncio.to_thread(self._policy.select_base, entries)
+
+    async def _refuse_candidate(self, ballot: Ballot) -> None:
+        attempt = ballot.attempt
+        if ballot.has_failed_check:
+            reason = RefusalReason.SERVER_CHECK_FAILED
+            score = max(receipt.assessment.score for receipt in ballot.receipts)
+            detail = f"the spectral score is {score:.2f} times its threshold"
+        else:
+            reason = RefusalReason.COMMITTEE_VOTE_FAILED
+            if attempt.panel:
+                reason = RefusalReason.PANEL_VOTE_FAILED
+            fail_count = sum(not verdict.assessment.passed for verdict in ballot.verdicts)
+            detail = f"{fail_count} of {len(ballot.verdicts)} verdicts failed it"
+        await self._refuse(attempt, reason, detail, ballot)
+
+    async def _refuse(
+        self, attempt: Attempt, reason: RefusalReason, detail: str, ballot: Ballot | None = None
+    ) -> None:
+        logger.warning("attempt_refused", attempt_id=attempt.id, reason=reason, detail=detail)
+        await self._term.append(
+            records.AttemptRefused(
+                attempt_id=attempt.id,
+                reason=reason,
+                detail=detail[:500],
+                verdicts=ballot.verdicts if ballot else (),
+                receipts=ballot.receipts if ballot else (),
+            )
+        )

@@ -1,0 +1,148 @@
+"""Collects verdicts and receipts for the open candidate until they decide it."""
+
+import secrets
+from time import monotonic
+
+from ringvet.protocol.decisions import PANEL_KINDS, decide_vote
+from ringvet.protocol.identity import Role
+from ringvet.protocol.order import get_max_unavailable_count, select_verifiers
+from ringvet.protocol.records import AttemptKind, VerifiersSelected
+from ringvet.protocol.state import Attempt
+from ringvet.protocol.statements import Attestation, Receipt, Verdict
+from ringvet.protocol.validation import validate_attestation
+from ringvet.protocol.voting import Outcome, get_majority
+from ringvet.replica.term import Term
+
+POLL_INTERVAL_SECONDS = 0.25
+SILENCE_FACTOR = 5
+"""A verifier is replaced once it has taken this many times as long as the majority did."""
+
+
+class Ballot:
+    """Without a quorum it waits, with the candidate kept. It never decides on silence."""
+
+    def __init__(self, term: Term, attempt: Attempt) -> None:
+        self.attempt = attempt
+        self._term = term
+        self._attestations: dict[str, tuple[Attestation, str]] = {}
+        self._passed_over: set[str] = set()
+        self._seated_at = monotonic()
+        self._deadline = self._seated_at + term.timeouts.verdict_timeout_seconds
+
+    def add(self, attestation: Attestation) -> None:
+        """Record a member's first attestation. Raises InvalidRecordError for an invalid one."""
+        if attestation.signer not in {item.signer for item in self._list_attestations()}:
+            state = self._term.state
+            validate_attestation(state, self.attempt, attestation)
+            public_key = state.members[attestation.signer].identity.public_key
+            self._attestations[attestation.signer] = attestation, public_key
+            self._term.log.changes.notify()
+
+    def _list_attestations(self) -> list[Attestation]:
+        """Return the attestations whose signers have not since left or changed their key."""
+        state = self._term.state
+        return [
+            attestation
+            for name, (attestation, public_key) in self._attestations.items()
+            if state.is_active(name) and state.members[name].identity.public_key == public_key
+        ]
+
+    @property
+    def verdicts(self) -> tuple[Verdict, ...]:
+        seats = self.attempt.verifiers
+        attestations = self._list_attestations()
+        return tuple(a for a in attestations if isinstance(a, Verdict) and a.signer in seats)
+
+    @property
+    def receipts(self) -> tuple[Receipt, ...]:
+        return tuple(item for item in self._list_attestations() if isinstance(item, Receipt))
+
+    @property
+    def has_failed_check(self) -> bool:
+        return any(not receipt.assessment.passed for receipt in self.receipts)
+
+    async def decide(self) -> Outcome:
+        """Return PASSED once the candidate may be accepted, or FAILED once it must be refused."""
+        term, attempt = self._term, self.attempt
+        if not attempt.verifiers:
+            await self._seat_verifiers(draw_panel=attempt.opening.kind in PANEL_KINDS)
+        grace_deadline = None
+        while True:
+            seats = attempt.panel or attempt.committee
+            voters = {verdict.signer for verdict in self.verdicts}
+            silent = [bank for bank in seats if bank not in voters]
+            has_majority = len(seats) - len(silent) >= get_majority(len(seats))
+            silent += [bank for bank in attempt.committee[:1] if bank not in (*voters, *silent)]
+            outcome = decide_vote(term.state, attempt, self.verdicts)
+            if self.has_failed_check and has_majority:
+                outcome = Outcome.FAILED
+            now, timeout = monotonic(), POLL_INTERVAL_SECONDS
+            if outcome is Outcome.CONTESTED:
+                await self._seat_verifiers(draw_panel=True)
+                continue
+            if outcome is Outcome.UNDECIDED:
+                grace_deadline = None
+                if await self._replace_silent_verifiers(silent, has_majority):
+                    continue
+                term.set_activity(f"verdicts on attempt {attempt.id}", silent, self._deadline)
+            elif missing_replicas := self._list_awaited_replicas(outcome):
+                term.set_activity(f"storage receipts for attempt {attempt.id}", missing_replicas)
+            else:
+                grace = (now - self._seated_at) * term.timeouts.straggler_wait_fraction
+                grace_deadline = grace_deadline or min(now + grace, self._deadline)
+                if now >= grace_deadline or not any(map(term.sessions.is_alive, silent)):
+                    return outcome
+                timeout = min(timeout, grace_deadline - now)
+            await term.log.changes.wait(timeout)
+
+    def _list_awaited_replicas(self, outcome: Outcome) -> list[str]:
+        """A refusal needs one receipt, for the calibration. An acceptance needs a majority."""
+        state, signers = self._term.state, {receipt.signer for receipt in self.receipts}
+        required_count = state.replica_quorum if outcome is Outcome.PASSED else 1
+        if self.attempt.opening.kind is AttemptKind.REVIEW or len(signers) >= required_count:
+            return []
+        return [name for name in state.list_members(Role.REPLICA) if name not in signers]
+
+    async def _replace_silent_verifiers(self, silent: list[str], has_majority: bool) -> bool:
+        now, timeouts = monotonic(), self._term.timeouts
+        if has_majority:
+            allowance = SILENCE_FACTOR * (now - self._seated_at)
+            allowance = max(allowance, 2 * timeouts.heartbeat_timeout_seconds)
+            self._deadline = min(self._deadline, self._seated_at + allowance)
+        if now >= self._deadline:
+            self._passed_over.update(silent)
+            self._deadline = now + timeouts.verdict_timeout_seconds
+        elif all(map(self._term.sessions.is_alive, silent)):
+            return False
+        return await self._seat_verifiers(draw_panel=False)
+
+    async def _seat_verifiers(self, draw_panel: bool) -> bool:
+        """Append the verifiers that follow from who is available. Return whether they changed."""
+        state, attempt = self._term.state, self.attempt
+        voters = {verdict.signer for verdict in self.verdicts}
+        dead_banks = set(self._term.sessions.list_dead_banks())
+        # A bank stays passed over, since its return would unseat one that has already voted.
+        self._passed_over = (self._passed_over | dead_banks) - voters
+        limit = get_max_unavailable_count(state)
+        if len(self._passed_over) > limit:
+            self._passed_over = set(sorted(dead_banks - voters)[:limit])
+        unavailable = tuple(sorted(self._passed_over))
+        panel_seed = secrets.token_hex(32) if draw_panel else attempt.panel_seed
+        if not draw_panel and attempt.committee and attempt.committee[0] in self._passed_over:
+            # The next bank's verdict is required under a panel too, so its seat is refilled first.
+            committee = select_verifiers(state, attempt.opening.bank, unavailable, None)
+            panel_seed = panel_seed if committee == attempt.committee else None
+        verifiers = select_verifiers(state, attempt.opening.bank, unavailable, panel_seed)
+        if not draw_panel and verifiers == (attempt.panel if panel_seed else attempt.committee):
+            return False
+        await self._term.append(
+            VerifiersSelected(
+                attempt_id=attempt.id,
+                verifiers=verifiers,
+                unavailable=unavailable,
+                panel_seed=panel_seed,
+            )
+        )
+        self._seated_at = monotonic()
+        self._deadline = self._seated_at + self._term.timeouts.verdict_timeout_seconds
+        return True

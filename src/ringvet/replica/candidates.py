@@ -1,0 +1,124 @@
+"""Produces the candidate of an open attempt: by training, or from stored deltas."""
+
+import asyncio
+from collections.abc import Mapping
+from time import monotonic
+from typing import NoReturn
+
+import structlog
+
+from ringvet.concurrency import ComputeThread, run_until_first_completes
+from ringvet.model.delta import Delta, combine_deltas
+from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions import BackboneTrainer, InvalidFrameError, ServerSession
+from ringvet.protocol.records import AttemptKind, CandidateSealed, RefusalReason
+from ringvet.protocol.state import Attempt, RingState
+from ringvet.protocol.validation import InvalidRecordError, validate_sealing
+from ringvet.replica.store import CheckpointStore
+from ringvet.replica.term import Term
+from ringvet.replica.training import AttemptFailedError, TrainingStream, TurnTrainer
+from ringvet.storage.objects import hash_object
+from ringvet.transport.checkpoints import build_candidate
+from ringvet.vetting.policy import Policy
+
+logger = structlog.get_logger()
+
+
+class CandidateBuilder:
+    """Outlives each term, so that the backbone trainer's buffers are allocated once."""
+
+    def __init__(self, store: CheckpointStore, policy: Policy, trainer: BackboneTrainer) -> None:
+        self._store, self._policy, self._trainer = store, policy, trainer
+        self._thread = ComputeThread("backbone")
+        self._last_step_at: float | None = None
+
+    def forget_last_step(self) -> None:
+        """Exclude the gap before the next turn from the hand-off times."""
+        self._last_step_at = None
+
+    async def train(self, term: Term, attempt: Attempt, stream: TrainingStream) -> CandidateSealed:
+        """Train one turn. Raises AttemptFailedError if the bank fails or sends bad frames."""
+
+        async def detect_death() -> NoReturn:
+            await term.log.changes.wait_until(lambda: not term.sessions.is_alive(stream.bank))
+            raise AttemptFailedError(RefusalReason.DISCONNECTED, "the bank's heartbeats stopped")
+
+        return await run_until_first_completes(
+            self._train_and_seal(term, attempt, stream), detect_death()
+        )
+
+    async def _train_and_seal(
+        self, term: Term, attempt: Attempt, stream: TrainingStream
+    ) -> CandidateSealed:
+        assert attempt.opening.plan is not None
+        plan = TurnPlan.model_validate_json(attempt.opening.plan)
+        base_digest = term.state.checkpoints[attempt.opening.parent_id].digest
+        base = await self._store.cache.get_weights(base_digest)
+        session = await self._thread.run(self._trainer.start_session, base, plan)
+        logger.info("training_started", attempt_id=attempt.id, base_digest=base_digest)
+        trainer = TurnTrainer(term, stream, plan, self._thread)
+        await trainer.train(session)
+        if self._last_step_at is not None:
+            term.phase_seconds["handoff"] = trainer.first_step_at - self._last_step_at
+        self._last_step_at = trainer.last_step_at
+        term.phase_seconds["train"] = trainer.last_step_at - trainer.first_step_at
+        delta = await self._thread.run(self._seal_update, attempt, plan, session)
+        candidate = await self._apply_delta(term.state, attempt, delta)
+        term.phase_seconds["seal"] = monotonic() - trainer.last_step_at
+        completion = await trainer.receive_completion()
+        record = candidate.model_copy(
+            update={"row_count": session.row_count, "completion": completion}
+        )
+        try:
+            validate_sealing(term.state, record)
+        except InvalidRecordError as error:
+            raise AttemptFailedError(RefusalReason.MALFORMED, str(error)) from error
+        return record
+
+    def _seal_update(self, attempt: Attempt, plan: TurnPlan, session: ServerSession) -> Delta:
+        try:
+            return self._policy.seal_update(attempt.opening.context, plan, session.get_update())
+        except InvalidFrameError as error:
+            raise AttemptFailedError(RefusalReason(error.reason), str(error)) from error
+
+    async def derive(
+        self, state: RingState, attempt: Attempt, coefficients: Mapping[int, float]
+    ) -> CandidateSealed:
+        """Build a replay or review from its source, a release from coefficients, or a restore."""
+        if attempt.opening.source_id is not None:
+            delta = await self._get_delta(state, attempt.opening.source_id)
+        elif attempt.opening.kind is AttemptKind.RELEASE:
+            coefficients = coefficients or {state.list_updates()[-1]: 0.0}
+            loop = asyncio.get_running_loop()
+            # A generator, so that one delta at a time is in memory.
+            terms = (
+                (
+                    weight,
+                    asyncio.run_coroutine_threadsafe(self._get_delta(state, item), loop).result(),
+                )
+                for item, weight in coefficients.items()
+            )
+            delta = await self._thread.run(combine_deltas, terms)
+        else:
+            digest = state.checkpoints[attempt.opening.parent_id].digest
+            await self._store.cache.get_weights(digest)
+            return CandidateSealed(attempt_id=attempt.id, digest=digest, delta_digest=None)
+        return await self._apply_delta(state, attempt, delta)
+
+    async def _get_delta(self, state: RingState, checkpoint_id: int) -> Delta:
+        delta_digest = state.checkpoints[checkpoint_id].delta_digest
+        assert delta_digest is not None
+        return await self._store.cache.get_delta(delta_digest)
+
+    async def _apply_delta(
+        self, state: RingState, attempt: Attempt, delta: Delta
+    ) -> CandidateSealed:
+        cache = self._store.cache
+        parent = await cache.get_weights(state.checkpoints[attempt.opening.parent_id].digest)
+        (weights, digest), delta_digest = await asyncio.gather(
+            self._thread.run(build_candidate, parent, delta),
+            asyncio.to_thread(hash_object, delta.payload),
+        )
+        cache.weights.put(digest, weights)
+        cache.deltas.put(delta_digest, delta)
+        return CandidateSealed(attempt_id=attempt.id, digest=digest, delta_digest=delta_digest)

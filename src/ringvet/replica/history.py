@@ -1,0 +1,84 @@
+"""The evidence of recent decisions, in the form that the vetting policy reads."""
+
+from collections import deque
+from dataclasses import replace
+from typing import Literal
+
+from ringvet.protocol.identity import Role
+from ringvet.protocol.records import (
+    AttemptKind,
+    AttemptOpened,
+    AttemptRefused,
+    CheckpointAccepted,
+    Record,
+)
+from ringvet.protocol.state import Attempt, RingState
+from ringvet.protocol.statements import Assessment
+from ringvet.protocol.voting import has_standing
+from ringvet.vetting.evidence import History, Report, VettedUpdate
+
+HISTORY_LENGTH = 512
+UPDATE_KINDS: dict[AttemptKind, Literal["train", "replay", "release"]] = {
+    AttemptKind.TRAIN: "train",
+    AttemptKind.REPLAY: "replay",
+    AttemptKind.RELEASE: "release",
+}
+
+
+def create_report(assessment: Assessment) -> Report:
+    return Report(assessment.passed, assessment.score, assessment.evidence)
+
+
+def count_planned_turns(state: RingState) -> int | None:
+    return state.lap_count and state.lap_count * len(state.list_members(Role.BANK))
+
+
+class EvidenceLog:
+    """Every replica keeps one, so that a new leader calibrates exactly as the old one did."""
+
+    def __init__(self) -> None:
+        self._updates: deque[VettedUpdate] = deque(maxlen=HISTORY_LENGTH)
+        self._context = b""
+
+    def observe(self, state: RingState, record: Record, attempt: Attempt | None) -> None:
+        """Call after record is applied to state, with the attempt that was open before it."""
+        if isinstance(record, AttemptOpened):
+            self._context = record.context
+        if not (attempt and isinstance(record, CheckpointAccepted | AttemptRefused)):
+            return
+        if attempt.opening.kind not in UPDATE_KINDS or not record.receipts:
+            return
+        server_check = max((item.assessment for item in record.receipts), key=lambda a: a.score)
+        self._updates.append(
+            VettedUpdate(
+                attempt_id=attempt.id,
+                kind=UPDATE_KINDS[attempt.opening.kind],
+                author=attempt.opening.bank,
+                status="refused" if isinstance(record, AttemptRefused) else "in_lineage",
+                context=attempt.opening.context,
+                server_report=create_report(server_check),
+                reports={
+                    verdict.signer: create_report(verdict.assessment)
+                    for verdict in record.verdicts
+                    if has_standing(state.members[verdict.signer].penalty)
+                },
+            )
+        )
+
+    def build_history(self, state: RingState) -> History:
+        lineage = set(state.lineage)
+        for index, update in enumerate(list(self._updates)):
+            checkpoint = state.checkpoints.get(update.attempt_id)
+            if checkpoint is None or update.attempt_id in lineage:
+                continue
+            is_released = update.kind == "release" and not checkpoint.flagged
+            status: Literal["released", "flagged"] = "released" if is_released else "flagged"
+            if update.status != status:
+                self._updates[index] = replace(update, status=status)
+        return History(
+            updates=tuple(self._updates),
+            previous_context=self._context,
+            turn_index=state.tip.height,
+            planned_turn_count=count_planned_turns(state),
+            bank_count=len(state.list_members(Role.BANK)),
+        )

@@ -1,0 +1,92 @@
+"""A replica's fold of the ledger."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import structlog
+
+from ringvet.concurrency import ChangeNotifier
+from ringvet.protocol.ledger import LedgerEntry, apply_entry, validate_entry
+from ringvet.protocol.records import Charter, Record
+from ringvet.protocol.state import Attempt, RingState
+from ringvet.protocol.statements import Signer
+from ringvet.storage.ledger import Leadership, Ledger
+
+logger = structlog.get_logger()
+
+Observer = Callable[[LedgerEntry, Attempt | None], None]
+"""Called after each entry is applied, with the attempt that was open before it."""
+
+
+class RingLog:
+    """Follows the ledger, and appends to it while this replica leads."""
+
+    def __init__(self, charter: Charter, signer: Signer) -> None:
+        self.charter = charter
+        self.changes = ChangeNotifier()
+        self.observers: list[Observer] = []
+        self.last_entry: LedgerEntry | None = None
+        self._signer = signer
+        self._state: RingState | None = None
+        self._append_lock = asyncio.Lock()
+
+    @property
+    def state(self) -> RingState:
+        """The ring state. Read it only once length is positive."""
+        assert self._state is not None
+        return self._state
+
+    @property
+    def length(self) -> int:
+        return self._state.length if self._state else 0
+
+    async def follow(self, ledger: Ledger) -> None:
+        async for data in ledger.watch(self.length):
+            entry = LedgerEntry.from_bytes(data)
+            if entry.index >= self.length:
+                self._apply(validate_entry(self._state, entry), entry)
+                await asyncio.sleep(0)
+
+    async def catch_up(self, ledger: Ledger) -> None:
+        """Return once the state includes every entry appended before this call."""
+        length = await ledger.get_length()
+        await self.changes.wait_until(lambda: self.length >= length)
+
+    async def wait_until_closed(self, attempt: Attempt) -> None:
+        await self.changes.wait_until(lambda: self.state.attempt is not attempt)
+
+    async def append(self, leadership: Leadership, record: Record, **entry_fields: object) -> None:
+        """Validate record, append it and apply it. Cancellation does not stop the append."""
+        task = asyncio.create_task(self._append(leadership, record, entry_fields))
+        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        await asyncio.shield(task)
+
+    async def _append(
+        self, leadership: Leadership, record: Record, entry_fields: dict[str, object]
+    ) -> None:
+        async with self._append_lock:
+            entry = LedgerEntry.create(
+                self._signer,
+                self.charter.run_id,
+                index=self.length,
+                previous_hash=self._state.head_hash if self._state else "",
+                record=record,
+                unix_seconds=time.time(),
+                **entry_fields,
+            )
+            state = validate_entry(self._state, entry)
+            await leadership.append(entry.index, entry.to_bytes())
+            if entry.index == self.length:
+                self._apply(state, entry)
+
+    def _apply(self, state: RingState, entry: LedgerEntry) -> None:
+        attempt = state.attempt
+        apply_entry(state, entry)
+        self._state, self.last_entry = state, entry
+        logger.info(
+            "entry_applied", index=entry.index, type=entry.record.type, hash=state.head_hash
+        )
+        for observer in self.observers:
+            observer(entry, attempt)
+        self.changes.notify()

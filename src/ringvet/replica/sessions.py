@@ -1,0 +1,162 @@
+"""Connected banks: which are alive, and which the leader keeps informed."""
+
+import asyncio
+from dataclasses import dataclass, field
+from itertools import islice
+from math import ceil
+from time import monotonic
+
+import structlog
+
+from ringvet.protocol.identity import Role
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.order import iterate_successors
+from ringvet.protocol.state import Attempt
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.replica.log import RingLog
+from ringvet.transport import ring_pb2 as messages
+
+logger = structlog.get_logger()
+
+MAX_QUEUED_EVENT_COUNT = 256
+IDLE_EVENT = messages.FollowEvent(idle=messages.Empty())
+HEARTBEAT_EVENT = messages.FollowEvent(heartbeat=messages.Empty())
+
+
+@dataclass
+class BankSession:
+    """One bank's Follow stream."""
+
+    bank: str
+    row_count: int
+    events: asyncio.Queue[messages.FollowEvent] = field(default_factory=asyncio.Queue)
+    closed: asyncio.Event = field(default_factory=asyncio.Event)
+    missed_heartbeat_count: int = 0
+
+    def send(self, event: messages.FollowEvent) -> None:
+        """Queue event, or close the session of a bank that does not read its stream."""
+        if self.events.qsize() < MAX_QUEUED_EVENT_COUNT:
+            self.events.put_nowait(event)
+        else:
+            self.closed.set()
+
+
+class SessionRegistry:
+    """Every replica holds a session for each bank, so a new leader waits for no reconnection.
+
+    The leader sends entries and heartbeats only to the banks that are about to vet or train.
+    """
+
+    def __init__(self, log: RingLog, timeouts: Timeouts) -> None:
+        self._log, self._timeouts = log, timeouts
+        self._sessions: dict[str, BankSession] = {}
+        self._subscribed: dict[str, BankSession] = {}
+        self._is_leading = False
+        self._started_at = monotonic()
+        self._lost_at: dict[str, float] = {}
+        # Counting heartbeats, not seconds, keeps a stall of this process from condemning banks.
+        self._missed_limit = ceil(
+            timeouts.heartbeat_timeout_seconds / timeouts.heartbeat_interval_seconds
+        )
+        log.observers.append(self._observe)
+
+    def open_session(self, bank: str, row_count: int) -> BankSession:
+        if previous := self._sessions.get(bank):
+            previous.closed.set()
+        self._sessions[bank] = session = BankSession(bank, row_count)
+        self._handle_liveness_change()
+        return session
+
+    def close_session(self, session: BankSession) -> None:
+        if self._sessions.get(session.bank) is session:
+            del self._sessions[session.bank]
+            self._lost_at[session.bank] = monotonic()
+            self._handle_liveness_change()
+
+    def record_heartbeat(self, session: BankSession) -> None:
+        was_alive = self.is_alive(session.bank)
+        session.missed_heartbeat_count = 0
+        if not was_alive:
+            self._handle_liveness_change()
+
+    def is_alive(self, bank: str) -> bool:
+        session = self._sessions.get(bank)
+        return session is not None and session.missed_heartbeat_count < self._missed_limit
+
+    def __contains__(self, bank: object) -> bool:
+        """Return whether bank is dead, so that the registry can stand for the unavailable banks."""
+        return not self.is_alive(str(bank))
+
+    def list_connected_banks(self) -> list[str]:
+        return [bank for bank in self._sessions if self.is_alive(bank)]
+
+    def list_dead_banks(self) -> list[str]:
+        return [bank for bank in self._log.state.list_members(Role.BANK) if not self.is_alive(bank)]
+
+    def get_absence_seconds(self, bank: str) -> float:
+        return monotonic() - self._lost_at.get(bank, self._started_at)
+
+    def get_row_count(self, bank: str) -> int:
+        """Return the row count that a connected bank claims."""
+        return self._sessions[bank].row_count
+
+    async def inform_banks(self) -> None:
+        """Send entries and heartbeats until cancelled. Call only while this replica leads."""
+        self._is_leading = True
+        try:
+            self._update_subscriptions()
+            while True:
+                await asyncio.sleep(self._timeouts.heartbeat_interval_seconds)
+                self._send_heartbeats()
+        finally:
+            self._is_leading = False
+            self._subscribed.clear()
+
+    def _send_heartbeats(self) -> None:
+        for bank, session in list(self._subscribed.items()):
+            session.send(HEARTBEAT_EVENT)
+            session.missed_heartbeat_count += 1
+            if session.missed_heartbeat_count == self._missed_limit:
+                logger.warning("bank_unresponsive", bank=bank)
+                self._lost_at[bank] = monotonic()
+                self._handle_liveness_change()
+
+    def _handle_liveness_change(self) -> None:
+        self._update_subscriptions()
+        self._log.changes.notify()
+
+    def _observe(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:
+        if self._subscribed:
+            event = messages.FollowEvent(entry=entry.to_bytes())
+            for session in self._subscribed.values():
+                session.send(event)
+        self._update_subscriptions()
+
+    def _list_needed_banks(self) -> set[str]:
+        state = self._log.state
+        attempt, rules = state.attempt, state.rules
+        trainer = attempt.slot.bank if attempt and attempt.slot else None
+        # Between attempts, the next trainer is one of the successors.
+        count = rules.committee_size + rules.standby_count + (trainer is None)
+        needed = {*islice(iterate_successors(state, trainer, self), count)}
+        needed.update(attempt.verifiers if attempt else ())
+        if trainer:
+            needed.add(trainer)
+        return set(filter(self.is_alive, needed))
+
+    def _update_subscriptions(self) -> None:
+        if not self._is_leading or self._log.last_entry is None:
+            return
+        needed = self._list_needed_banks()
+        for bank, session in list(self._subscribed.items()):
+            if bank not in needed or self._sessions[bank] is not session:
+                session.send(IDLE_EVENT)
+                del self._subscribed[bank]
+        if joining := needed - self._subscribed.keys():
+            snapshot = messages.Snapshot(
+                state=self._log.state.model_dump_json().encode(),
+                last_entry=self._log.last_entry.to_bytes(),
+            )
+            for bank in joining:
+                self._subscribed[bank] = self._sessions[bank]
+                self._sessions[bank].send(messages.FollowEvent(snapshot=snapshot))

@@ -1,0 +1,132 @@
+"""The leader's side of a training stream."""
+
+import asyncio
+from dataclasses import dataclass, field
+from time import monotonic
+
+import grpc
+from pydantic import ValidationError
+
+from ringvet.concurrency import ComputeThread, run_until_first_completes
+from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions import InvalidFrameError, ServerSession
+from ringvet.protocol.records import RefusalReason
+from ringvet.protocol.statements import Completion
+from ringvet.replica.term import Term
+from ringvet.storage.failpoints import reach_failpoint
+from ringvet.transport import ring_pb2 as messages
+from ringvet.transport.channels import MAX_MESSAGE_BYTES
+
+MAX_UNSENT_FRAME_COUNT = 64
+MAX_UNREAD_FRAME_COUNT = 4
+
+TrainContext = grpc.aio.ServicerContext[messages.TrainRequest, messages.Frame]
+
+
+class AttemptFailedError(Exception):
+    """Ends the open attempt with a refusal."""
+
+    def __init__(self, reason: RefusalReason, detail: str) -> None:
+        super().__init__(detail)
+        self.reason, self.detail = reason, detail
+
+
+@dataclass
+class TrainingStream:
+    """Bounded queues between one attempt's Train call and the coordinator.
+
+    Reading and writing run in their own tasks, so transfers overlap with the backbone's compute.
+    """
+
+    bank: str
+    is_attached: bool = False
+    closed: asyncio.Event = field(default_factory=asyncio.Event)
+    inbound: asyncio.Queue[messages.TrainRequest | None] = field(
+        default_factory=lambda: asyncio.Queue(MAX_UNREAD_FRAME_COUNT)
+    )
+    outbound: asyncio.Queue[bytes] = field(
+        default_factory=lambda: asyncio.Queue(MAX_UNSENT_FRAME_COUNT)
+    )
+
+    async def relay(self, context: TrainContext) -> None:
+        """Carry the call's messages until the attempt's training ends."""
+        self.is_attached = True
+
+        async def read_requests() -> None:
+            while isinstance(request := await context.read(), messages.TrainRequest):
+                await self.inbound.put(request)
+
+        async def write_frames() -> None:
+            while True:
+                await context.write(messages.Frame(data=await self.outbound.get()))
+
+        try:
+            await run_until_first_completes(read_requests(), write_frames(), self.closed.wait())
+        finally:
+            if self.inbound.full():
+                self.inbound.get_nowait()
+            self.inbound.put_nowait(None)
+
+
+class TurnTrainer:
+    """Trains the backbone with one bank, within the turn's deadlines."""
+
+    def __init__(
+        self, term: Term, stream: TrainingStream, plan: TurnPlan, thread: ComputeThread
+    ) -> None:
+        self._term, self._stream, self._plan, self._thread = term, stream, plan, thread
+        self._waited_seconds = 0.0
+        self.first_step_at = self.last_step_at = 0.0
+
+    async def train(self, session: ServerSession) -> None:
+        timeouts = self._term.timeouts
+        request = await self._receive("the first step", timeouts.first_step_timeout_seconds)
+        self.first_step_at, self._waited_seconds = monotonic(), 0.0
+        while True:
+            if request.WhichOneof("kind") != "frame":
+                raise AttemptFailedError(RefusalReason.MALFORMED, "the turn ended before its steps")
+            try:
+                frames = await self._thread.run(session.handle_frame, request.frame)
+            except InvalidFrameError as error:
+                raise AttemptFailedError(RefusalReason(error.reason), str(error)) from error
+            reach_failpoint("leader.training_step")
+            for frame in frames:
+                if self._stream.outbound.full():
+                    raise AttemptFailedError(RefusalReason.TIMEOUT, "the bank reads no replies")
+                self._stream.outbound.put_nowait(frame)
+            if session.is_complete:
+                self.last_step_at = monotonic()
+                return
+            # The allowance grows with progress, so a trickling bank is cut off early.
+            progress = session.completed_step_count / self._plan.step_count
+            allowance = timeouts.turn_timeout_seconds * progress - self._waited_seconds
+            timeout = timeouts.step_timeout_seconds + min(0.0, allowance)
+            request = await self._receive("the next step", timeout)
+
+    async def receive_completion(self) -> Completion:
+        request = await self._receive("the completion", self._term.timeouts.step_timeout_seconds)
+        try:
+            return Completion.model_validate_json(request.completion)
+        except ValidationError as error:
+            raise AttemptFailedError(RefusalReason.MALFORMED, "invalid completion") from error
+
+    async def _receive(self, subject: str, timeout_seconds: float) -> messages.TrainRequest:
+        stream, started_at = self._stream, monotonic()
+        self._term.set_activity(f"{subject} of a turn", [stream.bank], started_at + timeout_seconds)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                request = await stream.inbound.get()
+        except TimeoutError:
+            detail = f"{subject} did not arrive within {timeout_seconds:.1f} s"
+            raise AttemptFailedError(RefusalReason.TIMEOUT, detail) from None
+        self._waited_seconds += monotonic() - started_at
+        if request is None:
+            raise AttemptFailedError(
+                RefusalReason.DISCONNECTED,
+                f"the stream broke, or carried a message over {MAX_MESSAGE_BYTES} bytes",
+            )
+        if request.HasField("decline"):
+            has_no_data = request.decline.has_no_data
+            reason = RefusalReason.NO_DATA if has_no_data else RefusalReason.DECLINED
+            raise AttemptFailedError(reason, request.decline.detail)
+        return request

@@ -1,0 +1,165 @@
+"""A consortium on one machine: one process for each replica and each bank, over mutual TLS."""
+
+import random
+import socket
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import Self
+
+from ringvet.bank.agent import ParticipantFactory, run_bank
+from ringvet.consortium.config import (
+    BankConfig,
+    ClientConfig,
+    ReplicaAddress,
+    ReplicaConfig,
+    load_replica_config,
+    save_config,
+)
+from ringvet.consortium.connection import create_client
+from ringvet.consortium.kits import CHARTER_FILE
+from ringvet.consortium.local import LocalKits, provision_local_consortium
+from ringvet.data.options import InputOptions
+from ringvet.protocol.rules import RingRules
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.replica.service import run_replica
+from ringvet.simulation.processes import Child, ProcessInitializer, Supervisor
+from ringvet.storage.etcd_binary import require_etcd
+from ringvet.transport.client import RingClient
+from ringvet.vetting.settings import LearningSettings
+
+# Below the ephemeral range, so that no outgoing connection takes the port of a restarting replica.
+PORT_RANGE = range(10_000, 32_000, 3)
+
+AddressRouter = Callable[[str, str, str], str]
+"""Maps a source process, a target replica and the target's address to the address to dial."""
+
+
+@dataclass(frozen=True)
+class ClusterSpec:
+    bank_files: Mapping[str, Path]
+    settings: LearningSettings
+    rules: RingRules
+    replica_count: int = 3
+    seed: int = 0
+    timeouts: Timeouts = field(default_factory=Timeouts)
+    input_options: InputOptions = field(default_factory=InputOptions)
+    device: str = "cpu"
+    bank_device: str = "cpu"
+    replica_thread_count: int = 1
+    bank_thread_count: int = 1
+    create_participant: ParticipantFactory | None = None
+    """Must be picklable."""
+    process_initializer: ProcessInitializer | None = None
+    route_address: AddressRouter | None = None
+
+    @property
+    def replica_names(self) -> list[str]:
+        return [f"replica-{index}" for index in range(self.replica_count)]
+
+
+def find_free_address() -> str:
+    """Return a loopback address whose port and the two after it, for etcd, are free."""
+    while True:
+        port = random.SystemRandom().choice(PORT_RANGE)
+        try:
+            for offset in range(3):
+                socket.create_server(("127.0.0.1", port + offset)).close()
+        except OSError:
+            continue
+        return f"127.0.0.1:{port}"
+
+
+class LocalCluster(Supervisor):
+    """Provisions directory, or reuses it. As a context manager it runs every process."""
+
+    def __init__(self, directory: Path, spec: ClusterSpec) -> None:
+        self.directory, self.spec = directory.absolute(), spec
+        super().__init__(self.directory / "processes.json", spec.process_initializer)
+        if spec.replica_count > 1:
+            require_etcd()
+        bank_names, replica_names = list(spec.bank_files), spec.replica_names
+        if not (self.directory / CHARTER_FILE).exists():
+            provision_local_consortium(
+                self.directory, bank_names, replica_names, spec.rules, spec.settings, spec.seed
+            )
+        self.kits = LocalKits.locate(self.directory, bank_names, replica_names)
+        self.addresses = tuple(
+            ReplicaAddress(name=name, address=self._get_bind_address(name))
+            for name in replica_names
+        )
+        self.replica_configs = {name: self._add_replica(name) for name in replica_names}
+        self.bank_configs = {name: self._add_bank(name) for name in bank_names}
+        self.operator_config = ClientConfig(
+            kit_directory=self.kits.operator, replicas=self.addresses
+        )
+        save_config(self.operator_config, self.kits.operator.parent / "operator.toml")
+
+    def __enter__(self) -> Self:
+        try:
+            for name in self.children:
+                self.start(name)
+        except BaseException:
+            self.stop()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def create_operator_client(self) -> RingClient:
+        return create_client(self.operator_config)
+
+    def get_state_directory(self, name: str) -> Path:
+        return self.children[name].log_path.with_name("state")
+
+    def _get_bind_address(self, name: str) -> str:
+        """etcd stores its members' addresses, so a resumed run keeps them."""
+        path = self.kits.replicas[name].with_name("replica.toml")
+        return load_replica_config(path).bind_address if path.exists() else find_free_address()
+
+    def _route_addresses(self, source: str) -> Sequence[ReplicaAddress]:
+        route = self.spec.route_address
+        if route is None:
+            return self.addresses
+        is_replica = source in self.kits.replicas
+        keys = ("address", "etcd_peer_address", "etcd_client_address")[: 3 if is_replica else 1]
+        return [
+            replica.model_copy(
+                update={key: route(source, replica.name, getattr(replica, key)) for key in keys}
+            )
+            for replica in self.addresses
+        ]
+
+    def _add_replica(self, name: str) -> ReplicaConfig:
+        spec, kit = self.spec, self.kits.replicas[name]
+        config = ReplicaConfig(
+            kit_directory=kit,
+            state_directory=kit.with_name("state"),
+            replicas=tuple(self._route_addresses(name)),
+            bind_address=next(item.address for item in self.addresses if item.name == name),
+            timeouts=spec.timeouts,
+            device=spec.device,
+            thread_count=spec.replica_thread_count,
+        )
+        save_config(config, kit.with_name("replica.toml"))
+        serve, pid_path = partial(run_replica, config), config.state_directory / "etcd.pid"
+        self.children[name] = Child("replica", name, serve, kit.with_name("log.jsonl"), pid_path)
+        return config
+
+    def _add_bank(self, name: str) -> BankConfig:
+        spec, kit = self.spec, self.kits.banks[name]
+        config = BankConfig(
+            kit_directory=kit,
+            state_directory=kit.with_name("state"),
+            replicas=tuple(self._route_addresses(name)),
+            data_path=spec.bank_files[name].absolute(),
+            input=spec.input_options,
+            device=spec.bank_device,
+            thread_count=spec.bank_thread_count,
+        )
+        save_config(config, kit.with_name("bank.toml"))
+        serve = partial(run_bank, config, spec.create_participant)
+        self.children[name] = Child("bank", name, serve, kit.with_name("log.jsonl"))
+        return config

@@ -1,0 +1,107 @@
+"""Live progress and summaries of simulations, for a terminal."""
+
+import shlex
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+from rich.console import Console
+from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
+
+from ringvet.protocol.records import AttemptKind
+from ringvet.protocol.summary import AttemptSummary, LedgerSummary
+from ringvet.simulation.cluster import ClusterSpec
+from ringvet.simulation.report import RunReport, TurnReport
+from ringvet.simulation.run import ProgressCallback
+from ringvet.storage.etcd_binary import find_etcd
+
+LOGGED_TURN_INTERVAL = 10
+
+console = Console(markup=False, highlight=False, soft_wrap=True)
+
+
+class RunDisplay(Progress):
+    """One bar for each run, below a line for each refusal, rollback and release."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            TextColumn("{task.description}"),
+            BarColumn(),
+            MofNCompleteColumn(),
+            TextColumn("turns"),
+            TimeElapsedColumn(),
+            TextColumn("{task.fields[activity]}", markup=False),
+            console=console,
+        )
+
+    def add_run(self, title: str, spec: ClusterSpec) -> ProgressCallback:
+        bank_count, lap_count = len(spec.bank_files), spec.rules.lap_count or 1
+        tier = f"{spec.replica_count} replicas with etcd"
+        if spec.replica_count == 1:
+            tier = "1 replica on the embedded ledger" + ("" if find_etcd() else " (etcd not found)")
+        console.print(f"{title}: {bank_count} banks, {lap_count} laps, {tier}")
+        task = self.add_task(title, total=bank_count * lap_count, activity="starting")
+        shown_ids: set[int] = set()
+
+        def show_progress(summary: LedgerSummary) -> None:
+            state, turn_count = summary.state, len(summary.list_turns())
+            assert state is not None
+            for attempt in summary.attempts.values():
+                if attempt.outcome != "open" and attempt.id not in shown_ids:
+                    shown_ids.add(attempt.id)
+                    if message := describe_attempt(attempt):
+                        console.print(f"{title}: {message}")
+                    elif not console.is_terminal and len(shown_ids) % LOGGED_TURN_INTERVAL == 0:
+                        console.print(f"{title}: {turn_count} turns decided")
+            opening = state.attempt.opening if state.attempt else None
+            activity = f"{opening.kind} {opening.bank or ''}" if opening else ""
+            total = turn_count + sum(map(state.is_scheduled, state.slots))
+            total += bank_count * max(0, (state.lap_count or 0) - state.planned_lap)
+            self.update(task, completed=turn_count, total=total, activity=activity)
+
+        return show_progress
+
+
+def describe_attempt(attempt: AttemptSummary) -> str | None:
+    """Return a line for any attempt but an ordinary accepted turn or replay."""
+    subject = f"{attempt.kind} {attempt.id}" + (f" by {attempt.bank}" if attempt.bank else "")
+    if attempt.outcome == "refused":
+        return (
+            f"refused {subject}: {attempt.reason} ({attempt.detail or 'a checkpoint was flagged'})"
+        )
+    if attempt.kind in (AttemptKind.TRAIN, AttemptKind.REPLAY):
+        return None
+    return f"{subject} {attempt.reason or 'accepted'}"
+
+
+def describe_turns(turns: Iterable[TurnReport]) -> str:
+    """Return the number of accepted turns, and of refused ones by reason."""
+    turns = list(turns)
+    reasons = Counter(turn.reason for turn in turns if turn.outcome == "refused")
+    accepted = [turn for turn in turns if turn.outcome == "accepted"]
+    text = f"{len(accepted)} accepted"
+    if dropped_count := sum(not turn.in_final_model for turn in accepted):
+        text += f" ({dropped_count} later rolled back)"
+    text += f", {reasons.total()} refused"
+    details = ", ".join(f"{count} {reason}" for reason, count in reasons.most_common())
+    return f"{text} ({details})" if details else text
+
+
+def print_run_summary(directory: Path, report: RunReport) -> None:
+    console.print(f"Turns: {describe_turns(report.turns)}")
+    console.print(
+        f"Time: {report.elapsed_seconds:.0f} s, {report.rows_per_second:,.0f} rows/s kept"
+    )
+    print_next_steps(directory, report, "INPUT")
+
+
+def print_next_steps(directory: Path, report: RunReport, input_name: str) -> None:
+    bank = next(turn.bank for turn in report.turns if turn.in_final_model)
+    model_path = directory / "banks" / bank / "model"
+    commands = [
+        ["predict", model_path, input_name, "--output", "scores.csv"],
+        ["ledger", "verify", directory / "ledger.jsonl"],
+    ]
+    console.print("Next:")
+    for command in commands:
+        console.print(f"  ringvet {shlex.join(map(str, command))}")

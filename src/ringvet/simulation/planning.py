@@ -1,0 +1,124 @@
+"""Turns the options of `ringvet simulate` into the specification of a local cluster."""
+
+import os
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, Literal
+
+from ringvet.consortium.documents import load_document
+from ringvet.consortium.kits import CHARTER_FILE
+from ringvet.data.loading import count_rows
+from ringvet.data.options import InputOptions
+from ringvet.data.schema import Schema
+from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.schedule import choose_training_config
+from ringvet.protocol.identity import Role, parse_certificate
+from ringvet.protocol.records import Charter
+from ringvet.protocol.rules import RingRules
+from ringvet.protocol.validation import MINIMUM_BANK_COUNT
+from ringvet.simulation.cluster import ClusterSpec
+from ringvet.simulation.run import RunError
+from ringvet.storage.etcd_binary import find_etcd
+from ringvet.vetting.policies import create_policy
+from ringvet.vetting.settings import LearningSettings
+
+DATA_SUFFIXES = (".csv", ".parquet")
+DEFAULT_REPLICA_COUNT = 3
+RANK_POLICIES = ("safesplit", "zorro")
+
+
+def find_bank_files(directory: Path) -> dict[str, Path]:
+    """Return each bank's file, by its stem."""
+    if not directory.is_dir():
+        raise RunError(f"{directory} is not a directory. --data names one file per bank inside it.")
+    files: dict[str, Path] = {}
+    for path in sorted(directory.iterdir()):
+        if path.suffix.lower() in DATA_SUFFIXES and not path.name.startswith((".", "~$")):
+            if other := files.get(path.stem):
+                raise RunError(f"{other} and {path} both belong to bank {path.stem!r}. Remove one.")
+            files[path.stem] = path
+    if len(files) < MINIMUM_BANK_COUNT:
+        raise RunError(
+            f"{directory} holds {len(files)} CSV or Parquet files. A ring needs at least "
+            f"{MINIMUM_BANK_COUNT} banks, so that one can vet the other."
+        )
+    return files
+
+
+def choose_replica_count() -> int:
+    return DEFAULT_REPLICA_COUNT if find_etcd() else 1
+
+
+def plan_simulation(
+    bank_files: Mapping[str, Path],
+    schema: Schema,
+    *,
+    lap_count: int | None = None,
+    replica_count: int | None = None,
+    seed: int = 0,
+    order: Literal["shuffled", "fixed"] = "shuffled",
+    policy: str = "ringvet",
+    model: str = "small",
+    input_options: InputOptions | None = None,
+) -> ClusterSpec:
+    """Return a specification whose training schedule suits the sizes of bank_files."""
+    input_options = input_options or InputOptions()
+    row_counts = [count_rows(path, input_options) for path in bank_files.values()]
+    training, lap_count = choose_training_config(row_counts, lap_count)
+    settings = LearningSettings(
+        policy=policy, data_schema=schema, model=MODEL_PRESETS[model], training=training
+    )
+    rules = RingRules(
+        lap_count=lap_count,
+        order=order,
+        order_seed=seed,
+        base_selection="policy" if policy in RANK_POLICIES else "lowest_risk",
+        window_size=create_policy(settings).window_size,
+    )
+    # The small models are faster on one thread. The full one has 7 verifiers working at once.
+    core_count = (os.cpu_count() or 1) if model == "full" else 1
+    return ClusterSpec(
+        bank_files,
+        settings,
+        rules,
+        replica_count or choose_replica_count(),
+        seed,
+        input_options=input_options,
+        replica_thread_count=core_count,
+        bank_thread_count=max(1, core_count // (rules.committee_size + 1)),
+    )
+
+
+def load_stored_options(directory: Path) -> dict[str, object]:
+    """Return the options with which the run in directory started, or {} for a new run."""
+    if not (directory / CHARTER_FILE).exists():
+        return {}
+    charter = load_document(Charter, directory / CHARTER_FILE)
+    settings = LearningSettings.model_validate_json(charter.settings)
+    identities = list(map(parse_certificate, charter.certificates))
+    return {
+        "bank_names": [item.name for item in identities if item.role is Role.BANK],
+        "schema": settings.data_schema,
+        "replica_count": sum(item.role is Role.REPLICA for item in identities),
+        "seed": charter.seed,
+        "order": charter.rules.order,
+        "policy": settings.policy,
+        "model": next((k for k, v in MODEL_PRESETS.items() if v == settings.model), "custom"),
+        "lap_count": charter.rules.lap_count,
+    }
+
+
+def resolve_options(
+    directory: Path, bank_names: Iterable[str], schema: Schema, **options: object
+) -> dict[str, Any]:
+    """Fill options that are None from a run to be resumed, and refuse those that contradict it."""
+    stored = load_stored_options(directory)
+    given = {key: value for key, value in options.items() if value is not None}
+    for key, value in (given | {"bank_names": list(bank_names), "schema": schema}).items():
+        if key != "lap_count" and stored.get(key, value) != value:
+            detail = "" if key in ("schema", "bank_names") else f" ({stored[key]}, not {value})"
+            raise RunError(
+                f"{directory} holds a run with a different {key}{detail}. Resume it with its own "
+                "options, or choose another --output."
+            )
+    return {key: value for key, value in stored.items() if key in options} | given

@@ -1,0 +1,83 @@
+"""RUN/report.json: what a simulation trained, and how fast."""
+
+from typing import Literal
+
+import numpy as np
+
+from ringvet.logs import read_log_events
+from ringvet.protocol.document import Document
+from ringvet.protocol.summary import LedgerSummary
+from ringvet.simulation.cluster import LocalCluster
+
+
+class TurnReport(Document):
+    attempt_id: int
+    bank: str
+    lap: int
+    outcome: Literal["accepted", "refused"]
+    reason: str | None
+    detail: str
+    row_count: int
+    in_final_model: bool
+
+
+class RunReport(Document):
+    """docs/simulation.md defines each field."""
+
+    policy: str
+    replica_count: int
+    bank_count: int
+    lap_count: int | None
+    release_id: int
+    elapsed_seconds: float
+    rows_per_second: float
+    handoff_seconds_p50: float | None
+    handoff_seconds_p99: float | None
+    phase_seconds_p50: dict[str, float]
+    bytes_to_banks_per_turn: float
+    turns: tuple[TurnReport, ...]
+
+
+def count_fetched_bytes(cluster: LocalCluster) -> int:
+    return sum(
+        event["byte_count"]
+        for name in cluster.bank_configs
+        if (path := cluster.children[name].log_path).exists()
+        for event in read_log_events(path)
+        if event["event"] == "object_fetched"
+    )
+
+
+def create_report(
+    cluster: LocalCluster, summary: LedgerSummary, elapsed_seconds: float
+) -> RunReport:
+    """Call once the run is complete."""
+    state, turns = summary.state, summary.list_turns()
+    assert state is not None and state.release is not None
+    kept_ids = summary.find_contributing_turns(state.release.id)
+    phases: dict[str, list[float]] = {}
+    for turn in turns:
+        for phase, seconds in turn.phase_seconds.items():
+            phases.setdefault(phase, []).append(seconds)
+    medians = {phase: float(np.median(values)) for phase, values in phases.items()}
+    handoffs = phases.get("handoff")
+    return RunReport(
+        policy=cluster.spec.settings.policy,
+        replica_count=cluster.spec.replica_count,
+        bank_count=len(cluster.bank_configs),
+        lap_count=state.lap_count,
+        release_id=state.release.id,
+        elapsed_seconds=elapsed_seconds,
+        rows_per_second=sum(t.row_count for t in turns if t.id in kept_ids) / elapsed_seconds,
+        handoff_seconds_p50=medians.get("handoff"),
+        handoff_seconds_p99=float(np.percentile(handoffs, 99)) if handoffs else None,
+        phase_seconds_p50=medians,
+        bytes_to_banks_per_turn=count_fetched_bytes(cluster) / len(turns),
+        turns=tuple(
+            TurnReport.model_validate(
+                {key: getattr(turn, key, None) for key in TurnReport.model_fields}
+                | {"attempt_id": turn.id, "in_final_model": turn.id in kept_ids}
+            )
+            for turn in turns
+        ),
+    )

@@ -1,0 +1,130 @@
+"""Runs a local cluster to its final release, and writes the run's outputs."""
+
+import asyncio
+import fcntl
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from itertools import pairwise
+from pathlib import Path
+
+from ringvet.bank.serving import export_release
+from ringvet.errors import RingvetError
+from ringvet.protocol.commands import SetLapCount
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.summary import LedgerSummary
+from ringvet.simulation.cluster import ClusterSpec, LocalCluster
+from ringvet.simulation.report import RunReport, create_report
+from ringvet.storage.files import create_directory, write_atomically
+from ringvet.transport.client import ClusterUnavailableError, RingClient
+
+POLL_INTERVAL_SECONDS = 0.2
+CONCURRENT_EXPORT_COUNT = 4
+
+ProgressCallback = Callable[[LedgerSummary], None]
+Disturbance = Callable[[LocalCluster], AbstractContextManager[object]]
+"""Entered once the processes run and left once the run is complete, such as a fault runner."""
+
+
+class RunError(RingvetError):
+    """A simulation cannot start or finish."""
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[list[float]]:
+    """Exclude other simulations from directory, and yield the time of each start in it so far."""
+    create_directory(directory)
+    with (directory / "start-times.txt").open("a+") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise RunError(f"another simulation is running in {directory}") from None
+        print(time.time(), file=file, flush=True)
+        file.seek(0)
+        yield list(map(float, file))
+
+
+class RunMonitor:
+    """Follows and verifies the ledger as an operator, and keeps RUN/ledger.jsonl current."""
+
+    def __init__(self, cluster: LocalCluster, on_progress: ProgressCallback | None) -> None:
+        self.summary = LedgerSummary()
+        self._cluster, self._on_progress = cluster, on_progress
+        self._entries: list[LedgerEntry] = []
+        self._has_set_lap_count = False
+
+    async def wait_for_completion(self) -> None:
+        async with self._cluster.create_operator_client() as client:
+            while True:
+                self._cluster.raise_failure()
+                try:
+                    if await self._poll(client):
+                        return
+                except ClusterUnavailableError:
+                    pass  # The cluster is starting, or electing a leader.
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _poll(self, client: RingClient) -> bool:
+        while entries := await client.read_entries(len(self._entries), timeout_seconds=0):
+            for entry in entries:
+                self.summary.add_entry(entry)
+                self._entries.append(entry)
+            if self._on_progress:
+                self._on_progress(self.summary)
+        state, lap_count = self.summary.state, self._cluster.spec.rules.lap_count
+        if state is None:
+            return False
+        if lap_count and (state.lap_count or 0) < lap_count and not self._has_set_lap_count:
+            await client.submit_command(SetLapCount(lap_count=lap_count))
+            return False
+        self._has_set_lap_count = True
+        if self._entries[-1].record.type == "ring_paused":
+            raise RunError(f"the ring paused itself: {state.pause_reason}")
+        return state.is_complete()
+
+    def count_active_seconds(self, start_times: list[float]) -> float:
+        """Return the run's duration, without the gaps between a stop and the next start."""
+        seconds = time.time() - start_times[-1]
+        for start, end in pairwise(start_times):
+            times = [
+                item.unix_seconds for item in self._entries if start <= item.unix_seconds < end
+            ]
+            seconds += max(times, default=start) - start
+        return seconds
+
+    def write_ledger(self) -> None:
+        if self._entries:
+            lines = b"".join(entry.to_bytes() + b"\n" for entry in self._entries)
+            write_atomically(self._cluster.directory / "ledger.jsonl", lines)
+
+
+async def export_models(cluster: LocalCluster) -> None:
+    slots = asyncio.Semaphore(CONCURRENT_EXPORT_COUNT)
+
+    async def export_bank_model(name: str) -> None:
+        async with slots:
+            await export_release(
+                cluster.bank_configs[name], cluster.directory / "banks" / name / "model"
+            )
+
+    await asyncio.gather(*map(export_bank_model, cluster.bank_configs))
+
+
+def run_simulation(
+    directory: Path,
+    spec: ClusterSpec,
+    on_progress: ProgressCallback | None = None,
+    disturb: Disturbance | None = None,
+) -> RunReport:
+    """Train until the final release, resuming if directory holds a run. Leaves nothing running."""
+    with lock_directory(directory) as start_times, LocalCluster(directory, spec) as cluster:
+        monitor = RunMonitor(cluster, on_progress)
+        try:
+            with disturb(cluster) if disturb else nullcontext():
+                asyncio.run(monitor.wait_for_completion())
+            asyncio.run(export_models(cluster))
+        finally:
+            monitor.write_ledger()
+    report = create_report(cluster, monitor.summary, monitor.count_active_seconds(start_times))
+    write_atomically(directory / "report.json", report.model_dump_json(indent=1).encode())
+    return report

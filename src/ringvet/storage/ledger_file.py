@@ -1,0 +1,52 @@
+"""Verifies an exported ledger: one canonical JSON entry per line."""
+
+import json
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.summary import LedgerSummary
+from ringvet.protocol.validation import InvalidRecordError, require
+from ringvet.storage.ledger import MAX_ENTRY_BYTES
+
+
+def read_ledger_file(path: Path, summary: LedgerSummary) -> Iterator[LedgerEntry]:
+    """Add each entry of path to summary, which validates it, and yield it."""
+    with path.open("rb") as file:
+        lines = iter(partial(file.readline, MAX_ENTRY_BYTES + 1), b"")
+        for line_number, line in enumerate(lines, start=1):
+            if not line.strip():
+                continue
+            try:
+                require(len(line) <= MAX_ENTRY_BYTES, f"over {MAX_ENTRY_BYTES:,} bytes")
+                entry = LedgerEntry.from_bytes(line.removeprefix(b"\xef\xbb\xbf"))
+                is_exact = json.loads(line) == entry.model_dump(mode="json")
+                require(is_exact, "the line differs from the entry that it decodes to")
+                summary.add_entry(entry)
+            except InvalidRecordError as error:
+                raise InvalidRecordError(f"{path}, line {line_number}: {error}") from error
+            yield entry
+    require(summary.state, f"{path} holds no entries")
+
+
+def verify_ledger_file(path: Path, root_path: Path | None, known_hash: str | None) -> str:
+    """Return a description of a valid ledger, or raise InvalidRecordError."""
+    summary = LedgerSummary()
+    hashes = {entry.previous_hash for entry in read_ledger_file(path, summary)}
+    state = summary.state
+    assert state is not None
+    if root_path:
+        is_trusted = root_path.read_bytes().split() == state.root_certificate.encode().split()
+        require(is_trusted, f"{path} was not issued under the root certificate in {root_path}")
+    if known_hash:
+        require(known_hash in {*hashes, state.head_hash}, f"{path} has no entry {known_hash}")
+    outcomes = [turn.outcome for turn in summary.list_turns()]
+    trust = root_path or "the one in the ledger itself; pass --root to compare it with yours"
+    return (
+        f"valid: {state.length} entries of run {state.run_id}\n"
+        f"turns: {outcomes.count('accepted')} accepted, {outcomes.count('refused')} refused\n"
+        f"release: {state.release.id if state.release else 'none'}\n"
+        f"head hash: {state.head_hash}\n"
+        f"root certificate: {trust}"
+    )

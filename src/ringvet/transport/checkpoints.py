@@ -1,0 +1,72 @@
+"""Checkpoints in memory, each loaded whole or rebuilt from its parent and delta."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from ringvet.concurrency import AsyncCache
+from ringvet.errors import RingvetError
+from ringvet.model.delta import Delta, apply_delta
+from ringvet.model.weights import Weights, compute_weights_digest, deserialize_weights
+from ringvet.storage.files import Buffer
+
+Derivation = tuple[str, str]
+"""The digests of a checkpoint's parent and delta."""
+
+
+class DigestMismatchError(RingvetError):
+    """Parent plus delta does not give the checkpoint that the ledger names."""
+
+
+class CheckpointCache:
+    """Verified weights and deltas, by digest.
+
+    load_object returns the verified bytes of a digest. find_derivation returns None for a
+    checkpoint that is cheaper to load whole than to rebuild.
+    """
+
+    def __init__(
+        self,
+        parameter_count: int,
+        capacity: int,
+        load_object: Callable[[str], Awaitable[Buffer]],
+        find_derivation: Callable[[str], Derivation | None],
+    ) -> None:
+        self.weights = AsyncCache[Weights](capacity)
+        self.deltas = AsyncCache[Delta](capacity)
+        self._parameter_count = parameter_count
+        self._load_object = load_object
+        self._find_derivation = find_derivation
+
+    async def get_weights(self, digest: str) -> Weights:
+        return await self.weights.get(digest, self._load_weights)
+
+    async def get_delta(self, digest: str) -> Delta:
+        return await self.deltas.get(digest, self._load_delta)
+
+    def clear(self) -> None:
+        self.weights.clear()
+        self.deltas.clear()
+
+    async def _load_delta(self, digest: str) -> Delta:
+        data = await self._load_object(digest)
+        return await asyncio.to_thread(Delta.from_bytes, data, self._parameter_count)
+
+    async def _load_weights(self, digest: str) -> Weights:
+        derivation = self._find_derivation(digest)
+        if derivation is None:
+            data = await self._load_object(digest)
+            return await asyncio.to_thread(deserialize_weights, data, self._parameter_count)
+        parent_digest, delta_digest = derivation
+        # The parent comes first, so that a long chain holds one delta in memory at a time.
+        parent = await self.get_weights(parent_digest)
+        delta = await self.get_delta(delta_digest)
+        weights, actual_digest = await asyncio.to_thread(build_candidate, parent, delta)
+        if actual_digest != digest:
+            raise DigestMismatchError(f"checkpoint {digest[:16]} rebuilt as {actual_digest[:16]}")
+        return weights
+
+
+def build_candidate(parent: Weights, delta: Delta) -> tuple[Weights, str]:
+    """Return parent + dequantise(delta) and its digest."""
+    weights = apply_delta(parent, delta)
+    return weights, compute_weights_digest(weights)

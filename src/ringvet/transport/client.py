@@ -1,0 +1,202 @@
+"""A member's connections to all replicas."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from typing import TYPE_CHECKING, Self, TypeVar
+
+import grpc
+import structlog
+from blake3 import blake3
+
+from ringvet.errors import RingvetError
+from ringvet.protocol.commands import Action, Command
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.state import RingState
+from ringvet.protocol.statements import Attestation, Verdict
+from ringvet.protocol.status import ReplicaStatus
+from ringvet.transport import ring_pb2 as messages
+from ringvet.transport.channels import create_channel
+from ringvet.transport.credentials import Credentials
+from ringvet.transport.ring_pb2_grpc import RingStub
+
+if TYPE_CHECKING:
+    from ringvet.transport.ring_pb2_grpc import RingAsyncStub
+
+Result = TypeVar("Result")
+logger = structlog.get_logger()
+
+CALL_TIMEOUT_SECONDS = 3.0
+RETRY_INTERVAL_SECONDS = 0.1
+DEMOTION_SECONDS = 30.0
+LEDGER_PAGE_SIZE = 256
+REFUSAL_CODES = frozenset({grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED})
+
+
+class ClusterUnavailableError(RingvetError):
+    """No replica could answer."""
+
+
+class RequestRefusedError(RingvetError):
+    """A replica understood the request and refused it."""
+
+
+class RingClient:
+    """Calls whichever replica can answer. Every method is safe to retry."""
+
+    def __init__(self, addresses: dict[str, str], credentials: Credentials) -> None:
+        self.replica_names = list(addresses)
+        self.preferred_replica = next(iter(addresses), "")
+        self._addresses = addresses
+        self._credentials = credentials
+        self._channels: list[grpc.aio.Channel] = []
+        self._stubs: dict[tuple[str, bool], RingAsyncStub] = {}
+        self._demoted_until: dict[str, float] = {}
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await asyncio.gather(*(channel.close() for channel in self._channels))
+
+    def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
+        """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
+        if (replica, bulk) not in self._stubs:
+            channel = create_channel(self._addresses[replica], self._credentials, replica)
+            self._channels.append(channel)
+            self._stubs[replica, bulk] = RingStub(channel)
+        return self._stubs[replica, bulk]
+
+    async def get_status(self, replica: str) -> ReplicaStatus:
+        """Return the status of replica. Raises grpc.aio.AioRpcError if it does not answer."""
+        stub = self.get_stub(replica)
+        reply = await stub.GetStatus(messages.Empty(), timeout=CALL_TIMEOUT_SECONDS)
+        return ReplicaStatus.model_validate_json(reply.data)
+
+    async def get_statuses(self) -> dict[str, ReplicaStatus | None]:
+        """Return the status of every replica, or None for one that does not answer."""
+        results = await asyncio.gather(
+            *map(self.get_status, self.replica_names), return_exceptions=True
+        )
+        return {
+            name: result if isinstance(result, ReplicaStatus) else None
+            for name, result in zip(self.replica_names, results, strict=True)
+        }
+
+    async def get_state(self, timeout_seconds: float = 15.0) -> RingState:
+        """Return a state that includes every entry appended before this call."""
+        reply = await self._call(
+            lambda stub: stub.GetState(messages.Empty(), timeout=CALL_TIMEOUT_SECONDS),
+            timeout_seconds,
+        )
+        return RingState.model_validate_json(reply.data)
+
+    async def read_entries(
+        self, start: int, limit: int = LEDGER_PAGE_SIZE, timeout_seconds: float = 15.0
+    ) -> list[LedgerEntry]:
+        """Return up to limit entries from index start. The list is empty at the ledger's end."""
+        request = messages.LedgerRange(start=start, limit=limit)
+        reply = await self._call(
+            lambda stub: stub.ReadLedger(request, timeout=CALL_TIMEOUT_SECONDS), timeout_seconds
+        )
+        return [LedgerEntry.from_bytes(data) for data in reply.entries]
+
+    async def iterate_entries(self, start: int = 0) -> AsyncIterator[LedgerEntry]:
+        while entries := await self.read_entries(start):
+            start += len(entries)
+            for entry in entries:
+                yield entry
+
+    async def submit_command(self, action: Action, timeout_seconds: float = 30.0) -> None:
+        """Sign action as an operator and return once it is in the ledger, exactly once."""
+        state = await self.get_state(timeout_seconds)
+        command = Command.create(
+            self._credentials, state.run_id, command_id=secrets.token_hex(16), action=action
+        )
+        request = messages.Json(data=command.to_bytes())
+        await self._call(
+            lambda stub: stub.SubmitCommand(request, timeout=CALL_TIMEOUT_SECONDS), timeout_seconds
+        )
+
+    async def submit_attestation(self, attestation: Attestation, timeout_seconds: float) -> None:
+        request = messages.Json(data=attestation.to_bytes())
+
+        def submit(stub: "RingAsyncStub") -> Awaitable[messages.Empty]:
+            method = stub.SubmitVerdict if isinstance(attestation, Verdict) else stub.SubmitReceipt
+            return method(request, timeout=CALL_TIMEOUT_SECONDS)
+
+        await self._call(submit, timeout_seconds)
+
+    async def fetch_object(
+        self, digest: str, first_replica: str | None = None, stall_seconds: float = 3.0
+    ) -> bytearray:
+        """Download an object and verify its digest, resuming on the next replica after a stall."""
+        data, hasher, errors = bytearray(), blake3(), {}
+        for replica in self._order_replicas(first_replica or self.preferred_replica):
+            request = messages.FetchRequest(digest=digest, offset=len(data))
+            call = self.get_stub(replica, bulk=True).Fetch(request)
+            try:
+                async with asyncio.timeout(stall_seconds) as deadline:
+                    async for chunk in call:
+                        data += (piece := chunk.data)
+                        hasher.update(piece)
+                        deadline.reschedule(asyncio.get_running_loop().time() + stall_seconds)
+            except TimeoutError:
+                errors[replica] = f"no data for {stall_seconds} s"
+                self._demote(replica)
+            except grpc.aio.AioRpcError as error:
+                errors[replica] = self._handle_error(replica, error)
+            else:
+                if hasher.hexdigest() == digest:
+                    logger.info("object_fetched", digest=digest, byte_count=len(data))
+                    return data
+                errors[replica] = "the data does not match its digest"
+                data, hasher = bytearray(), blake3()
+            finally:
+                call.cancel()
+        raise ClusterUnavailableError(f"no replica served {digest[:16]}: {describe(errors)}")
+
+    async def _call(
+        self, invoke: Callable[["RingAsyncStub"], Awaitable[Result]], timeout_seconds: float
+    ) -> Result:
+        deadline, errors = time.monotonic() + timeout_seconds, {}
+        while True:
+            for replica in self._order_replicas(self.preferred_replica):
+                try:
+                    return await invoke(self.get_stub(replica))
+                except grpc.aio.AioRpcError as error:
+                    errors[replica] = self._handle_error(replica, error)
+            if time.monotonic() >= deadline:
+                raise ClusterUnavailableError(f"no replica answered: {describe(errors)}")
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    def _handle_error(self, replica: str, error: grpc.aio.AioRpcError) -> str:
+        if error.code() in REFUSAL_CODES:
+            raise RequestRefusedError(error.details()) from error
+        if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
+            self._demote(replica)
+        return error.details() or error.code().name
+
+    def _demote(self, replica: str) -> None:
+        self._demoted_until[replica] = time.monotonic() + DEMOTION_SECONDS
+
+    def prefer_replica(self, replica: str) -> None:
+        """Try replica first from now on: it is known to be the leader."""
+        self.preferred_replica = replica
+        self._demoted_until.pop(replica, None)
+
+    def _order_replicas(self, first: str) -> Iterable[str]:
+        now = time.monotonic()
+        return sorted(
+            self.replica_names,
+            key=lambda name: (
+                self._demoted_until.get(name, 0.0) > now,
+                name != first,
+                name != self.preferred_replica,
+            ),
+        )
+
+
+def describe(errors: dict[str, str]) -> str:
+    return "; ".join(f"{replica}: {error}" for replica, error in errors.items()) or "no peers"
