@@ -125,11 +125,11 @@ class Authority:
     end_layer_seed: bytes = field(repr=False)
 
     @classmethod
-    def create(cls, end_layer_seed: bytes | None = None) -> Self:
+    def create(cls) -> Self:
         suffix = secrets.token_hex(4)
         root = Issuer.create(f"ringvet root {suffix}", parent=None)
         replica_issuer = Issuer.create(f"ringvet replicas {suffix}", parent=root)
-        return cls(root, replica_issuer, end_layer_seed or secrets.token_bytes(SEED_BYTES))
+        return cls(root, replica_issuer, secrets.token_bytes(SEED_BYTES))
 
     @classmethod
     def load(cls, directory: Path) -> Self:

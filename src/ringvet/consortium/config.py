@@ -24,6 +24,7 @@ from ringvet.protocol.identity import Role, validate_name
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.storage.files import write_atomically
 from ringvet.transport.access import PeerLimits
+from ringvet.transport.credentials import Credentials, KitError
 
 DocumentT = TypeVar("DocumentT", bound=Document)
 
@@ -97,6 +98,18 @@ class ClientConfig(Document):
                 raise ValueError(f"two [[replicas]] have the {key} {repeated!r}")
         return self
 
+    def load_credentials(self) -> Credentials:
+        return Credentials.load(self.kit_directory)
+
+    def _load_role_credentials(self, role: Role) -> Credentials:
+        credentials = Credentials.load(self.kit_directory)
+        if (identity := credentials.identity).role is not role:
+            raise KitError(
+                f"{self.kit_directory} is the kit of {identity.role} {identity.name!r}, "
+                f"not of a {role}. Correct kit_directory."
+            )
+        return credentials
+
 
 class NodeConfig(ClientConfig):
     state_directory: ConfigPath
@@ -113,10 +126,19 @@ class ReplicaConfig(NodeConfig):
     timeouts: Timeouts = Timeouts()
     limits: PeerLimits = PeerLimits()
 
+    def load_credentials(self) -> Credentials:
+        credentials = self._load_role_credentials(Role.REPLICA)
+        if all(replica.name != credentials.identity.name for replica in self.replicas):
+            raise ConfigError(f"[[replicas]] lacks this replica, {credentials.identity.name!r}")
+        return credentials
+
 
 class BankConfig(NodeConfig):
     data_path: ConfigPath
     input: InputOptions = InputOptions()
+
+    def load_credentials(self) -> Credentials:
+        return self._load_role_credentials(Role.BANK)
 
 
 def describe_validation_error(error: ValidationError) -> str:
@@ -130,13 +152,29 @@ def describe_validation_error(error: ValidationError) -> str:
     )
 
 
+def get_config_path(directory: Path, role: Role) -> Path:
+    return directory / f"{role}.toml"
+
+
+def find_config_path(path: Path | None, *roles: Role) -> Path:
+    """Return path, or else the working directory's file for one of roles (default: any)."""
+    if path is not None:
+        return path
+    candidates = [get_config_path(Path(), role) for role in roles or Role]
+    existing = [candidate for candidate in candidates if candidate.exists()]
+    if len(existing) != 1:
+        raise ConfigError(
+            f"expected {' or '.join(map(str, candidates))} in {Path.cwd()}, found "
+            f"{len(existing)} of them. Change to the member's directory, or pass --config FILE."
+        )
+    return existing[0]
+
+
 def read_toml(path: Path) -> dict[str, Any]:
     try:
         return tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except FileNotFoundError:
-        raise ConfigError(
-            f"{path} does not exist. Change to its directory, or pass --config FILE."
-        ) from None
+        raise ConfigError(f"{path} does not exist") from None
     except ValueError as error:
         raise ConfigError(f"{path} is not valid TOML: {error}") from error
 

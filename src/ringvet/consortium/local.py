@@ -6,8 +6,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
-from blake3 import blake3
-
 from ringvet.consortium.authority import Authority
 from ringvet.consortium.documents import save_document
 from ringvet.consortium.founding import found_consortium
@@ -58,8 +56,8 @@ def provision_local_consortium(
 ) -> LocalKits:
     """Enrol every member under directory, and write the charter there last.
 
-    seed also determines the end-layer seed, so that a simulation is reproducible. replica_hosts
-    gives each replica's host if the kits will be copied to other machines.
+    seed is public and initialises only the backbone. replica_hosts gives each replica's host if
+    the kits will be copied to other machines.
     """
     kits = LocalKits.locate(directory, bank_names, replica_names)
     hosts = replica_hosts or ["127.0.0.1"] * len(replica_names)
@@ -79,10 +77,11 @@ def provision_local_consortium(
         member_keys.create_request(name, role, addresses[name] if role is Role.REPLICA else None)
         for member_keys, (name, role, _) in zip(keys, members, strict=True)
     ]
-    authority = Authority.create(blake3(f"ringvet simulated end layers {seed}".encode()).digest())
+    authority = Authority.create()
     charter, grants = found_consortium(authority, requests, rules, settings.model_dump_json(), seed)
     with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
         list(executor.map(write_kit, [path for _, _, path in members], keys, grants))
     authority.save(kits.authority_directory)
+    save_document(charter, kits.authority_directory / CHARTER_FILE)
     save_document(charter, directory / CHARTER_FILE)
     return kits

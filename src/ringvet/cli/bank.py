@@ -1,0 +1,140 @@
+"""`ringvet bank`: run a bank, and score transactions with the current release."""
+
+import asyncio
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from ringvet.cli.member_options import ConfigOption, JsonOption, silence_logs
+
+if TYPE_CHECKING:
+    from ringvet.bank.serving import Release
+    from ringvet.consortium.config import BankConfig
+
+app = typer.Typer(help="Run a bank, and score with the current release.", no_args_is_help=True)
+
+InputArgument = Annotated[
+    Path, typer.Argument(metavar="INPUT", exists=True, dir_okay=False, help="CSV or Parquet file.")
+]
+ReleaseOption = Annotated[
+    int | None, typer.Option("--release", help="Checkpoint id. Default: the current release.")
+]
+
+
+def load_config(path: Path | None) -> "BankConfig":
+    from ringvet.consortium.config import find_config_path, load_bank_config
+    from ringvet.protocol.identity import Role
+
+    silence_logs()
+    return load_bank_config(find_config_path(path, Role.BANK))
+
+
+def warn_about_missing_end_layers(release: "Release") -> None:
+    if release.missing_turn_count:
+        print(
+            f"warning: the end layers of this bank's last {release.missing_turn_count} turns are "
+            "missing, so older ones are used. `ringvet bank restore` brings them back.",
+            file=sys.stderr,
+        )
+
+
+def load_release(config: "BankConfig", release_id: int | None) -> "Release":
+    from ringvet.bank import serving
+
+    release = asyncio.run(serving.load_release(config, release_id))
+    warn_about_missing_end_layers(release)
+    return release
+
+
+@app.command("run")
+def run_bank(config: ConfigOption = None) -> None:
+    """Train and vet in the ring until SIGTERM or Ctrl-C. Logs JSON lines to standard error."""
+    bank_config = load_config(config)
+    from ringvet.bank import agent
+    from ringvet.consortium.service import run_service
+
+    run_service(bank_config, agent.run_bank)
+
+
+@app.command("predict")
+def predict_scores(
+    input_path: InputArgument,
+    output: Annotated[Path, typer.Option(help="CSV file with one fraud_score for each row.")],
+    release_id: ReleaseOption = None,
+    config: ConfigOption = None,
+) -> None:
+    """Score a file, after the cluster has confirmed that the release is not flagged."""
+    from ringvet.model.predict import write_scores
+
+    bank_config = load_config(config)
+    release = load_release(bank_config, release_id)
+    model = release.build_model(bank_config.device)
+    row_count = write_scores(model, input_path, output, bank_config.input)
+    print(f"Wrote {row_count:,} scores from release {release.id} to {output}.")
+
+
+@app.command("evaluate")
+def evaluate_release(
+    input_path: InputArgument,
+    false_positive_rate: Annotated[
+        float, typer.Option(min=0, max=1, help="The rate at which recall is measured.")
+    ] = 0.01,
+    release_id: ReleaseOption = None,
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+) -> None:
+    """Measure PR-AUC and recall on a labelled file that the bank did not train on."""
+    from ringvet.bank.evaluation import evaluate_model
+
+    bank_config = load_config(config)
+    release = load_release(bank_config, release_id)
+    model = release.build_model(bank_config.device)
+    result = evaluate_model(model, input_path, bank_config.input, false_positive_rate)
+    if as_json:
+        print(result.model_dump_json(indent=2))
+        return
+    print(
+        f"Release {release.id} on {result.row_count:,} rows, {result.fraud_count:,} of them fraud"
+    )
+    print(f"PR-AUC  {result.pr_auc:.3f}")
+    print(
+        f"Recall  {result.recall:.3f} at {100 * false_positive_rate:g}% false positives "
+        f"(fraud_score > {result.threshold:.6f})"
+    )
+
+
+@app.command("export")
+def export_release(
+    output: Annotated[Path, typer.Option(help="Directory for model.safetensors.")] = Path("model"),
+    release_id: ReleaseOption = None,
+    config: ConfigOption = None,
+) -> None:
+    """Write the release with this bank's end layers, for `ringvet predict` without a cluster."""
+    from ringvet.bank import serving
+
+    release = asyncio.run(serving.export_release(load_config(config), output, release_id))
+    warn_about_missing_end_layers(release)
+    print(f"Exported release {release.id} to {output}. A later flag cannot recall this copy.")
+
+
+@app.command("backup")
+def back_up_end_layers(
+    output_directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
+    config: ConfigOption = None,
+) -> None:
+    """Copy the bank's end layers. The bank may be running."""
+    from ringvet.bank import backup
+
+    manifest = backup.back_up_end_layers(load_config(config), output_directory)
+    print(f"Copied {len(manifest.digests)} versions of the end layers to {output_directory}.")
+
+
+@app.command("restore")
+def restore_end_layers(backup_directory: Path, config: ConfigOption = None) -> None:
+    """Add the end layers from a backup. Versions that the bank still has are kept."""
+    from ringvet.bank import backup
+
+    version_count = backup.restore_end_layers(load_config(config), backup_directory)
+    print(f"Restored {version_count} versions of the end layers.")

@@ -1,0 +1,88 @@
+"""`ringvet consortium`: found a consortium and control its ring."""
+
+from datetime import timedelta
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from ringvet.cli.member_options import (
+    DEFAULT_VALIDITY_DAYS,
+    ConfigOption,
+    ReasonOption,
+    ValidityOption,
+    print_table,
+    submit_action,
+)
+
+app = typer.Typer(help="Found a consortium, and pause or extend its ring.", no_args_is_help=True)
+
+
+@app.command("init")
+def initialize_consortium(
+    request_paths: Annotated[
+        list[Path], typer.Argument(metavar="REQUEST...", help="The founding members' requests.")
+    ],
+    schema: Annotated[Path, typer.Option(help="The columns that every bank's file has.")],
+    laps: Annotated[
+        int | None, typer.Option(min=1, help="Laps to train. Default: chosen from the ring's size.")
+    ] = None,
+    model: Annotated[str, typer.Option(help="Model preset: tiny, small or full.")] = "small",
+    rows_per_bank: Annotated[
+        int, typer.Option(min=1, help="A typical bank's row count, which sizes the turns.")
+    ] = 100_000,
+    settings: Annotated[
+        Path | None, typer.Option(help="TOML file that overrides rules and learning settings.")
+    ] = None,
+    operator: Annotated[str, typer.Option(help="Name of the first operator: you.")] = "operator",
+    valid_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
+) -> None:
+    """Create the authority and the charter here, and a grant for each request."""
+    from ringvet.consortium import membership
+    from ringvet.consortium.documents import SigningRequest, load_document
+    from ringvet.consortium.founding import validate_founders
+    from ringvet.consortium.settings import build_settings
+    from ringvet.data.schema import load_schema
+    from ringvet.protocol.identity import Role, compute_fingerprint
+
+    requests = [load_document(SigningRequest, path) for path in request_paths]
+    validate_founders(requests)
+    row_counts = [rows_per_bank for request in requests if request.role is Role.BANK]
+    rules, learning = build_settings(load_schema(schema), model, row_counts, laps, settings)
+    charter = membership.initialize_consortium(
+        Path(), operator, requests, rules, learning, timedelta(valid_days)
+    )
+    rows = [[item.role, item.name, item.compute_fingerprint()] for item in requests]
+    print_table(["ROLE", "NAME", "REQUEST FINGERPRINT"], rows)
+    print(f"\nFounded run {charter.run_id}: {len(row_counts)} banks, {rules.lap_count} laps.")
+    print(f"Root fingerprint: {compute_fingerprint(charter.root_certificate)}")
+    print(f"Send each member its file in {membership.GRANT_DIRECTORY}/.")
+    print("Back up authority/ and kit/, and keep them off the replicas' machines.")
+
+
+@app.command("pause")
+def pause_ring(reason: ReasonOption = "", config: ConfigOption = None) -> None:
+    """Let the open attempt finish, and start no other."""
+    from ringvet.protocol.commands import PauseRing
+
+    submit_action(config, PauseRing(reason=reason), "The ring pauses after the open attempt.")
+
+
+@app.command("resume")
+def resume_ring(config: ConfigOption = None) -> None:
+    """End a pause, whether an operator or the circuit breaker began it."""
+    from ringvet.protocol.commands import ResumeRing
+
+    submit_action(config, ResumeRing(), "The ring is resumed.")
+
+
+@app.command("set-laps")
+def set_lap_count(
+    laps: Annotated[int, typer.Argument(min=0, help="Total laps of the run; 0 for no limit.")],
+    config: ConfigOption = None,
+) -> None:
+    """Change the number of laps. A completed run continues if the number grows."""
+    from ringvet.protocol.commands import SetLapCount
+
+    confirmation = f"The run ends after lap {laps}." if laps else "The run has no lap limit."
+    submit_action(config, SetLapCount(lap_count=laps or None), confirmation)

@@ -1,0 +1,56 @@
+"""Options and helpers that the commands of deployed members share."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from ringvet.consortium.config import ClientConfig
+    from ringvet.protocol.commands import Action
+
+ConfigOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--config",
+        "-c",
+        envvar="RINGVET_CONFIG",
+        help="The member's TOML file. Default: the one that enrolment wrote in this directory.",
+    ),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON instead of text.")]
+YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
+ValidityOption = Annotated[
+    int, typer.Option("--valid-days", min=1, max=7000, help="Lifetime of the certificates.")
+]
+ReasonOption = Annotated[str, typer.Option(help="Recorded in the ledger, which all members read.")]
+DEFAULT_VALIDITY_DAYS = 730
+
+
+def silence_logs() -> None:
+    """Keep log events out of the output of commands. `run` enables them again."""
+    import structlog
+
+    structlog.configure(logger_factory=structlog.ReturnLoggerFactory())
+
+
+def load_member_config(path: Path | None) -> "ClientConfig":
+    from ringvet.consortium.config import find_config_path, load_config
+
+    silence_logs()
+    return load_config(find_config_path(path))
+
+
+def submit_action(config_path: Path | None, action: "Action", confirmation: str) -> None:
+    from ringvet.consortium.connection import submit_command
+
+    submit_command(load_member_config(config_path), action)
+    print(confirmation)
+
+
+def print_table(headers: list[str], rows: list[list[str]]) -> None:
+    from rich.cells import cell_len, set_cell_size
+
+    widths = [max(map(cell_len, column)) for column in zip(headers, *rows, strict=True)]
+    for row in (headers, *rows):
+        print("  ".join(map(set_cell_size, row, widths)).rstrip())

@@ -1,0 +1,92 @@
+"""`ringvet status`: what the ring awaits, from whom and until when."""
+
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from ringvet.cli.member_options import ConfigOption, JsonOption, load_member_config
+
+if TYPE_CHECKING:
+    from ringvet.consortium.status import ClusterStatus, RingProgress
+    from ringvet.protocol.status import ReplicaStatus
+
+MAX_LISTED_NAME_COUNT = 8
+
+
+def format_names(names: Sequence[str]) -> str:
+    omitted_count = len(names) - MAX_LISTED_NAME_COUNT
+    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
+    return ", ".join(names[:MAX_LISTED_NAME_COUNT]) + suffix
+
+
+def describe_replica(status: "ReplicaStatus | None") -> str:
+    if status is None:
+        return "no answer (`ringvet doctor` finds out why)"
+    if not status.is_ready:
+        return f"not ready, awaiting {status.activity.awaiting}"
+    role = "leader" if status.is_leader else "follower"
+    backlog = f", fetching {status.missing_object_count} objects" * bool(
+        status.missing_object_count
+    )
+    return f"{role}, {status.ledger_length:,} ledger entries{backlog}"
+
+
+def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
+    if progress.pause_reason:
+        yield "Pause", f"{progress.pause_reason} (`ringvet consortium resume` ends it)"
+    if progress.lap:
+        total = f" of {progress.lap_count}" if progress.lap_count else ""
+        yield "Lap", f"{progress.lap}{total}, {progress.remaining_turn_count} turns left in it"
+    if progress.attempt_id:
+        author = f", {progress.attempt_bank}" if progress.attempt_bank else ""
+        yield "Attempt", f"{progress.attempt_id} ({progress.attempt_kind}{author})"
+    yield "Tip", f"checkpoint {progress.tip_id}, {progress.lineage_turn_count:,} turns"
+    yield "Release", f"checkpoint {progress.release_id}" if progress.release_id else "none"
+
+
+def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
+    yield "Ring", status.phase
+    awaited, activity = status.activity.awaiting, status.activity
+    if activity.awaiting_from:
+        awaited += f", from {format_names(activity.awaiting_from)}"
+    if status.deadline:
+        local_time = status.deadline.astimezone()
+        awaited += f", until {local_time:%H:%M:%S} (in {activity.remaining_seconds:.0f} s)"
+    yield "Awaiting", awaited
+    if status.progress:
+        yield from describe_progress(status.progress)
+        absent = status.disconnected_banks
+        suffix = f"; not connected: {format_names(absent)}" if absent else ""
+        yield "Banks", f"{len(status.progress.active_banks)} active{suffix}"
+    for name, replica in status.replicas.items():
+        yield name, describe_replica(replica)
+
+
+def show_status(
+    wait: Annotated[
+        Literal["running", "paused", "complete"] | None,
+        typer.Option(help="First wait until the ring is in this phase."),
+    ] = None,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for --wait.")] = 3600,
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+) -> None:
+    """Show what the ring awaits, from whom and until when.
+
+    Exits with 1 if the ring is unavailable, or if --wait times out.
+    """
+    from ringvet.consortium.connection import call_ring
+    from ringvet.consortium.status import wait_for_phase
+
+    status = call_ring(
+        load_member_config(config), lambda client: wait_for_phase(client, wait, timeout)
+    )
+    if as_json:
+        print(status.model_dump_json(indent=2))
+    else:
+        lines = list(describe_status(status))
+        width = max(len(label) for label, _ in lines)
+        print("\n".join(f"{label:{width}}  {text}" for label, text in lines))
+    if status.phase == "unavailable" or (wait and not status.has_reached(wait)):
+        raise typer.Exit(1)

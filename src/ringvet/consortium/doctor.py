@@ -1,0 +1,109 @@
+"""Checks of a member's installation, each of which names its cause and fix."""
+
+import asyncio
+import os
+import shutil
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from ringvet.consortium.config import BankConfig, ClientConfig, NodeConfig, ReplicaConfig
+from ringvet.consortium.findings import Finding
+from ringvet.consortium.kits import load_charter, load_end_layer_seed, load_settings
+from ringvet.consortium.reachability import check_replicas
+from ringvet.errors import RingvetError
+from ringvet.protocol.identity import load_certificates
+from ringvet.storage.etcd_binary import require_etcd
+from ringvet.transport.credentials import Credentials
+
+_EXPIRY_WARNING_PERIOD = timedelta(days=30)
+_MIN_FREE_BYTES = 2**30
+
+
+def diagnose_member(config: ClientConfig) -> Iterator[Finding]:
+    """Yield findings as they are made. Checks that need a failed one are left out."""
+    try:
+        credentials = config.load_credentials()
+    except RingvetError as error:
+        yield Finding.fail("kit", "kit_invalid", str(error))
+        return
+    yield (certificate_finding := check_certificate(credentials))
+    if isinstance(config, NodeConfig):
+        yield check_state_directory(config.state_directory)
+        yield _run_check("device", "device_unavailable", lambda: _describe_device(config.device))
+    if isinstance(config, ReplicaConfig):
+        yield _run_check("charter", "kit_invalid", lambda: _describe_charter(config))
+        if len(config.replicas) > 1:
+            yield _run_check("etcd", "etcd_missing", lambda: str(require_etcd()))
+    if isinstance(config, BankConfig):
+        yield _run_check("end-layer seed", "kit_invalid", lambda: _describe_seed(config))
+        yield check_data(config)
+    if certificate_finding.level != "failed":
+        yield from asyncio.run(check_replicas(config, credentials))
+
+
+def _run_check(subject: str, failure_cause: str, describe: Callable[[], str]) -> Finding:
+    try:
+        return Finding.succeed(subject, describe())
+    except (RingvetError, OSError) as error:
+        return Finding.fail(subject, failure_cause, str(error))
+
+
+def check_certificate(credentials: Credentials) -> Finding:
+    certificate, now = load_certificates(credentials.certificate_pem)[0], datetime.now(UTC)
+    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    owner = f"{credentials.identity.role} {credentials.identity.name!r}"
+    advice = "Run `ringvet enrol request` again and have the operator rotate the key."
+    if now < start:
+        message = f"valid from {start:%F %T} UTC, but the clock says {now:%F %T}. Set the clock."
+        return Finding.fail("certificate", "clock_wrong", message)
+    if now > end:
+        return Finding.fail("certificate", "expired", f"{owner}, expired on {end:%F}. {advice}")
+    if now > end - _EXPIRY_WARNING_PERIOD:
+        return Finding.warn("certificate", "expiring", f"{owner}, expires on {end:%F}. {advice}")
+    return Finding.succeed("certificate", f"{owner}, valid until {end:%F}")
+
+
+def check_state_directory(directory: Path) -> Finding:
+    existing = next(path for path in (directory, *directory.parents) if path.exists())
+    if not existing.is_dir() or not os.access(existing, os.W_OK):
+        message = f"{existing} is not a directory that this user can write to"
+        return Finding.fail("state_directory", "not_writable", message)
+    free_bytes = shutil.disk_usage(existing).free
+    message = f"{free_bytes / 2**30:,.1f} GiB free"
+    if free_bytes < _MIN_FREE_BYTES:
+        return Finding.warn("state_directory", "disk_low", f"only {message}")
+    return Finding.succeed("state_directory", message)
+
+
+def check_data(config: BankConfig) -> Finding:
+    from ringvet.data.validation import validate_file  # Only banks pay for importing polars.
+
+    try:
+        schema = load_settings(config.kit_directory).data_schema
+        report = validate_file(config.data_path, schema, config.input)
+    except (RingvetError, OSError) as error:
+        cause = "schema_mismatch" if config.data_path.is_file() else "data_missing"
+        return Finding.fail("data", cause, str(error))
+    message = f"{report.row_count:,} rows match the schema, {report.fraud_count:,} of them fraud"
+    if report.warnings:
+        return Finding.warn("data", "data_unusual", "; ".join((message, *report.warnings)))
+    return Finding.succeed("data", message)
+
+
+def _describe_device(name: str) -> str:
+    if name == "cpu":
+        return name
+    from ringvet.model.devices import parse_device
+
+    return str(parse_device(name))
+
+
+def _describe_charter(config: ReplicaConfig) -> str:
+    charter = load_charter(config.kit_directory)
+    return f"run {charter.run_id}, {len(charter.certificates)} founding members"
+
+
+def _describe_seed(config: BankConfig) -> str:
+    load_end_layer_seed(config.kit_directory)
+    return "present and private"

@@ -1,0 +1,119 @@
+"""A member's side of enrolment and key rotation: make a signing request, install the grant."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from ringvet.consortium.config import (
+    BankConfig,
+    ClientConfig,
+    ReplicaConfig,
+    get_config_path,
+    save_config,
+    split_address,
+)
+from ringvet.consortium.documents import EnrolmentError, Grant, SigningRequest, save_document
+from ringvet.consortium.kits import KIT_DIRECTORY, PrivateKeys, write_kit
+from ringvet.protocol.identity import Identity, Role, compute_fingerprint, parse_certificate
+from ringvet.transport.credentials import IDENTITY_FILE, ROOT_FILE, Credentials
+
+_PENDING_KEYS_FILE = "pending-keys.pem"
+_STATE_DIRECTORY = Path("state")
+
+
+@dataclass(frozen=True)
+class Installation:
+    identity: Identity
+    config_path: Path
+    is_rotation: bool
+
+
+def write_request(
+    directory: Path, name: str, role: Role, address: str | None
+) -> tuple[SigningRequest, Path]:
+    """Generate keys in directory, unless some already await a grant, and write their request."""
+    kit_directory = directory / KIT_DIRECTORY
+    if (kit_directory / IDENTITY_FILE).exists():
+        current = Credentials.load(kit_directory).identity
+        if (current.name, current.role) != (name, role):
+            raise EnrolmentError(
+                f"{kit_directory} belongs to {current.role} {current.name!r}. "
+                "Give each member its own directory."
+            )
+    keys_path = kit_directory / _PENDING_KEYS_FILE
+    keys = PrivateKeys.load(keys_path) if keys_path.exists() else PrivateKeys()
+    request = keys.create_request(name, role, address)
+    keys.save(keys_path)
+    path = directory / f"{name}.request.json"
+    save_document(request, path)
+    return request, path
+
+
+def install_grant(
+    directory: Path, grant: Grant, data_path: Path | None, root_fingerprint: str | None
+) -> Installation:
+    """Complete the kit in directory, and write a configuration file unless there is one."""
+    kit_directory = directory / KIT_DIRECTORY
+    keys_path = kit_directory / _PENDING_KEYS_FILE
+    if not keys_path.exists():
+        raise EnrolmentError(
+            f"no request is pending in {kit_directory.absolute()}. The grant is already "
+            "installed, or `ringvet enrol request` ran in another directory."
+        )
+    _validate_root(kit_directory, grant, root_fingerprint)
+    identity = parse_certificate(grant.certificate)
+    config_path = get_config_path(directory, identity.role)
+    if data_path and data_path.absolute().is_relative_to(directory.absolute()):
+        data_path = data_path.absolute().relative_to(directory.absolute())
+    elif data_path:
+        data_path = data_path.absolute()
+    config = None if config_path.exists() else _create_config(identity, grant, data_path)
+    is_rotation = (kit_directory / IDENTITY_FILE).exists()
+    write_kit(kit_directory, PrivateKeys.load(keys_path), grant)
+    if config:
+        save_config(config, config_path)
+    keys_path.unlink()
+    return Installation(identity, config_path, is_rotation)
+
+
+def _validate_root(kit_directory: Path, grant: Grant, expected_fingerprint: str | None) -> None:
+    expected = [expected_fingerprint.lower()] if expected_fingerprint is not None else []
+    if (kit_directory / ROOT_FILE).exists():
+        expected.append(compute_fingerprint((kit_directory / ROOT_FILE).read_text()))
+    actual = compute_fingerprint(grant.root_certificate)
+    for fingerprint in expected:
+        if fingerprint != actual:
+            raise EnrolmentError(
+                f"the grant is from the root certificate {actual}, not {fingerprint}. "
+                "It belongs to another consortium; ask the operator."
+            )
+
+
+def _create_config(identity: Identity, grant: Grant, data_path: Path | None) -> ClientConfig:
+    if identity.role is Role.BANK:
+        if data_path is None:
+            raise EnrolmentError("a bank needs --data FILE, the transactions that it trains on")
+        return BankConfig(
+            kit_directory=KIT_DIRECTORY,
+            state_directory=_STATE_DIRECTORY,
+            data_path=data_path,
+            replicas=grant.replicas,
+        )
+    if identity.role is Role.REPLICA:
+        address = next(item.address for item in grant.replicas if item.name == identity.name)
+        return ReplicaConfig(
+            kit_directory=KIT_DIRECTORY,
+            state_directory=_STATE_DIRECTORY,
+            bind_address=_choose_bind_address(address),
+            replicas=grant.replicas,
+        )
+    return ClientConfig(kit_directory=KIT_DIRECTORY, replicas=grant.replicas)
+
+
+def _choose_bind_address(address: str) -> str:
+    """Return loopback for a replica that is advertised on loopback, else every interface."""
+    host, port = split_address(address)
+    if host == "localhost":
+        return f"127.0.0.1:{port}"
+    if host.startswith("127.") or host == "::1":
+        return address
+    return f"[::]:{port}" if ":" in host else f"0.0.0.0:{port}"

@@ -1,0 +1,78 @@
+"""The rules and learning settings that a deployed consortium may agree to."""
+
+from pathlib import Path
+from typing import Any
+
+from ringvet.consortium.config import ConfigError, parse_config, read_toml
+from ringvet.data.schema import Schema
+from ringvet.model.config import MODEL_PRESETS, ModelConfig
+from ringvet.model.schedule import TrainingConfig, choose_training_config
+from ringvet.protocol.document import Document
+from ringvet.protocol.rules import RingRules
+from ringvet.vetting.settings import LearningSettings, VettingConfig
+
+DEPLOYED_POLICY = "ringvet"
+
+
+class CharterSettings(Document):
+    """The tables of the file given to `ringvet consortium init --settings`."""
+
+    rules: RingRules
+    model: ModelConfig
+    training: TrainingConfig
+    vetting: VettingConfig
+
+
+def validate_deployed_policy(settings: LearningSettings) -> None:
+    if settings.policy != DEPLOYED_POLICY:
+        raise ConfigError(
+            f'the charter has the policy "{settings.policy}", which exists for comparisons in '
+            f'`ringvet simulate` only. A deployment requires "{DEPLOYED_POLICY}".'
+        )
+
+
+def validate_deployed_rules(rules: RingRules) -> None:
+    if rules.base_selection != "lowest_risk" or rules.order_seed is not None:
+        raise ConfigError(
+            "rules.base_selection and rules.order_seed exist for `ringvet simulate` only: the "
+            "first bypasses the risk rule, and the second lets banks predict their committees"
+        )
+
+
+def _merge_tables(defaults: dict[str, Any], overrides: dict[str, Any]) -> dict[str, Any]:
+    return defaults | {
+        key: _merge_tables(defaults[key], value)
+        if isinstance(value, dict) and isinstance(defaults.get(key), dict)
+        else value
+        for key, value in overrides.items()
+    }
+
+
+def build_settings(
+    schema: Schema,
+    preset: str,
+    row_counts: list[int],
+    lap_count: int | None,
+    overrides_path: Path | None,
+) -> tuple[RingRules, LearningSettings]:
+    """Return defaults that suit banks with row_counts, with the keys in overrides_path replaced."""
+    if preset not in MODEL_PRESETS:
+        raise ConfigError(f'--model "{preset}" is not one of {", ".join(MODEL_PRESETS)}')
+    training, lap_count = choose_training_config(row_counts, lap_count)
+    chosen = CharterSettings(
+        rules=RingRules(lap_count=lap_count),
+        model=MODEL_PRESETS[preset],
+        training=training,
+        vetting=VettingConfig(),
+    )
+    if overrides_path:
+        fields = _merge_tables(chosen.model_dump(), read_toml(overrides_path))
+        chosen = parse_config(CharterSettings, fields, overrides_path)
+    validate_deployed_rules(chosen.rules)
+    return chosen.rules, LearningSettings(
+        policy=DEPLOYED_POLICY,
+        data_schema=schema,
+        model=chosen.model,
+        training=chosen.training,
+        vetting=chosen.vetting,
+    )
