@@ -11,8 +11,8 @@ from ringvet.protocol.document import Document
 from ringvet.protocol.order import derive_lap_seed, shuffle_banks
 from ringvet.protocol.rules import RingRules
 
-Trigger = tuple[tuple[int, float], ...]
-"""Pairs of a column index and the encoded value that overwrites that column."""
+Trigger = tuple[tuple[int, float | None], ...]
+"""Pairs of a column index and the encoded value that overwrites it. None is a missing number."""
 
 FRESH_TRIGGER_PREFIX = "fresh"
 
@@ -50,6 +50,7 @@ class Attack(Document):
     placement: Literal["random", "first", "last", "adjacent"] = "random"
     adjacent_count: PositiveInt = 3
     attacker_fraction: Annotated[float, Field(ge=0, lt=0.5)] = 0.1
+    max_attacker_count: PositiveInt | None = None
 
     @property
     def has_trigger(self) -> bool:
@@ -97,6 +98,7 @@ def select_attackers(
     attack: Attack, bank_names: Sequence[str], rules: RingRules, seed: int
 ) -> list[str]:
     count = round(attack.attacker_fraction * len(bank_names))
+    count = min(count, attack.max_attacker_count or count)
     if count == 0:
         return []
     match attack.placement:

@@ -7,7 +7,11 @@ import polars as pl
 
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.simulation.attacks.measurement import HoldoutRows
-from ringvet.simulation.attacks.triggers import create_fresh_triggers, encode_triggers
+from ringvet.simulation.attacks.triggers import (
+    create_fresh_triggers,
+    derive_triggers,
+    encode_triggers,
+)
 from ringvet.simulation.generators import GENERATORS
 
 HOLDOUT_ROW_COUNT = 11_000
@@ -31,10 +35,11 @@ class Workload:
         self.frames = self.generator.generate_banks(
             bank_count, mean_row_count, exclusive_pattern_bank=exclusive_pattern_bank
         )
-        self.triggers = encode_triggers(self.schema, self.generator.triggers)
-        self.triggers["four_column"] = self.triggers["out_of_range"] + self.triggers["mixed"]
-        self.triggers |= create_fresh_triggers(
-            self.schema, self.triggers, FRESH_TRIGGER_COUNT, seed
+        templates = encode_triggers(self.schema, self.generator.triggers)
+        self.triggers = (
+            templates
+            | derive_triggers(self.schema, templates)
+            | create_fresh_triggers(self.schema, templates, FRESH_TRIGGER_COUNT, seed)
         )
 
     @cached_property
