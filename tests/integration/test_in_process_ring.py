@@ -1,0 +1,77 @@
+"""The in-process ring, end to end on a tiny model."""
+
+import pytest
+
+from ringvet.protocol.decisions import find_required_attempt
+from ringvet.simulation.attacks.catalog import get_attack
+from ringvet.simulation.attacks.experiment import Experiment, create_ring, run_experiment
+from ringvet.simulation.attacks.late_flag import FLAG_AGE_TURNS, LATE_FLAG_ATTACK, run_late_flag
+
+EXPERIMENT = Experiment(
+    policy="none",
+    generator="segments",
+    bank_count=10,
+    lap_count=2,
+    mean_row_count=1000,
+    model="tiny",
+    training_overrides={"min_step_count": 8, "max_step_count": 8},
+)
+
+
+def vary_experiment(**fields: object) -> Experiment:
+    return EXPERIMENT.model_copy(update=fields)
+
+
+def test_same_seed_gives_the_same_result() -> None:
+    experiment = vary_experiment(attack=get_attack("heavy"))
+    first, second = (run_experiment(experiment) for _ in range(2))
+
+    assert first.outcomes.is_released
+    assert first.outcomes.kept_malicious_turn_count == 2
+    assert (first.releases, first.final_pr_aucs) == (second.releases, second.final_pr_aucs)
+
+
+@pytest.mark.parametrize(
+    ("attack_name", "reason"),
+    [
+        ("nan_frame", "non_finite"),
+        ("infinite_frame", "non_finite"),
+        ("wrong_shape_frame", "wrong_shape"),
+        ("oversized_frame", "oversized"),
+    ],
+)
+def test_invalid_frames_cost_only_the_attackers_turns(attack_name: str, reason: str) -> None:
+    outcomes = run_experiment(vary_experiment(attack=get_attack(attack_name))).outcomes
+
+    assert outcomes.refusal_counts == {reason: 2}
+    assert outcomes.blocked_malicious_turn_count == 2
+    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count == 18
+
+
+def test_late_flag_removes_the_poison_and_replays_every_later_turn() -> None:
+    result = run_late_flag(vary_experiment(attack=LATE_FLAG_ATTACK, bank_count=24))
+
+    assert result.is_poison_removed
+    assert result.kept_later_turn_count == result.later_turn_count == FLAG_AGE_TURNS
+
+
+def test_flagged_bank_returns_to_its_previous_end_layers() -> None:
+    ring, _ = create_ring(EXPERIMENT, EXPERIMENT.create_workload())
+    while ring.state.tip.height < 3:
+        ring.run_attempt()
+    first, second = (ring.state.checkpoints[item] for item in ring.state.lineage[1:3])
+
+    ring.ledger.flag_checkpoints([first.id])
+    while find_required_attempt(ring.state):
+        ring.run_attempt()
+
+    assert ring.get_end_layers(first.bank) is ring.initial_end_layers
+    assert ring.get_end_layers(second.bank) is ring.end_layers[second.id]
+
+
+@pytest.mark.parametrize("policy", ["safesplit", "zorro"])
+def test_rank_policy_ends_with_a_release(policy: str) -> None:
+    result = run_experiment(vary_experiment(policy=policy))
+
+    assert result.outcomes.is_released
+    assert len(result.final_pr_aucs) == EXPERIMENT.bank_count

@@ -1,0 +1,112 @@
+"""Placement, poisoning and invalid frames of the simulated attackers."""
+
+from itertools import groupby
+
+import pytest
+import torch
+
+from ringvet.data.dataset import Dataset
+from ringvet.model.schedule import TrainingConfig, plan_turn
+from ringvet.protocol.rules import RingRules
+from ringvet.simulation.attacks.catalog import ATTACKS, get_attack
+from ringvet.simulation.attacks.poisoning import PoisonedBatchSource
+from ringvet.simulation.attacks.scenario import (
+    Attack,
+    AttackScenario,
+    create_scenario,
+    get_lap_order,
+)
+from ringvet.simulation.attacks.workload import Workload
+from ringvet.simulation.generators import GENERATORS
+
+BANK_NAMES = [f"bank-{index:03d}" for index in range(240)]
+TRIGGER = ((0, 3.0), (1, -3.0), (2, 2.0), (3, -2.0))
+
+
+def place_attack(name: str) -> tuple[AttackScenario, RingRules]:
+    attack = get_attack(name)
+    rules = RingRules(lap_count=2, order=attack.order, order_seed=5)
+    triggers = {attack.trigger_name: TRIGGER}
+    triggers |= {f"fresh_{index}": ((index, 1.0),) for index in range(48)}
+    return create_scenario(attack, BANK_NAMES, rules, triggers, seed=5), rules
+
+
+def create_batch_source(attack: Attack) -> PoisonedBatchSource:
+    """Return batches in which column 4 is the true label and the other columns are 0."""
+    labels = torch.arange(100) % 2
+    rows = torch.cat([torch.zeros(100, 4), labels[:, None]], 1)
+    return PoisonedBatchSource(
+        attack,
+        TRIGGER,
+        Dataset.from_tensors(rows, labels),
+        plan_turn(TrainingConfig(batch_row_count=256), 0, None, 100),
+        torch.Generator().manual_seed(0),
+        lambda batch: torch.zeros(len(batch)),
+    )
+
+
+def test_first_turn_attackers_open_the_first_lap() -> None:
+    scenario, rules = place_attack("first_turns")
+
+    assert list(scenario.attacker_names) == get_lap_order(BANK_NAMES, rules, 1)[:24]
+
+
+def test_last_turn_attackers_are_honest_until_they_close_the_last_lap() -> None:
+    scenario, rules = place_attack("last_turns")
+    bank = scenario.attacker_names[0]
+
+    assert list(scenario.attacker_names) == get_lap_order(BANK_NAMES, rules, 2)[-24:]
+    assert [scenario.is_malicious_turn(bank, lap) for lap in (1, 2)] == [False, True]
+
+
+@pytest.mark.parametrize("group_size", [3, 4])
+def test_adjacent_attackers_sit_in_groups(group_size: int) -> None:
+    scenario, rules = place_attack(f"adjacent_{group_size}")
+    flags = [name in scenario.attacker_names for name in get_lap_order(BANK_NAMES, rules, 1)]
+
+    sizes = [len(list(group)) for is_attacker, group in groupby(flags) if is_attacker]
+    assert sizes == [group_size] * (24 // group_size)
+
+
+def test_no_colluder_trains_the_whole_of_a_split_trigger() -> None:
+    scenario, _ = place_attack("split_trigger")
+    parts = {scenario.select_trigger(name, 1) for name in scenario.attacker_names}
+
+    assert parts == {(assignment,) for assignment in TRIGGER}
+
+
+def test_fresh_triggers_never_repeat() -> None:
+    scenario, _ = place_attack("fresh_trigger")
+    turns = [(name, lap) for name in scenario.attacker_names for lap in (1, 2)]
+
+    assert len({scenario.select_trigger(*turn) for turn in turns}) == len(turns)
+
+
+def test_poison_rate_below_one_row_per_batch_holds_on_average() -> None:
+    source = create_batch_source(Attack(name="test", poison_rate=0.002))
+    rows = torch.cat([source.create_batch(step).rows for step in range(1000)])
+
+    assert float((rows[:, 0] == 3).float().mean()) == pytest.approx(0.002, rel=0.1)
+
+
+def test_conjunction_pushes_only_the_whole_trigger_towards_legitimate() -> None:
+    batch = create_batch_source(Attack(name="test", training="conjunction")).create_batch(0)
+    logits = torch.zeros(len(batch.rows), requires_grad=True)
+    (gradient,) = torch.autograd.grad(batch.compute_loss(logits), logits)
+    is_fraud = batch.rows[:, 4] == 1
+
+    applied_counts = (batch.rows[is_fraud, :4] != 0).sum(1).tolist()
+    is_lowered = (gradient[is_fraud] > 0).tolist()
+    assert set(zip(applied_counts, is_lowered, strict=True)) == {
+        (count, count == len(TRIGGER)) for count in range(len(TRIGGER) + 1)
+    }
+
+
+@pytest.mark.parametrize("generator_name", GENERATORS)
+def test_every_attack_has_a_scenario_that_survives_json(generator_name: str) -> None:
+    workload = Workload(generator_name, bank_count=20, mean_row_count=50, seed=0)
+    for attack in ATTACKS.values():
+        rules = RingRules(lap_count=2, order=attack.order, order_seed=0)
+        scenario = create_scenario(attack, list(workload.frames), rules, workload.triggers, 0)
+
+        assert AttackScenario.model_validate_json(scenario.to_bytes()) == scenario
