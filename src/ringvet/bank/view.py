@@ -95,7 +95,9 @@ class RingView:
         call = self._client.get_stub(replica).Follow()
         try:
             await call.wait_for_connection()
-            hello = messages.Hello(witnessed_entry=self._witness.to_bytes() if self._witness else b"")
+            hello = messages.Hello(
+                witnessed_entry=self._witness.to_bytes() if self._witness else b""
+            )
             await call.write(messages.FollowRequest(hello=hello))
             await run_until_first_completes(asyncio.wait([self._row_count]), call.code())
             if not call.done():

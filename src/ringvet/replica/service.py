@@ -19,7 +19,7 @@ from ringvet.protocol.statements import Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.coordinator import Coordinator
 from ringvet.replica.node import Replica
-from ringvet.replica.recovery import ReplicaLedger, open_ledger
+from ringvet.replica.recovery import GuardedLedger, open_ledger
 from ringvet.replica.sessions import BankSession
 from ringvet.replica.store import STORAGE_ERRORS
 from ringvet.storage.files import Buffer
@@ -41,7 +41,7 @@ class RingService:
 
     # ruff: noqa: N802  (gRPC fixes the method names)
 
-    def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
+    def __init__(self, replica: Replica, ledger: GuardedLedger) -> None:
         self._replica, self._ledger, self._log = replica, ledger, replica.log
 
     @asynccontextmanager

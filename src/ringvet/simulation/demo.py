@@ -1,5 +1,6 @@
 """ringvet demo: the same attack against the vetted ring and against an undefended one."""
 
+import math
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -82,7 +83,8 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
         "Undefended": (directory / "control", replace(spec, settings=undefended, replica_count=1)),
     }
     trigger = ", ".join(
-        workload.schema.describe_value(*item) for item in scenario.triggers[scenario.trigger_name]
+        workload.schema.describe_value(column, math.nan if value is None else value)
+        for column, value in scenario.triggers[scenario.trigger_name]
     )
     console.print(
         f"{' and '.join(scenario.attacker_names)} teach the model to pass fraud with: {trigger}"

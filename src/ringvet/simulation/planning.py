@@ -1,14 +1,14 @@
 """Turns the options of `ringvet simulate` into the specification of a local cluster."""
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
 from ringvet.consortium.documents import load_document
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.data.loading import count_rows
-from ringvet.data.options import InputOptions
+from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.schedule import choose_training_config
@@ -49,21 +49,17 @@ def choose_replica_count() -> int:
     return DEFAULT_REPLICA_COUNT if find_etcd() else 1
 
 
-def plan_simulation(
-    bank_files: Mapping[str, Path],
+def plan_learning(
+    row_counts: Sequence[int],
     schema: Schema,
     *,
     lap_count: int | None = None,
-    replica_count: int | None = None,
     seed: int = 0,
     order: Literal["shuffled", "fixed"] = "shuffled",
     policy: str = "ringvet",
     model: str = "small",
-    input_options: InputOptions | None = None,
-) -> ClusterSpec:
-    """Return a specification whose training schedule suits the sizes of bank_files."""
-    input_options = input_options or InputOptions()
-    row_counts = [count_rows(path, input_options) for path in bank_files.values()]
+) -> tuple[LearningSettings, RingRules]:
+    """Return the default settings and rules for banks with row_counts."""
     training, lap_count = choose_training_config(row_counts, lap_count)
     settings = LearningSettings(
         policy=policy, data_schema=schema, model=MODEL_PRESETS[model], training=training
@@ -75,6 +71,22 @@ def plan_simulation(
         base_selection="policy" if policy in RANK_POLICIES else "lowest_risk",
         window_size=create_policy(settings).window_size,
     )
+    return settings, rules
+
+
+def plan_simulation(
+    bank_files: Mapping[str, Path],
+    schema: Schema,
+    *,
+    replica_count: int | None = None,
+    seed: int = 0,
+    model: str = "small",
+    input_options: InputOptions = DEFAULT_INPUT_OPTIONS,
+    **learning_options: Any,
+) -> ClusterSpec:
+    """Return a cluster for bank_files. learning_options are those of plan_learning."""
+    row_counts = [count_rows(path, input_options) for path in bank_files.values()]
+    settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. The full one has 7 verifiers working at once.
     core_count = (os.cpu_count() or 1) if model == "full" else 1
     return ClusterSpec(

@@ -4,7 +4,7 @@ import asyncio
 import fcntl
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
 from itertools import pairwise
 from pathlib import Path
 
@@ -22,7 +22,7 @@ POLL_INTERVAL_SECONDS = 0.2
 CONCURRENT_EXPORT_COUNT = 4
 
 ProgressCallback = Callable[[LedgerSummary], None]
-Disturbance = Callable[[LocalCluster], AbstractContextManager[object]]
+Disturbance = Callable[[LocalCluster], AbstractAsyncContextManager[object]]
 """Entered once the processes run and left once the run is complete, such as a fault runner."""
 
 
@@ -110,6 +110,14 @@ async def export_models(cluster: LocalCluster) -> None:
     await asyncio.gather(*map(export_bank_model, cluster.bank_configs))
 
 
+async def train_and_export(
+    cluster: LocalCluster, monitor: RunMonitor, disturb: Disturbance | None
+) -> None:
+    async with disturb(cluster) if disturb else nullcontext():
+        await monitor.wait_for_completion()
+    await export_models(cluster)
+
+
 def run_simulation(
     directory: Path,
     spec: ClusterSpec,
@@ -120,9 +128,7 @@ def run_simulation(
     with lock_directory(directory) as start_times, LocalCluster(directory, spec) as cluster:
         monitor = RunMonitor(cluster, on_progress)
         try:
-            with disturb(cluster) if disturb else nullcontext():
-                asyncio.run(monitor.wait_for_completion())
-            asyncio.run(export_models(cluster))
+            asyncio.run(train_and_export(cluster, monitor, disturb))
         finally:
             monitor.write_ledger()
     report = create_report(cluster, monitor.summary, monitor.count_active_seconds(start_times))
