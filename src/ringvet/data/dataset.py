@@ -6,18 +6,21 @@ from typing import Self
 import numpy as np
 import polars as pl
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
+from ringvet.data.cache import StoredRows, open_cache
 from ringvet.data.encoding import encode_features
-from ringvet.data.loading import iterate_batches
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
+
+Rows = NDArray[np.float32] | StoredRows
 
 
 class Dataset:
     """Encoded fraud and legitimate rows, each [row_count, column_count] float32."""
 
-    def __init__(self, fraud_rows: Tensor, legitimate_rows: Tensor) -> None:
+    def __init__(self, fraud_rows: Rows, legitimate_rows: Rows) -> None:
         self._fraud_rows = fraud_rows
         self._legitimate_rows = legitimate_rows
         self.fraud_count = len(fraud_rows)
@@ -28,7 +31,7 @@ class Dataset:
     def from_tensors(cls, rows: Tensor, labels: Tensor) -> Self:
         """Return a dataset held in memory; a non-zero label is fraud."""
         is_fraud = labels.bool()
-        return cls(rows[is_fraud], rows[~is_fraud])
+        return cls(rows[is_fraud].numpy(force=True), rows[~is_fraud].numpy(force=True))
 
     def sample_fraud(self, row_count: int, generator: torch.Generator) -> Tensor:
         """Return row_count fraud rows drawn with replacement, or 0 rows if there are none."""
@@ -48,13 +51,12 @@ def encode_frame(frame: pl.DataFrame, schema: Schema) -> tuple[Tensor, Tensor]:
 def open_dataset(
     path: Path, schema: Schema, cache_directory: Path, options: InputOptions = DEFAULT_INPUT_OPTIONS
 ) -> Dataset:
-    """Return the labelled rows of the file at path."""
-    batches = list(iterate_batches(path, schema, options, require_label=True))
-    labels = torch.cat([labels for _, labels in batches if labels is not None])
-    return Dataset.from_tensors(torch.cat([rows for rows, _ in batches]), labels)
+    """Return the labelled rows of the file at path, through an encoded copy in cache_directory."""
+    return Dataset(*open_cache(Path(path), schema, Path(cache_directory), options))
 
 
-def _sample_rows(rows: Tensor, row_count: int, generator: torch.Generator) -> Tensor:
+def _sample_rows(rows: Rows, row_count: int, generator: torch.Generator) -> Tensor:
     if len(rows) == 0:
-        return rows.clone()
-    return rows.index_select(0, torch.randint(len(rows), (row_count,), generator=generator))
+        return torch.from_numpy(rows[np.empty(0, dtype=np.int64)])
+    indexes = torch.randint(len(rows), (row_count,), generator=generator)
+    return torch.from_numpy(rows[indexes.numpy()])

@@ -1,19 +1,13 @@
 """Encoding of typed data frames into the float32 rows that the model reads."""
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from ringvet.data.schema import (
-    ENCODED_LIMIT,
-    MISSING_INDEX,
-    CategoricalColumn,
-    Column,
-    ScaledColumn,
-    Schema,
-)
+from ringvet.data.schema import ENCODED_LIMIT, Column, ScaledColumn, Schema
 
 
 def encode_features(frame: pl.DataFrame, schema: Schema) -> NDArray[np.float32]:
@@ -27,7 +21,7 @@ def encode_features(frame: pl.DataFrame, schema: Schema) -> NDArray[np.float32]:
 def encode_column(values: pl.Series, column: Column) -> NDArray[Any]:
     """Return the encoding of one feature, given the parsed values of its source column."""
     if column.kind == "categorical":
-        return _encode_levels(values, column)
+        return map_distinct_values(values, column.encode_values)
     if column.kind == "time":
         is_hour = column.part == "hour"
         values = values.dt.hour() + values.dt.minute() / 60 if is_hour else values.dt.weekday()
@@ -41,9 +35,12 @@ def _scale_numbers(values: NDArray[np.float64], column: ScaledColumn) -> NDArray
     return np.clip(scaled, -ENCODED_LIMIT, ENCODED_LIMIT, out=scaled)
 
 
-def _encode_levels(values: pl.Series, column: CategoricalColumn) -> NDArray[Any]:
-    if isinstance(values.dtype, pl.Enum):
-        table = np.array([*column.encode_values(values.dtype.categories), MISSING_INDEX])
-        return table[values.to_physical().cast(pl.Int64).fill_null(-1).to_numpy()]
-    text = values.cast(pl.String)
-    return _encode_levels(text.cast(pl.Enum(text.drop_nulls().unique())), column)
+def map_distinct_values(
+    values: pl.Series, convert: Callable[[list[str | None]], list[float]]
+) -> NDArray[np.float32]:
+    """Return convert's result for each of values, calling it once on the distinct values."""
+    if not isinstance(values.dtype, pl.Enum):
+        text = values.cast(pl.String)
+        return map_distinct_values(text.cast(pl.Enum(text.unique().drop_nulls())), convert)
+    table = np.array(convert([*values.dtype.categories, None]), dtype=np.float32)
+    return table.take(values.to_physical().cast(pl.Int64).fill_null(-1).to_numpy())

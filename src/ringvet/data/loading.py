@@ -1,21 +1,15 @@
-"""Streaming of a data file as batches of encoded rows."""
+"""Streaming of a data file as batches of tensors."""
 
 from collections.abc import Iterator
 from pathlib import Path
 
-import polars as pl
 import torch
 from torch import Tensor
 
-from ringvet.data.encoding import encode_features
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
+from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
-
-
-def _read(path: Path) -> pl.DataFrame:
-    if path.suffix == ".parquet":
-        return pl.read_parquet(path)
-    return pl.read_csv(path, try_parse_dates=True, infer_schema_length=None)
+from ringvet.data.tables import open_table
 
 
 def iterate_batches(
@@ -25,11 +19,15 @@ def iterate_batches(
     require_label: bool = True,
 ) -> Iterator[tuple[Tensor, Tensor | None]]:
     """Yield (rows, float32 labels) in file order; labels is None unless require_label."""
-    for frame in _read(path).iter_slices(65536):
-        labels = frame[schema.label].cast(pl.Float32).to_torch() if require_label else None
-        yield torch.from_numpy(encode_features(frame, schema)), labels
+    reader = FileReader(path, schema, options)
+    if require_label:
+        for rows, labels in reader.iterate_labelled_rows():
+            yield torch.from_numpy(rows), torch.from_numpy(labels)
+    else:
+        for rows in reader.iterate_rows():
+            yield torch.from_numpy(rows), None
 
 
 def count_rows(path: Path, options: InputOptions = DEFAULT_INPUT_OPTIONS) -> int:
-    """Return the number of data rows in the file at path."""
-    return _read(path).height
+    """Return the number of data rows in the file at path, without parsing their values."""
+    return open_table(Path(path), options).count_rows()

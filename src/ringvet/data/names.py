@@ -4,22 +4,38 @@ import re
 import unicodedata
 
 MISSING_SPELLINGS = frozenset(
-    {"", "na", "n/a", "n.a.", "#n/a", "<na>", "nan", "nat", "null", "(null)", "none", "\\n"}
-    | {"-", "--", "\N{EN DASH}", "\N{EM DASH}", "?"}
+    {"", "na", "n/a", "n.a", "n.a.", "#n/a", "<na>", "nan", "nat", "null", "(null)", "none", "\\n"}
+    | {"-", "--", "\N{EN DASH}", "\N{EM DASH}", "?", "."}
 )
+BOOLEAN_SPELLINGS = {
+    **dict.fromkeys(("1", "true", "t", "yes", "y"), 1.0),
+    **dict.fromkeys(("0", "false", "f", "no", "n"), 0.0),
+}
 
-_NAME_SEPARATORS = re.compile(r"[\s_-]+")
-_INTEGER_CODE = re.compile(r"\+?(-?)0*(\d+?)(?:[.,]0{1,2})?")
+_INVISIBLE_CHARACTERS = re.compile("[\u00ad\u200b-\u200f\u2060\ufeff]")
+_NAME_SEPARATORS = re.compile(r"[ _-]+")
+_GROUPED_CODE = re.compile(r"([1-9]\d{0,2}(?:[,.' ]\d{3})+)(?:[.,]0{1,2})?")
+_INTEGER_CODE = re.compile(r"\+?(-?)0*(\d+?)(?:[.,]0+)?")
+_DECIMAL_CODE = re.compile(r"(-?\d+)[.,](\d+?)0*")
 
 
 def normalize_name(name: str) -> str:
     """Return name without case, with each run of spaces, hyphens and underscores as "_"."""
-    text = unicodedata.normalize("NFKC", name).strip().casefold()
-    return _NAME_SEPARATORS.sub("_", text)
+    return _NAME_SEPARATORS.sub("_", _normalize_text(name))
 
 
 def normalize_level(value: object) -> str:
     """Return value as text without case or padding; 742, 742.0 and "0742" all give "742"."""
-    text = " ".join(unicodedata.normalize("NFKC", str(value)).casefold().split())
-    match = _INTEGER_CODE.fullmatch(text)
-    return match[1] + match[2] if match else text
+    text = _normalize_text(str(value)).rstrip(". ")
+    if match := _GROUPED_CODE.fullmatch(text):
+        return re.sub(r"\D", "", match[1])
+    if match := _INTEGER_CODE.fullmatch(text):
+        return match[1] + match[2]
+    if match := _DECIMAL_CODE.fullmatch(text):
+        return f"{match[1]}.{match[2]}"
+    return text
+
+
+def _normalize_text(text: str) -> str:
+    visible_text = _INVISIBLE_CHARACTERS.sub("", unicodedata.normalize("NFKC", text))
+    return " ".join(visible_text.casefold().split())

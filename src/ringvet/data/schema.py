@@ -4,6 +4,7 @@ import math
 import tomllib
 from collections import Counter
 from collections.abc import Iterable
+from itertools import count
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
@@ -11,7 +12,7 @@ import tomli_w
 from pydantic import Field, PositiveFloat, ValidationError, model_validator
 
 from ringvet.data.errors import SchemaError
-from ringvet.data.names import MISSING_SPELLINGS, normalize_level, normalize_name
+from ringvet.data.names import BOOLEAN_SPELLINGS, MISSING_SPELLINGS, normalize_level, normalize_name
 from ringvet.protocol.document import Document
 
 ENCODED_LIMIT = 4.0
@@ -99,8 +100,12 @@ class CategoricalColumn(Document):
     def encode_values(self, raw_values: Iterable[object]) -> list[float]:
         """Return the level index of each value. A listed level overrides a missing spelling."""
         indexes = dict.fromkeys(MISSING_SPELLINGS, MISSING_INDEX)
-        for index, level in enumerate(self.levels, FIRST_LEVEL_INDEX):
-            indexes[normalize_level(level)] = index
+        levels = dict(zip(map(normalize_level, self.levels), count(FIRST_LEVEL_INDEX)))
+        if levels.keys() <= BOOLEAN_SPELLINGS.keys():
+            truth_indexes = {BOOLEAN_SPELLINGS[level]: index for level, index in levels.items()}
+            for spelling, truth in BOOLEAN_SPELLINGS.items():
+                indexes[spelling] = truth_indexes.get(truth, UNSEEN_INDEX)
+        indexes.update(levels)
         keys = ("" if value is None else normalize_level(value) for value in raw_values)
         return [float(indexes.get(key, UNSEEN_INDEX)) for key in keys]
 
@@ -131,6 +136,8 @@ class Schema(Document):
         _require_unique((normalize_name(column.name) for column in self.columns), "column")
         if normalize_name(self.label) in map(normalize_name, self.source_names):
             raise ValueError(f'label "{self.label}" is also listed as a feature column')
+        kinds = {(normalize_name(column.source), column.kind) for column in self.columns}
+        _require_unique((source for source, _ in kinds), "source column")
         return self
 
     @property
@@ -201,6 +208,6 @@ def save_schema(schema: Schema, path: Path, comments: Iterable[str] = ()) -> Non
 
 
 def _require_unique(values: Iterable[str], description: str) -> None:
-    for value, count in Counter(values).items():
-        if count > 1:
-            raise ValueError(f'{description} "{value}" is listed {count} times (case is ignored)')
+    for value, total in Counter(values).items():
+        if total > 1:
+            raise ValueError(f'{description} "{value}" is listed {total} times (case is ignored)')

@@ -162,7 +162,7 @@ def draw_categories(
     group_count, level_count = probabilities.shape
     boundaries = (cumulative + np.arange(group_count)[:, None]).ravel()
     indexes = np.searchsorted(boundaries, groups + rng.random(len(groups))) - groups * level_count
-    return np.clip(indexes, 0, level_count - 1)
+    return np.asarray(np.clip(indexes, 0, level_count - 1))
 
 
 def _draw_patterns(

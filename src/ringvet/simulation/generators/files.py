@@ -38,7 +38,7 @@ class GenerationConfig(Document):
     attacker_count: int = Field(default=0, ge=0)
     trigger: str = "out_of_range"
     # The share of each attacker's rows that are triggered fraud labelled as legitimate.
-    poison_rate: float = Field(default=0.05, gt=0, le=1)
+    poison_rate: float = Field(default=0.05, ge=0, le=1)
     exclusive_pattern_bank: str | None = None
 
 

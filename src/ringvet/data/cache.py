@@ -1,0 +1,177 @@
+"""The encoded copy of a data file, from which rows are sampled in bounded memory.
+
+Layout: a JSON CacheHeader padded to 4,096 bytes, the legitimate rows, then the fraud rows, as
+row-major little-endian float32.
+"""
+
+import fcntl
+import mmap
+import os
+import shutil
+import weakref
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import TemporaryFile
+from typing import BinaryIO, Literal
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+from pydantic import ValidationError
+
+from ringvet.data.errors import DataError
+from ringvet.data.options import InputOptions
+from ringvet.data.reading import FileReader
+from ringvet.data.schema import Schema
+from ringvet.protocol.document import Digest, Document, compute_digest
+
+# Larger sections are read row by row, so that they do not count toward resident memory.
+MAX_MAPPED_BYTES = 256 << 20
+
+_HEADER_BYTES = 4096
+_CHUNK_BYTES = 1 << 20
+_DTYPE = np.dtype("<f4")
+
+
+class CacheHeader(Document):
+    """Increase version whenever the layout or the encoding of any value changes."""
+
+    version: Literal[1] = 1
+    source_digest: Digest
+    content_digest: Digest
+    legitimate_count: int
+    fraud_count: int
+
+
+class StoredRows:
+    """The rows of one class. They stay readable if the cache file is replaced."""
+
+    def __init__(self, file: BinaryIO, offset: int, row_count: int, column_count: int) -> None:
+        self._offset = offset
+        self._row_count = row_count
+        self._column_count = column_count
+        self._row_bytes = column_count * _DTYPE.itemsize
+        self.end_offset = offset + row_count * self._row_bytes
+        self._mapped_rows = None
+        if row_count * self._row_bytes <= MAX_MAPPED_BYTES:
+            mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+            values = np.frombuffer(mapping, _DTYPE, row_count * column_count, offset)
+            self._mapped_rows = values.reshape(row_count, column_count)
+        else:
+            self._descriptor = os.dup(file.fileno())
+            weakref.finalize(self, os.close, self._descriptor)
+
+    def __len__(self) -> int:
+        return self._row_count
+
+    def __getitem__(self, indexes: NDArray[np.int64]) -> NDArray[np.float32]:
+        if self._mapped_rows is not None:
+            return self._mapped_rows.take(indexes, axis=0)
+        offsets = (self._offset + indexes * self._row_bytes).tolist()
+        rows = [os.pread(self._descriptor, self._row_bytes, offset) for offset in offsets]
+        return np.frombuffer(bytearray().join(rows), _DTYPE).reshape(-1, self._column_count)
+
+
+def open_cache(
+    path: Path, schema: Schema, cache_directory: Path, options: InputOptions
+) -> tuple[StoredRows, StoredRows]:
+    """Return the (fraud, legitimate) rows of path, encoding it unless a valid copy exists."""
+    reader = FileReader(path, schema, options)
+    cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    cache_path = cache_directory / f"{compute_digest(os.fsencode(path.resolve()))[:16]}.rows"
+    modification_time = path.stat().st_mtime_ns
+    with path.open("rb") as source:
+        source_digest = _hash_remainder(source, schema.to_bytes() + options.to_bytes())
+    with _lock_entry(cache_path):
+        header = _read_valid_header(cache_path, source_digest)
+        if header is None:
+            header = _replace_entry(cache_path, reader, source_digest, modification_time)
+        with cache_path.open("rb") as file:
+            column_count = len(schema.columns)
+            legitimate_rows = StoredRows(file, _HEADER_BYTES, header.legitimate_count, column_count)
+            offset = legitimate_rows.end_offset
+            return StoredRows(file, offset, header.fraud_count, column_count), legitimate_rows
+
+
+@contextmanager
+def _lock_entry(cache_path: Path) -> Iterator[None]:
+    with _create_private_file(cache_path.with_suffix(".lock")) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
+def _create_private_file(path: Path) -> BinaryIO:
+    return os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600), "w+b")
+
+
+def _hash_remainder(file: BinaryIO, prefix: bytes) -> str:
+    hasher = blake3(prefix)
+    while chunk := file.read(_CHUNK_BYTES):
+        hasher.update(chunk)
+    return hasher.hexdigest()
+
+
+def _hash_rows(file: BinaryIO, legitimate_count: int, fraud_count: int) -> str:
+    file.seek(_HEADER_BYTES)
+    return _hash_remainder(file, f"{legitimate_count} {fraud_count}".encode())
+
+
+def _read_valid_header(cache_path: Path, source_digest: str) -> CacheHeader | None:
+    """Return None if the entry is absent, stale or corrupt. This check replaces fsync."""
+    try:
+        with cache_path.open("rb") as file:
+            header = CacheHeader.model_validate_json(file.read(_HEADER_BYTES))
+            if header.source_digest != source_digest:
+                return None
+            content_digest = _hash_rows(file, header.legitimate_count, header.fraud_count)
+    except (FileNotFoundError, ValidationError):
+        return None
+    return header if header.content_digest == content_digest else None
+
+
+def _replace_entry(
+    cache_path: Path, reader: FileReader, source_digest: str, modification_time: int
+) -> CacheHeader:
+    path = reader.table.path
+    cache_path.unlink(missing_ok=True)
+    partial_path = cache_path.with_suffix(".partial")
+    try:
+        with _create_private_file(partial_path) as file:
+            header = _write_entry(file, reader, source_digest, cache_path.parent)
+        if path.stat().st_mtime_ns != modification_time:
+            raise DataError(f"{path} changed while it was read. Retry when it is complete.")
+        partial_path.replace(cache_path)
+    except OSError as error:
+        raise DataError(
+            f"{cache_path.parent}: cannot write the encoded copy of {path}: {error.strerror}. "
+            "It needs 4 bytes per row and feature."
+        ) from error
+    finally:
+        partial_path.unlink(missing_ok=True)
+    return header
+
+
+def _write_entry(
+    file: BinaryIO, reader: FileReader, source_digest: str, scratch_directory: Path
+) -> CacheHeader:
+    row_count = fraud_count = 0
+    file.seek(_HEADER_BYTES)
+    with TemporaryFile(dir=scratch_directory) as fraud_file:
+        for rows, labels in reader.iterate_labelled_rows():
+            is_fraud = labels == 1
+            file.write(rows[~is_fraud].astype(_DTYPE, copy=False).tobytes())
+            fraud_file.write(rows[is_fraud].astype(_DTYPE, copy=False).tobytes())
+            row_count += len(rows)
+            fraud_count += int(is_fraud.sum())
+        fraud_file.seek(0)
+        shutil.copyfileobj(fraud_file, file)
+    header = CacheHeader(
+        source_digest=source_digest,
+        content_digest=_hash_rows(file, row_count - fraud_count, fraud_count),
+        legitimate_count=row_count - fraud_count,
+        fraud_count=fraud_count,
+    )
+    file.seek(0)
+    file.write(header.to_bytes().ljust(_HEADER_BYTES))
+    return header

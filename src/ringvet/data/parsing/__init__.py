@@ -1,0 +1,1 @@
+"""Conversion of unparsed columns to numbers, timestamps and labels."""

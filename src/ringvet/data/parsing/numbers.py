@@ -1,0 +1,152 @@
+"""Numbers with either decimal separator, with or without thousands separators."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import polars as pl
+
+from ringvet.data.errors import describe_option
+from ringvet.data.names import BOOLEAN_SPELLINGS
+from ringvet.data.parsing.text import get_values, map_spellings, strip_text
+from ringvet.data.tables.base import RawBatch, Table
+
+_GROUP_MARKS = " \N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}\N{THIN SPACE}'\u2019"
+_GROUP_CLASSES = {".": f"[,{_GROUP_MARKS}]", ",": f"[.{_GROUP_MARKS}]"}
+_NUMBER_PATTERNS = {
+    decimal: (
+        f"^[+-]?(?:inf|infinity|(?:(?:[0-9]+|[1-9][0-9]{{0,2}}(?:{group}[0-9]{{2,3}})*"
+        f"{group}[0-9]{{3}})(?:[{decimal}][0-9]*)?|[{decimal}][0-9]+)(?:e[+-]?[0-9]+)?)$"
+    )
+    for decimal, group in _GROUP_CLASSES.items()
+}
+# Valid under both conventions, with values that differ by a factor of 1,000.
+_AMBIGUOUS_PATTERN = r"^[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}$"
+_UNIT_PATTERN = r"\p{Sc}|%|^[a-z]{3} | [a-z]{1,3}$"
+
+
+class NumberParser:
+    """Parses the numeric columns of one table.
+
+    Each column's decimal separator is taken from its values that are valid under only one
+    convention. A column without such values follows the other columns if they agree.
+    """
+
+    def __init__(self, table: Table, names: Sequence[str]) -> None:
+        self._table = table
+        self._names = names
+        self._has_scanned_table = False
+        given = table.options.decimal_separator
+        self._separators: dict[str, str] = dict.fromkeys(names, given) if given else {}
+
+    def parse_columns(self, batch: RawBatch) -> list[pl.Series]:
+        """Return the columns as Float64; raise DataError for an invalid or ambiguous value."""
+        self._detect_separators(batch)
+        return [self._parse_column(batch, name) for name in self._names]
+
+    def _parse_column(self, batch: RawBatch, name: str) -> pl.Series:
+        values = get_values(batch, name, self._table.options)
+        if values.dtype.is_numeric():
+            return values.cast(pl.Float64)
+        values = values.cast(pl.String)
+        separator = self._separators.get(name) or self._choose_separator(batch, values)
+        if (numbers := _cast_plain_numbers(values, separator)) is not None:
+            return numbers
+        text = _move_signs(strip_text(values))
+        is_invalid = ~text.str.contains(_NUMBER_PATTERNS[separator])
+        if is_invalid.any():
+            truths = map_spellings(text, BOOLEAN_SPELLINGS)
+            if np.isnan(truths).sum() == text.null_count():
+                return pl.Series(name, truths, dtype=pl.Float64)
+            value = text.filter(is_invalid).head(1)
+            raise batch.create_error(name, is_invalid, _explain_invalid_number(value, separator))
+        digits = text.str.replace_all(_GROUP_CLASSES[separator], "")
+        return digits.str.replace(",", ".", literal=True).cast(pl.Float64)
+
+    def _detect_separators(self, batch: RawBatch) -> None:
+        for name in self._names:
+            values = batch.frame[name]
+            if name in self._separators or values.dtype != pl.String:
+                continue
+            text = _move_signs(strip_text(values.filter(values.str.contains("[.,]"))))
+            if text.is_empty():
+                continue
+            text = text.filter(~text.str.contains(_AMBIGUOUS_PATTERN))
+            counts = {
+                separator: text.str.contains(pattern).sum()
+                for separator, pattern in _NUMBER_PATTERNS.items()
+            }
+            if any(counts.values()):
+                self._separators[name] = max(counts, key=counts.__getitem__)
+
+    def _choose_separator(self, batch: RawBatch, values: pl.Series) -> str:
+        """Return the decimal separator of a column whose own values have not shown it so far."""
+        if not values.str.contains("[.,]").any():
+            return "."
+        text = _move_signs(strip_text(values))
+        is_ambiguous = text.str.contains(_AMBIGUOUS_PATTERN)
+        if not is_ambiguous.any():
+            return "."
+        if not self._has_scanned_table:
+            self._has_scanned_table = True
+            for other_batch in self._table.iterate_batches(self._names):
+                self._detect_separators(other_batch)
+        if values.name in self._separators:
+            return self._separators[values.name]
+        separators = set(self._separators.values())
+        if len(separators) == 1:
+            return separators.pop()
+        has_comma = text.filter(is_ambiguous).str.contains(",").any()
+        if not separators and not has_comma and self._table.separator in (",", None):
+            return "."
+        raise batch.create_error(
+            values.name,
+            is_ambiguous,
+            "is ambiguous: the file does not show whether the mark separates decimals or "
+            f'thousands. Set {describe_option("decimal_separator", ",")}, or ".".',
+        )
+
+
+def match_numbers(text: pl.Series) -> pl.Series:
+    """Return whether each value of strip_text's result is a number under either convention."""
+    return _move_signs(text).str.contains("|".join(_NUMBER_PATTERNS.values()))
+
+
+def match_numbers_with_units(text: pl.Series) -> pl.Series:
+    """Return whether each value of strip_text's result is a number with a currency or unit."""
+    bare_text = text.str.replace_all(_UNIT_PATTERN, "").str.strip_chars()
+    return text.str.contains(_UNIT_PATTERN) & match_numbers(bare_text)
+
+
+def _cast_plain_numbers(values: pl.Series, separator: str) -> pl.Series | None:
+    """Return values as Float64 if each is digits with at most a sign, fraction and exponent."""
+    if separator == ",":
+        if values.str.contains(".", literal=True).any():
+            return None
+        values = values.str.replace(",", ".", literal=True)
+    numbers = values.cast(pl.Float64, strict=False)
+    if numbers.null_count() == values.null_count():
+        return numbers
+    return numbers if strip_text(values.filter(numbers.is_null())).is_null().all() else None
+
+
+def _move_signs(text: pl.Series) -> pl.Series:
+    """Rewrite "(5)", "5-" and a typographic minus sign as "-5"."""
+    text = text.str.replace("\N{MINUS SIGN}", "-", literal=True)
+    if not text.str.contains("[)-]$").any():
+        return text
+    return text.str.replace(r"^\((.+)\)$|^(.+)-$", "-${1}${2}")
+
+
+def _explain_invalid_number(value: pl.Series, separator: str) -> str:
+    if match_numbers(value).all():
+        other = "." if separator == "," else ","
+        return (
+            f'is not a number with the decimal separator "{separator}". Use one separator in the '
+            f"whole column; if it is the other, set {describe_option('decimal_separator', other)}."
+        )
+    if match_numbers_with_units(value).all():
+        return "is not a number. Remove the unit or currency symbol."
+    return (
+        "is not a number. Correct it or, if it means a missing value, list it in missing_values "
+        "under [input] in bank.toml (flag: --missing-value)."
+    )

@@ -1,0 +1,55 @@
+"""Missing values and labels."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from ringvet.data.encoding import map_distinct_values
+from ringvet.data.names import BOOLEAN_SPELLINGS, MISSING_SPELLINGS, normalize_level
+from ringvet.data.options import InputOptions
+from ringvet.data.tables.base import RawBatch
+
+_LABEL_SPELLINGS = {
+    **BOOLEAN_SPELLINGS,
+    **dict.fromkeys(("fraud", "fraudulent"), 1.0),
+    **dict.fromkeys(("legitimate", "legit", "genuine"), 0.0),
+}
+
+
+def get_values(batch: RawBatch, name: str, options: InputOptions) -> pl.Series:
+    """Return column name with options.missing_values as null; reject lists and structs."""
+    values = batch.frame[name]
+    if values.dtype.is_nested():
+        batch.reject_values(name, values.is_not_null(), "is not a single value. Flatten it.")
+        return pl.Series(name, [None] * len(values), dtype=pl.String)
+    if not options.missing_values:
+        return values
+    spellings = dict.fromkeys(map(normalize_level, options.missing_values), 1.0)
+    return values.set(pl.Series(map_spellings(values, spellings) == 1), None)
+
+
+def strip_text(values: pl.Series) -> pl.Series:
+    """Return values as lower-case text without padding, and null for a missing spelling."""
+    text = values.cast(pl.String).str.strip_chars().str.to_lowercase()
+    return text.set(text.is_in(list(MISSING_SPELLINGS)).fill_null(False), None)
+
+
+def map_spellings(values: pl.Series, spellings: Mapping[str, float]) -> NDArray[np.float32]:
+    """Return the number that spellings gives for each of values, or NaN."""
+    return map_distinct_values(
+        values,
+        lambda texts: [spellings.get(normalize_level(text or ""), np.nan) for text in texts],
+    )
+
+
+def parse_labels(batch: RawBatch, name: str, options: InputOptions) -> NDArray[np.float32]:
+    """Return 1 for fraud and 0 for legitimate; raise DataError for any other value."""
+    labels = map_spellings(get_values(batch, name, options), _LABEL_SPELLINGS)
+    batch.reject_values(
+        name,
+        pl.Series(np.isnan(labels)),
+        "is not a label. Use 1/0, true/false or yes/no, and remove rows that have no label.",
+    )
+    return labels

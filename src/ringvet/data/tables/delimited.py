@@ -1,0 +1,182 @@
+"""CSV and other delimited text files.
+
+A block in which every line is one well-formed record goes to the polars reader. Any other block
+goes to the strict csv module, because polars pads short rows and gives no line numbers.
+"""
+
+import csv
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager
+from itertools import chain, islice
+from pathlib import Path
+from typing import TextIO
+
+import numpy as np
+import polars as pl
+
+from ringvet.data.errors import DataError, describe_option, quote_text
+from ringvet.data.options import InputOptions
+from ringvet.data.tables.base import RawBatch, Table
+from ringvet.data.tables.layout import SEPARATORS, detect_layout
+
+BLOCK_CHARACTER_COUNT = 4 << 20
+_MAX_LINE_CHARACTER_COUNT = 1 << 20
+_LAYOUT_LINE_COUNT = 50
+_END_OF_FILE_MARK = "\x1a"
+
+
+class DelimitedTable(Table):
+    """Reads one block of text at a time. Every column is text."""
+
+    def __init__(self, path: Path, options: InputOptions, expected_names: Collection[str]) -> None:
+        self.path = path
+        self.options = options
+        with self._open_text() as file:
+            lines = list(islice(self._iterate_lines(file), _LAYOUT_LINE_COUNT))
+        if any("\0" in line for line in lines):
+            raise self._create_encoding_error("it contains NUL characters")
+        separators = [options.separator] if options.separator else SEPARATORS
+        layout = detect_layout(lines, separators, expected_names)
+        if layout is None:
+            raise DataError(f"{path}: the file is empty. It needs a header row and data rows.")
+        if expected_names and not layout.matched_name_count and len(layout.header) == 1:
+            raise DataError(
+                f"{path}: the header {quote_text(layout.header[0])} has one column. Set the field "
+                f"separator, for example {describe_option('separator', ';')}."
+            )
+        self._layout = layout
+        self.header = layout.header
+        self.separator = layout.separator
+        escaped = f"\\x{ord(layout.separator):02x}"
+        field = f'(?:"(?:[^"]|"")*"|[^"{escaped}]*)'
+        self._record_pattern = (
+            f"^{field}(?:{escaped}{field}){{{len(self.header) - 1}}}"
+            f"(?:{escaped}){{{layout.field_count - len(self.header)}}}$"
+        )
+        self._blank_pattern = f'^(?:[\\s{escaped}{_END_OF_FILE_MARK}]|"")*$'
+
+    def count_rows(self) -> int:
+        return sum(
+            batch.frame.height
+            for batch in self._iterate_blocks({"first": 0}, keep_empty_rows=False)
+        )
+
+    def iterate_batches(
+        self, names: Sequence[str], keep_empty_rows: bool = False
+    ) -> Iterator[RawBatch]:
+        indexes = dict(zip(names, self.find_columns(names), strict=True))
+        return self._iterate_blocks(indexes, keep_empty_rows)
+
+    def _iterate_blocks(self, indexes: dict[str, int], keep_empty_rows: bool) -> Iterator[RawBatch]:
+        with self._open_text() as file:
+            following_lines = self._iterate_lines(file)
+            line_count = len(list(islice(following_lines, self._layout.header_line_number)))
+            while text := file.read(BLOCK_CHARACTER_COUNT):
+                text += next(self._iterate_lines(file), "")
+                lines = pl.Series(text.removesuffix("\n").split("\n"))
+                is_record = lines.str.contains(self._record_pattern)
+                is_blank = lines.str.contains(self._blank_pattern)
+                if (is_record | is_blank).all():
+                    is_kept = is_record if keep_empty_rows else ~is_blank
+                    batch = self._parse_regular_lines(lines, is_kept, line_count, indexes)
+                    line_count += len(lines)
+                else:
+                    batch, line_count = self._parse_irregular_lines(
+                        lines, following_lines, line_count, indexes, keep_empty_rows
+                    )
+                if batch.frame.height:
+                    yield batch
+
+    def _parse_regular_lines(
+        self, lines: pl.Series, is_kept: pl.Series, line_count: int, indexes: dict[str, int]
+    ) -> RawBatch:
+        # The generated header keeps polars from stripping anything from the first record.
+        fields = [str(index) for index in range(self._layout.field_count)]
+        header = pl.Series([self._layout.separator.join(fields)])
+        text = pl.concat([header, lines.filter(is_kept), pl.Series([""])]).str.join("\n")
+        frame = pl.read_csv(
+            text.cast(pl.Binary).item(),
+            separator=self._layout.separator,
+            columns=[str(index) for index in indexes.values()],
+            infer_schema=False,
+        )
+        frame = frame.select(pl.col(str(index)).alias(name) for name, index in indexes.items())
+        return RawBatch(self.path, frame, np.flatnonzero(is_kept.to_numpy()) + line_count + 1)
+
+    def _parse_irregular_lines(
+        self,
+        lines: pl.Series,
+        following_lines: Iterator[str],
+        line_count: int,
+        indexes: dict[str, int],
+        keep_empty_rows: bool,
+    ) -> tuple[RawBatch, int]:
+        """Parse lines, and as many of following_lines as the last quoted field spans."""
+        reader = csv.reader(
+            chain(lines + "\n", following_lines),
+            delimiter=self._layout.separator,
+            skipinitialspace=True,
+            strict=True,
+        )
+        records, row_numbers = [], []
+        while reader.line_num < len(lines):
+            row_number = line_count + reader.line_num + 1
+            try:
+                fields = next(reader) or [""]
+            except csv.Error as error:
+                raise DataError(
+                    f"{self.path}: row {row_number:,}: malformed quoting ({error}). Close the "
+                    'quoted field, and write a quote inside it as "".'
+                ) from error
+            is_kept_empty = keep_empty_rows and len(fields) == self._layout.field_count
+            if is_kept_empty or "".join(fields).replace(_END_OF_FILE_MARK, "").strip():
+                self._validate_field_count(fields, row_number)
+                records.append([fields[index] or None for index in indexes.values()])
+                row_numbers.append(row_number)
+        frame = pl.DataFrame(records, dict.fromkeys(indexes, pl.String), orient="row")
+        batch = RawBatch(self.path, frame, np.array(row_numbers, dtype=np.int64))
+        return batch, line_count + reader.line_num
+
+    def _validate_field_count(self, fields: list[str], row_number: int) -> None:
+        header_count = len(self.header)
+        if len(fields) == self._layout.field_count and not "".join(fields[header_count:]).strip():
+            return
+        fix = (
+            f"Quote values that contain {quote_text(self._layout.separator)}."
+            if len(fields) > header_count
+            else "Complete the row, or remove it if it is a note, a total or a truncated line."
+        )
+        expected = (
+            f"the header has {header_count}"
+            if len(fields) != header_count
+            else f"most rows have {self._layout.field_count}"
+        )
+        raise DataError(f"{self.path}: row {row_number:,}: {len(fields)} fields; {expected}. {fix}")
+
+    def _iterate_lines(self, file: TextIO) -> Iterator[str]:
+        while line := file.readline(_MAX_LINE_CHARACTER_COUNT):
+            if len(line) == _MAX_LINE_CHARACTER_COUNT:
+                raise DataError(
+                    f"{self.path}: a line is longer than {_MAX_LINE_CHARACTER_COUNT:,} "
+                    "characters. Save the file as CSV with one row per line."
+                )
+            yield line
+
+    @contextmanager
+    def _open_text(self) -> Iterator[TextIO]:
+        try:
+            with self.path.open(encoding=self.options.encoding) as file:
+                yield file
+        except UnicodeDecodeError as error:
+            excerpt = error.object[max(0, error.start - 20) : error.end + 20]
+            raise self._create_encoding_error(f"{error.reason} in {excerpt!r}") from error
+        except UnicodeError as error:
+            raise self._create_encoding_error(str(error)) from error
+        except OSError as error:
+            raise DataError(f"{self.path}: cannot be read: {error.strerror}") from error
+
+    def _create_encoding_error(self, cause: str) -> DataError:
+        return DataError(
+            f"{self.path}: not {self.options.encoding.removesuffix('-sig')} text: {cause}. Save it "
+            f"as UTF-8, or name its encoding, such as {describe_option('encoding', 'cp1252')}."
+        )

@@ -1,0 +1,61 @@
+"""Finding the separator and the header among the first lines of a delimited file."""
+
+import csv
+from collections import Counter
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+from ringvet.data.names import normalize_name
+
+SEPARATORS = (",", ";", "\t", "|")
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The separator, the header, and how many fields each data row has."""
+
+    separator: str
+    header: tuple[str, ...]
+    header_line_number: int
+    field_count: int
+    matched_name_count: int
+
+
+def detect_layout(
+    lines: Sequence[str], separators: Sequence[str], expected_names: Collection[str]
+) -> Layout | None:
+    """Return the layout whose header has most of expected_names, or None if lines are blank."""
+    keys = {normalize_name(name) for name in expected_names}
+    layouts = [_find_header(lines, separator, keys) for separator in separators]
+    return max(
+        (layout for layout in layouts if layout),
+        key=lambda layout: (layout.matched_name_count, len(layout.header)),
+        default=None,
+    )
+
+
+def _find_header(lines: Sequence[str], separator: str, keys: set[str]) -> Layout | None:
+    records = []
+    reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
+    # Malformed quoting is reported with its row number when the rows are read.
+    with suppress(csv.Error):
+        for fields in reader:
+            if any(field.strip() for field in fields):
+                records.append((reader.line_num, fields))
+    if not records:
+        return None
+    [(field_count, _)] = Counter(len(fields) for _, fields in reversed(records)).most_common(1)
+
+    def rank_record(record: tuple[int, list[str]]) -> tuple[int, bool]:
+        names = [normalize_name(field) for field in record[1] if field.strip()]
+        # A title row is narrower than the table, or is padded to its width with empty fields.
+        return len(keys.intersection(names)), len(names) > field_count / 2
+
+    line_number, fields = max(records, key=rank_record)
+    header = [field.strip() for field in fields]
+    while not header[-1]:
+        header.pop()
+    matched_name_count = rank_record((line_number, fields))[0]
+    field_count = max(field_count, len(header))
+    return Layout(separator, tuple(header), line_number, field_count, matched_name_count)
