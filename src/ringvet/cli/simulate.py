@@ -46,6 +46,13 @@ def simulate(
     model: Annotated[
         ModelName | None, typer.Option(help="Default: small. full has 60M parameters.")
     ] = None,
+    faults: Annotated[
+        str | None,
+        typer.Option(
+            help="Inject faults and check the history: all, or kinds and targets such as "
+            "kill,partition,leader."
+        ),
+    ] = None,
     separator: input_options.Separator = None,
     decimal_separator: input_options.DecimalSeparator = None,
     encoding: input_options.Encoding = None,
@@ -55,6 +62,8 @@ def simulate(
     """Train on your own files, with one process for each replica and each bank."""
     from ringvet.data.schema import load_schema
     from ringvet.simulation.console import RunDisplay, print_run_summary
+    from ringvet.simulation.faults.plan import FaultPlan
+    from ringvet.simulation.faults.scenarios import simulate_with_faults
     from ringvet.simulation.planning import find_bank_files, plan_simulation, resolve_options
     from ringvet.simulation.run import run_simulation
 
@@ -75,5 +84,12 @@ def simulate(
     )
     spec = plan_simulation(bank_files, data_schema, input_options=file_format, **options)
     with RunDisplay() as display:
-        report = run_simulation(output, spec, display.add_run("Training", spec))
+        on_progress = display.add_run("Training", spec)
+        if faults is None:
+            report = run_simulation(output, spec, on_progress)
+        else:
+            plan = FaultPlan.parse(faults, spec.seed)
+            report = simulate_with_faults(output, spec, plan, on_progress)
     print_run_summary(output, report)
+    if faults is not None:
+        typer.echo(f"The history breaks no promise. The faults are in {output / 'faults.json'}.")

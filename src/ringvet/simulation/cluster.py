@@ -53,6 +53,8 @@ class ClusterSpec:
     """Must be picklable."""
     process_initializer: ProcessInitializer | None = None
     route_address: AddressRouter | None = None
+    relay_etcd_peer: Callable[[str, str], str] | None = None
+    """Takes over a replica's advertised etcd peer address, and returns the one that etcd binds."""
 
     @property
     def replica_names(self) -> list[str]:
@@ -124,7 +126,7 @@ class LocalCluster(Supervisor):
         if route is None:
             return self.addresses
         is_replica = source in self.kits.replicas
-        keys = ("address", "etcd_peer_address", "etcd_client_address")[: 3 if is_replica else 1]
+        keys = ("address", "etcd_client_address") if is_replica else ("address",)
         return [
             replica.model_copy(
                 update={key: route(source, replica.name, getattr(replica, key)) for key in keys}
@@ -143,6 +145,9 @@ class LocalCluster(Supervisor):
             device=spec.device,
             thread_count=spec.replica_thread_count,
         )
+        if spec.relay_etcd_peer:
+            bind_address = spec.relay_etcd_peer(name, config.etcd_peer_bind_address)
+            config = config.model_copy(update={"etcd_peer_bind_address": bind_address})
         save_config(config, kit.with_name("replica.toml"))
         serve, pid_path = partial(run_replica, config), config.state_directory / "etcd.pid"
         self.children[name] = Child("replica", name, serve, kit.with_name("log.jsonl"), pid_path)

@@ -44,8 +44,8 @@ class LinkServer:
             method_name, arguments = json.loads(line)
             print(json.dumps(getattr(self, method_name)(*arguments)), flush=True)
 
-    def add_route(self, markers: dict[str, str], target_port: int) -> int:
-        listener = socket.create_server((LOOPBACK_HOST, 0))
+    def add_route(self, markers: dict[str, str], target_port: int, listening_port: int) -> int:
+        listener = socket.create_server((LOOPBACK_HOST, listening_port))
         listener.setblocking(False)
         self._start_task(self._accept_connections(listener, markers, target_port))
         return int(listener.getsockname()[1])

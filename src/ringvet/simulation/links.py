@@ -54,7 +54,9 @@ class LinkEmulator:
         """Return a new loopback address whose connections reach target_address over the link."""
         return self.add_shared_route({link_name: ""}, target_address)
 
-    def add_shared_route(self, markers: dict[str, str], target_address: str) -> str:
+    def add_shared_route(
+        self, markers: dict[str, str], target_address: str, listening_port: int = 0
+    ) -> str:
         """Return one address for several links, for a target that advertises only one.
 
         markers maps each link's name to a part of the command line of the descendant process whose
@@ -66,7 +68,9 @@ class LinkEmulator:
                 f"target_address {target_address!r} is not on the loopback interface. "
                 f"Use {LOOPBACK_HOST}:PORT."
             )
-        listening_port = self._send_command(next(iter(markers)), "add_route", markers, int(port))
+        listening_port = self._send_command(
+            next(iter(markers)), "add_route", markers, int(port), listening_port
+        )
         return f"{LOOPBACK_HOST}:{listening_port}"
 
     def set_conditions(self, link_name: str, conditions: LinkConditions) -> None:

@@ -48,14 +48,14 @@ class FailpointBoard:
 
 
 class FailpointHook:
-    """The hook inside one replica or bank. A step's name is ROLE.FAILPOINT[.ATTEMPT_KIND]."""
+    """The hook inside one replica or bank. Steps that both roles share get the role as prefix."""
 
     def __init__(self, board: FailpointBoard, writer: EventWriter, role: str, name: str) -> None:
         self._board, self._writer, self._role, self._name = board, writer, role, name
         self._reached_steps: set[str] = set()
 
     def __call__(self, failpoint: str) -> None:
-        step = f"{self._role}.{failpoint}"
+        step = f"{self._role}.{failpoint}" if failpoint.startswith("file.") else failpoint
         if step not in self._reached_steps:
             self._reached_steps.add(step)
             self._writer.record("step_reached", step=step)

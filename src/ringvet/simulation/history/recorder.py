@@ -50,29 +50,31 @@ def install_recorder(writer: EventWriter) -> None:
     writer.record("process_started")
     record_ledger_views(writer)
     record_file_operations(writer)
-    record_client_calls(writer)
+    record_downloads(writer)
     record_training(writer)
 
 
-def record_state_read(writer: EventWriter, state: RingState, start_time: float) -> None:
-    release = state.release
-    writer.record(
-        "state_read",
-        start_time=start_time,
-        length=state.length,
-        hash=state.head_hash,
-        release_id=release.id if release else None,
-    )
+def record_export(writer: EventWriter, bank: str, model_directory: Path) -> None:
+    with safe_open(model_directory / MODEL_FILE_NAME, "pt") as file:
+        manifest = json.loads(file.metadata()["ringvet"])
+    digests = {name: manifest[name] for name in ("weights_digest", "end_layers_digest")}
+    writer.record("model_exported", process=bank, **digests)
 
 
 def record_ledger_views(writer: EventWriter) -> None:
-    """Record every ledger position that a state reaches, whichever code applied the entry."""
+    """Record every ledger position that a state reaches, by an entry or by a snapshot."""
 
     @wrap_attribute(RingState, "__setattr__")
     def set_field(original: Function, state: RingState, name: str, value: object) -> None:
         original(state, name, value)
         if name == "head_hash":
             writer.record("entry_applied", length=state.length, hash=value)
+
+    @wrap_attribute(RingState, "model_validate_json")
+    def load_snapshot(original: Function, data: bytes) -> Any:
+        state = original(data)
+        writer.record("entry_applied", length=state.length, hash=state.head_hash)
+        return state
 
 
 def record_file_operations(writer: EventWriter) -> None:
@@ -96,21 +98,9 @@ def record_file_operations(writer: EventWriter) -> None:
         original(source, target)
         if is_synced and DIGEST_PATTERN.fullmatch(path.name):
             writer.record("object_renamed", digest=path.name, inode=path.parent.stat().st_ino)
-        if path.name == MODEL_FILE_NAME:
-            with safe_open(path, "pt") as file:
-                manifest = json.loads(file.metadata()["ringvet"])
-            digests = {name: manifest[name] for name in ("weights_digest", "end_layers_digest")}
-            writer.record("model_exported", **digests)
 
 
-def record_client_calls(writer: EventWriter) -> None:
-    @wrap_attribute(RingClient, "get_state")
-    async def get_state(original: Function, *arguments: Any, **options: Any) -> Any:
-        start_time = time.time()
-        state = await original(*arguments, **options)
-        record_state_read(writer, state, start_time)
-        return state
-
+def record_downloads(writer: EventWriter) -> None:
     @wrap_attribute(RingClient, "fetch_object")
     async def fetch_object(original: Function, *arguments: Any, **options: Any) -> Any:
         start_time = time.time()

@@ -1,0 +1,46 @@
+"""Memory, threads and file descriptors of a cluster's processes over time."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from statistics import median
+
+import psutil
+
+from ringvet.simulation.history.events import EventWriter
+from ringvet.simulation.history.ledger_model import Json
+
+MEASURES = ("memory_mib", "thread_count", "descriptor_count")
+QUARTER_COUNT = 4
+
+
+def record_resources(writer: EventWriter, pids_by_role: Mapping[str, Iterable[int]]) -> None:
+    for role, pids in pids_by_role.items():
+        for pid in pids:
+            with suppress(psutil.Error):
+                process = psutil.Process(pid)
+                writer.record(
+                    "resources_sampled",
+                    role=role,
+                    memory_mib=process.memory_info().rss / 2**20,
+                    thread_count=process.num_threads(),
+                    descriptor_count=process.num_fds(),
+                )
+
+
+def summarize_resources(samples: list[Json]) -> dict[str, dict[str, list[int]]]:
+    """Return, for each role and measure, the median in each quarter of the run, then the peak."""
+    samples_by_role = defaultdict(list)
+    for sample in samples:
+        samples_by_role[sample["role"]].append(sample)
+    return {
+        role: {measure: summarize_series([item[measure] for item in items]) for measure in MEASURES}
+        for role, items in samples_by_role.items()
+        if len(items) >= QUARTER_COUNT
+    }
+
+
+def summarize_series(values: list[float]) -> list[int]:
+    size = len(values) // QUARTER_COUNT
+    quarters = (values[index * size : (index + 1) * size] for index in range(QUARTER_COUNT))
+    return [*(round(median(quarter)) for quarter in quarters), round(max(values))]

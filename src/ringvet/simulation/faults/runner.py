@@ -1,0 +1,116 @@
+"""Draws faults from a plan and keeps several in force at once."""
+
+import asyncio
+import random
+from contextlib import AsyncExitStack
+
+from ringvet.simulation.faults.injector import DATA_LOSS_KINDS
+from ringvet.simulation.faults.plan import Fault, FaultKind, FaultPlan, Target
+from ringvet.simulation.faults.resources import record_resources
+from ringvet.simulation.faults.session import FaultSession
+from ringvet.simulation.faults.steps import ALL_STEPS
+
+MAX_FLAG_AGE = 12
+STEP_TIMEOUT_SECONDS = 10.0
+SAMPLE_INTERVAL_SECONDS = 2.0
+
+
+class FaultRunner:
+    """Any number of replicas may be stopped or cut off, but only a minority lose data at once.
+
+    A replica counts as having lost data until it reports that it has caught up.
+    """
+
+    def __init__(self, session: FaultSession, plan: FaultPlan) -> None:
+        self.injected_count = 0
+        self._session, self._plan = session, plan
+        self._replica_names = session.cluster.spec.replica_names
+        self._busy_names: set[str] = set()
+        self._damaged_replicas: set[str] = set()
+        self._stopping = asyncio.Event()
+
+    def stop(self) -> None:
+        """Make run return as soon as the faults in force have been undone."""
+        self._stopping.set()
+
+    async def run(self) -> None:
+        await self._session.observer.wait_until("ring state", lambda: True)
+        slots = asyncio.Semaphore(self._plan.max_concurrent_count)
+        async with asyncio.TaskGroup() as tasks:
+            sampling = tasks.create_task(self._sample_resources())
+            for wait_seconds, fault in self._plan.draw_faults():
+                await asyncio.sleep(wait_seconds)
+                await slots.acquire()
+                if self._stopping.is_set():
+                    break
+                tasks.create_task(self._inject(fault)).add_done_callback(lambda _: slots.release())
+            sampling.cancel()
+
+    async def _inject(self, fault: Fault) -> None:
+        session, generator = self._session, random.Random(fault.seed)
+        if fault.kind is FaultKind.FLAG:
+            await session.operator.flag_turn(generator.randint(0, MAX_FLAG_AGE))
+            return
+        if fault.kind is FaultKind.CRASH_STEP:
+            names = [generator.choice(ALL_STEPS)]
+        elif fault.kind is FaultKind.BLACKOUT:
+            names = [name for name in self._replica_names if name not in self._busy_names]
+        else:
+            names = [name for name in self._list_targets(fault) if name not in self._busy_names]
+            names = generator.sample(names, min(1, len(names)))
+        if not names or self._busy_names.intersection(names):
+            return
+        self._busy_names.update(names)
+        if fault.kind is FaultKind.CRASH_STEP:
+            victim = await session.fail_at_step(names[0], timeout_seconds=STEP_TIMEOUT_SECONDS)
+            self.injected_count += victim is not None
+        else:
+            await self._hold_fault(fault, names)
+        self._busy_names.difference_update(names)
+
+    def _list_targets(self, fault: Fault) -> list[str]:
+        observer, bank_names = self._session.observer, list(self._session.cluster.bank_configs)
+        state, leader = observer.state, observer.get_leader()
+        if fault.target is Target.BANK:
+            return bank_names
+        if fault.target is Target.TRAINER:
+            slot = state.attempt.slot if state.attempt else None
+            return [slot.bank] if slot else [slot.bank for slot in state.slots[:1]]
+        if fault.target is Target.VERIFIER:
+            return [slot.bank for slot in state.slots[: state.rules.committee_size]]
+        max_damaged_count = (len(self._replica_names) - 1) // 2
+        if fault.kind in DATA_LOSS_KINDS and len(self._damaged_replicas) >= max_damaged_count:
+            return []
+        if fault.target is Target.ETCD:
+            return self._replica_names if len(self._replica_names) > 1 else []
+        is_leader = fault.target is Target.LEADER
+        return [name for name in self._replica_names if (name == leader) is is_leader]
+
+    async def _hold_fault(self, fault: Fault, names: list[str]) -> None:
+        is_blackout = fault.kind is FaultKind.BLACKOUT
+        kind = FaultKind.KILL if is_blackout else fault.kind
+        etcd_only = fault.target is Target.ETCD and not is_blackout
+        loses_data = kind in DATA_LOSS_KINDS and names[0] in self._replica_names
+        if loses_data:
+            self._damaged_replicas.update(names)
+        async with AsyncExitStack() as stack:
+            for name in names:
+                held_fault = self._session.injector.hold_fault(kind, name, etcd_only, fault.seed)
+                await stack.enter_async_context(held_fault)
+            self.injected_count += 1
+            await asyncio.sleep(fault.duration_seconds)
+        if loses_data:
+            await self._session.observer.wait_for_replicas(names)
+            self._damaged_replicas.difference_update(names)
+
+    async def _sample_resources(self) -> None:
+        cluster = self._session.cluster
+        while True:
+            replicas = [cluster.children[name] for name in self._replica_names]
+            pids_by_role = {
+                "replica": filter(None, map(cluster.get_pid, self._replica_names)),
+                "etcd": filter(None, (child.get_etcd_pid() for child in replicas)),
+                "bank": filter(None, map(cluster.get_pid, cluster.bank_configs)),
+            }
+            record_resources(self._session.writer, pids_by_role)
+            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)

@@ -1,0 +1,133 @@
+"""Runs a cluster under faults from start to finish, and checks its history."""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+
+from ringvet.consortium.kits import CHARTER_FILE
+from ringvet.errors import RingvetError
+from ringvet.protocol.document import Document
+from ringvet.simulation.cluster import ClusterSpec, LocalCluster
+from ringvet.simulation.faults.plan import FaultPlan
+from ringvet.simulation.faults.resources import summarize_resources
+from ringvet.simulation.faults.runner import FaultRunner
+from ringvet.simulation.faults.session import FaultSession, instrument_spec, open_session
+from ringvet.simulation.history.checker import find_violations
+from ringvet.simulation.history.events import HISTORY_DIRECTORY_NAME, EventWriter, load_history
+from ringvet.simulation.history.ledger_checks import Violation
+from ringvet.simulation.history.recorder import record_export
+from ringvet.simulation.report import RunReport
+from ringvet.simulation.run import ProgressCallback, RunError, run_simulation
+from ringvet.storage.files import write_atomically
+
+FAULT_REPORT_FILE = "faults.json"
+
+Scenario = Callable[[FaultSession], Awaitable[None]]
+
+
+class PromiseViolatedError(RingvetError):
+    """The history of a run breaks a promise."""
+
+
+class FaultReport(Document):
+    """The content of RUN/faults.json."""
+
+    fault_counts: dict[str, int]
+    record_counts: dict[str, int]
+    """Ledger records by type, with attempts also by kind and refusals by reason."""
+    resources: dict[str, dict[str, list[int]]]
+    """By role and measure: the median in each quarter of the run, then the peak."""
+    violations: list[Violation]
+
+    def raise_violations(self) -> None:
+        if self.violations:
+            lines = [f"{item.promise}: {item.description}" for item in self.violations[:20]]
+            raise PromiseViolatedError("\n".join([f"{len(self.violations)} violations", *lines]))
+
+
+def check_run(directory: Path) -> FaultReport:
+    """Check the history of the stopped run in directory, and write the report there."""
+    history = load_history(directory)
+    records = [entry["record"] for entry in history.entries]
+    report = FaultReport(
+        fault_counts=Counter(event["kind"] for event in history.events["fault_injected"]),
+        record_counts=Counter(
+            ".".join(filter(None, (record["type"], record.get("kind"), record.get("reason"))))
+            for record in records
+        ),
+        resources=summarize_resources(history.events["resources_sampled"]),
+        violations=find_violations(history, sorted(directory.glob("replicas/*/state"))),
+    )
+    write_atomically(directory / FAULT_REPORT_FILE, report.model_dump_json(indent=1).encode())
+    return report
+
+
+@asynccontextmanager
+async def inject_faults(session: FaultSession, plan: FaultPlan) -> AsyncIterator[FaultRunner]:
+    """Run plan in the background during the block, and undo every fault before leaving it."""
+    runner = FaultRunner(session, plan)
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(runner.run())
+            yield runner
+            runner.stop()
+    except* RingvetError as errors:
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
+
+
+def run_session(directory: Path, spec: ClusterSpec, scenario: Scenario) -> None:
+    """Start a recorded cluster, run scenario once the ring has started, and stop the cluster."""
+
+    async def run_on_cluster(cluster: LocalCluster) -> None:
+        async with open_session(cluster, network) as session:
+            await session.observer.wait_until("ring state", lambda: True)
+            await scenario(session)
+
+    with (
+        instrument_spec(directory, spec) as (instrumented_spec, network),
+        LocalCluster(directory, instrumented_spec) as cluster,
+    ):
+        asyncio.run(run_on_cluster(cluster))
+
+
+def run_scenario(directory: Path, spec: ClusterSpec, scenario: Scenario) -> FaultReport:
+    """Run scenario on a new cluster, let the ring settle, and check the history."""
+
+    async def run_and_settle(session: FaultSession) -> None:
+        await scenario(session)
+        await session.operator.pause_when_settled()
+        await session.operator.export_ledger()
+
+    run_session(directory, spec, run_and_settle)
+    return check_run(directory)
+
+
+def simulate_with_faults(
+    directory: Path, spec: ClusterSpec, plan: FaultPlan, on_progress: ProgressCallback | None = None
+) -> RunReport:
+    """Like run_simulation, under plan. Raises PromiseViolatedError if the history breaks one."""
+    if (directory / CHARTER_FILE).exists() and not (directory / HISTORY_DIRECTORY_NAME).exists():
+        raise RunError(
+            f"{directory} holds a run that started without --faults, so it has no history to "
+            "check. Choose another --output."
+        )
+
+    @asynccontextmanager
+    async def disturb(cluster: LocalCluster) -> AsyncIterator[None]:
+        async with open_session(cluster, network) as session:
+            async with inject_faults(session, plan):
+                yield
+            await session.observer.wait_for_replicas(spec.replica_names)
+
+    with instrument_spec(directory, spec) as (instrumented_spec, network):
+        report = run_simulation(directory, instrumented_spec, on_progress, disturb)
+    with closing(EventWriter(directory, "runner")) as writer:
+        for bank in spec.bank_files:
+            record_export(writer, bank, directory / "banks" / bank / "model")
+    check_run(directory).raise_violations()
+    return report

@@ -1,0 +1,53 @@
+"""The named steps at which a process can be made to crash."""
+
+DECISION_PATH = ("attempt_opened", "candidate_sealed", "verifiers_selected", "checkpoint_accepted")
+FILE_STEPS = ("file.before_write", "file.before_fsync", "file.before_rename")
+
+
+def list_append_steps(*records: str) -> tuple[str, ...]:
+    """Return the steps just before and just after the leader appends each of records."""
+    return tuple(f"leader.{side}_{record}" for record in records for side in ("before", "after"))
+
+
+def list_attempt_steps(kind: str) -> tuple[str, ...]:
+    return list_append_steps(*(f"{record}.{kind}" for record in DECISION_PATH))
+
+
+LEADER_STEPS = (
+    *list_attempt_steps("train"),
+    *list_append_steps("attempt_refused.train", "lap_planned", "turn_skipped"),
+    "leader.training_step",
+)
+REPLICA_STEPS = (
+    "replica.before_store",
+    *(f"replica.{step}" for step in FILE_STEPS),
+    "replica.after_store",
+    "replica.receipt_sent",
+)
+BANK_STEPS = (
+    "bank.turn_started",
+    "bank.training_step",
+    *(f"bank.{step}" for step in FILE_STEPS),
+    "bank.pending_stored",
+    "bank.completion_sent",
+    "bank.candidate_scored",
+    "bank.verdict_sent",
+    "bank.before_commit",
+    "bank.after_commit",
+)
+RELEASE_STEPS = list_attempt_steps("release")
+REPLAY_STEPS = (*list_append_steps("command_applied.train"), *list_attempt_steps("replay"))
+RESTORE_STEPS = list_attempt_steps("restore")
+REVIEW_STEPS = list_append_steps(
+    "objection_raised.train",
+    *(f"{record}.review" for record in (*DECISION_PATH[:-1], "review_concluded")),
+)
+ALL_STEPS = (
+    *LEADER_STEPS,
+    *REPLICA_STEPS,
+    *BANK_STEPS,
+    *RELEASE_STEPS,
+    *REPLAY_STEPS,
+    *RESTORE_STEPS,
+    *REVIEW_STEPS,
+)
