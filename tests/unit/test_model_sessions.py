@@ -106,8 +106,12 @@ def test_split_gradients_equal_unsplit_gradients():
 @pytest.mark.parametrize("device", ["cpu", pytest.param("cuda", marks=requires_cuda)])
 @pytest.mark.parametrize(
     "plan",
-    [create_plan(), create_plan(step_count=16, micro_batch_count=4, end_layer_learning_rate=0)],
-    ids=["synchronous", "micro_batches"],
+    [
+        create_plan(),
+        create_plan(step_count=16, micro_batch_count=4, end_layer_learning_rate=0),
+        create_plan(lookahead_step_count=2, end_layer_learning_rate=0),
+    ],
+    ids=["synchronous", "micro_batches", "lookahead"],
 )
 def test_split_weights_equal_unsplit_weights(plan, device):
     bank, server = create_sessions(plan, device=device)
@@ -127,6 +131,7 @@ def test_split_weights_equal_unsplit_weights(plan, device):
     ("config_fields", "plan_fields"),
     [
         ({}, {"pipeline_depth": 4}),
+        ({}, {"lookahead_step_count": 2, "micro_batch_count": 2}),
         ({}, {"pipeline_depth": 2, "micro_batch_count": 2}),
         ({"cut_encoding": "int8"}, {}),
         ({"cut_encoding": "bfloat16", "mixed_precision": True}, {"pipeline_depth": 2}),
@@ -145,7 +150,7 @@ def test_every_variant_learns(config_fields, plan_fields, device):
 
 
 def test_pipelined_result_does_not_depend_on_delivery_timing():
-    plan = create_plan(pipeline_depth=3)
+    plan = create_plan(pipeline_depth=2, micro_batch_count=2, lookahead_step_count=1)
     bank, server = create_sessions(plan)
     train_in_process(bank, server)
 

@@ -35,11 +35,16 @@ class TrainingConfig(Document):
     averaging_turn_count: PositiveInt = 16
     """Checkpoints whose mean is released."""
     pipeline_depth: PositiveInt = 1
-    """Optimizer steps in flight between the bank and the server. See docs/performance.md."""
+    """Optimizer steps that share one round trip; forward passes miss depth - 1 updates. Off
+    because stale gradients cost more quality than a larger batch does; turn it to 2 when the
+    round trip dominates a step and the batch cannot grow (journal/pipelining.md)."""
     micro_batch_count: PositiveInt = 1
-    """Parts that each batch is sent in. Above 1, the network overlaps with computation inside a
-    step and the backbone is never stale. Off because a step still waits for one round trip; turn
-    it on, with pipeline_depth 1, when a step computes for longer (journal/pipelining.md)."""
+    """Parts that each batch is sent in, so that the round trip overlaps with the backbone's
+    computation and nothing in the backbone is stale. Off because it only adds overhead to a
+    small model; turn it to 2 or more when a step computes for longer than a round trip."""
+    lookahead_step_count: NonNegativeInt = 0
+    """Optimizer steps for which the bank sends activations early. That halves the round trips
+    of a step; the head, but not the backbone, is stale by this many steps."""
 
 
 class TurnPlan(Document):
@@ -56,6 +61,12 @@ class TurnPlan(Document):
     pipeline_depth: PositiveInt = 1
     micro_batch_count: PositiveInt = 1
     """Consecutive steps whose gradients are averaged into one optimizer step."""
+    lookahead_step_count: NonNegativeInt = 0
+
+    @property
+    def max_in_flight_count(self) -> int:
+        """Steps that the bank may have started and not finished."""
+        return (self.pipeline_depth + self.lookahead_step_count) * self.micro_batch_count
 
     def is_update_step(self, step: int) -> bool:
         """Return whether the optimizers apply their accumulated gradients after step."""
@@ -107,6 +118,7 @@ def plan_turn(
         damping=max(config.damping, 1 / (1 + turn_index / config.damping_decay_turns)),
         pipeline_depth=config.pipeline_depth,
         micro_batch_count=config.micro_batch_count,
+        lookahead_step_count=config.lookahead_step_count,
     )
 
 

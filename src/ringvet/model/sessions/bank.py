@@ -46,11 +46,10 @@ class _LayerTrainer:
 
 
 class BankSession:
-    """Trains end_layers in place, with up to plan.pipeline_depth optimizer steps in flight.
+    """Trains end_layers in place, and starts a step whenever one finishes.
 
-    Depth 1 is exact synchronous training and waits for two round trips a step. At depth D, a
-    step's forward pass misses the D - 1 backbone updates before it, and D steps share one round
-    trip. The order of frames, and so the result, does not depend on timing.
+    With one step in flight this is exactly unsplit training. With more, the order of frames,
+    and so the result, still does not depend on timing.
     """
 
     def __init__(
@@ -75,21 +74,16 @@ class BankSession:
     def start(self) -> list[bytes]:
         """Return the first frames to send."""
         with torch.enable_grad():
-            return self._start_steps(self.plan.pipeline_depth * self.plan.micro_batch_count)
+            return self._start_steps(self.plan.max_in_flight_count)
 
     def handle_frame(self, frame: bytes) -> list[bytes]:
         """Process the server's next frame and return the frames to send."""
         decoded = self._codec.decode(frame, (FrameKind.OUTPUTS, FrameKind.ACTIVATION_GRADIENT))
-        micro_batch_count = self.plan.micro_batch_count
-        is_pipelined = self.plan.pipeline_depth * micro_batch_count > 1
         with torch.enable_grad():
-            if decoded.kind is FrameKind.ACTIVATION_GRADIENT:
-                self._train_head(decoded)
-                return [] if is_pipelined else self._start_steps(1)
-            frames = [self._train_tail(decoded)]
-            if is_pipelined and self.plan.is_update_step(decoded.step):
-                frames += self._start_steps(micro_batch_count)
-            return frames
+            if decoded.kind is FrameKind.OUTPUTS:
+                return [self._train_tail(decoded)]
+            self._train_head(decoded)
+            return self._start_steps(1)
 
     def transform_gradient(self, step: int, output_gradient: Tensor) -> Tensor:
         """Return the gradient to send. Its rows are in the batch's order. For subclasses."""

@@ -7,6 +7,8 @@ from torch import Tensor
 from torch.optim.adam import adam
 
 BETAS = (0.9, 0.99)
+STALE_BETAS = (0.5, BETAS[1])
+"""Momentum adds to the delay of stale gradients, and the two together oscillate."""
 
 
 class Adam:
@@ -17,12 +19,14 @@ class Adam:
 
     def __init__(self, parameters: Iterable[Tensor]) -> None:
         self._parameters = [parameter.data for parameter in parameters]
+        self._betas = BETAS
         self._means = [torch.zeros_like(parameter) for parameter in self._parameters]
         self._variances = [torch.zeros_like(parameter) for parameter in self._parameters]
         self._step_counts = [parameter.new_zeros(()) for parameter in self._parameters]
 
-    def reset(self) -> None:
+    def reset(self, betas: tuple[float, float]) -> None:
         """Forget all earlier gradients."""
+        self._betas = betas
         for state in (*self._means, *self._variances, *self._step_counts):
             state.zero_()
 
@@ -40,8 +44,8 @@ class Adam:
             fused=True,
             grad_scale=divisor,
             amsgrad=False,
-            beta1=BETAS[0],
-            beta2=BETAS[1],
+            beta1=self._betas[0],
+            beta2=self._betas[1],
             lr=learning_rate,
             weight_decay=0.0,
             eps=1e-8,

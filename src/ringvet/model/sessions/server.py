@@ -3,6 +3,8 @@
 import math
 import threading
 from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import torch
 from torch import Tensor
@@ -14,7 +16,7 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.devices import choose_compute_dtype, parse_device
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind, InvalidFrameError
-from ringvet.model.sessions.optimizer import Adam
+from ringvet.model.sessions.optimizer import BETAS, STALE_BETAS, Adam
 from ringvet.model.weights import Weights, count_parameters
 
 MAX_GRADIENT_NORM = 1.0
@@ -49,7 +51,7 @@ class BackboneTrainer:
             base = base.to(self.device)
             self.master_weights.copy_(base)
             self.backbone.vector.copy_(self.master_weights)
-            self._optimizer.reset()
+            self._optimizer.reset(STALE_BETAS if plan.pipeline_depth > 1 else BETAS)
             self._accumulated_count = 0
             self.session = ServerSession(self, base, plan)
             return self.session
@@ -92,6 +94,7 @@ class ServerSession:
         self._trainer = trainer
         self._base = base
         self._codec = FrameCodec(trainer.config, plan.max_batch_row_count)
+        self._queued_frames: deque[Frame] = deque()
         self._open_steps: deque[tuple[Tensor, Tensor]] = deque()
 
     @property
@@ -100,46 +103,66 @@ class ServerSession:
 
     def handle_frame(self, frame: bytes) -> list[bytes]:
         """Process the bank's next frame and return the frames to send."""
+        return list(self.iterate_replies(frame))
+
+    def iterate_replies(self, frame: bytes) -> Iterator[bytes]:
+        """Like handle_frame, but yield each reply before computing the next one."""
         decoded = self._codec.decode(frame, (FrameKind.ACTIVATIONS, FrameKind.OUTPUT_GRADIENT))
-        with self._trainer.lock, torch.enable_grad():
-            self._require_current()
-            if decoded.kind is FrameKind.ACTIVATIONS:
-                return [self._run_forward(decoded)]
-            return [self._run_backward(decoded)]
+        step, gradient = self.completed_step_count, None
+        if decoded.kind is FrameKind.ACTIVATIONS:
+            self._queue_activations(decoded)
+        else:
+            gradient = self._run_backward(decoded)
+        while self._queued_frames and self._may_run_forward(self._queued_frames[0].step):
+            yield self._run_forward(self._queued_frames.popleft())
+        # Last, because it is large and the next step waits only for the outputs.
+        if gradient is not None:
+            yield self._codec.encode(FrameKind.ACTIVATION_GRADIENT, step, gradient)
 
     def get_update(self) -> Tensor:
         """Return trained - base as float32, on the trainer's device."""
-        with self._trainer.lock:
-            self._require_current()
-            trained = self._trainer.master_weights
+        with self._use_trainer() as trainer:
+            trained = trainer.master_weights
             update = allocate_vector(len(trained), trained.dtype, trained.device).copy_(self._base)
             return torch.sub(trained, update, out=update)
 
-    def _require_current(self) -> None:
-        if self._trainer.session is not self:
-            raise SessionSupersededError("the trainer has started a newer session")
+    @contextmanager
+    def _use_trainer(self) -> Iterator[BackboneTrainer]:
+        with self._trainer.lock, torch.enable_grad():
+            if self._trainer.session is not self:
+                raise SessionSupersededError("the trainer has started a newer session")
+            yield self._trainer
+
+    def _queue_activations(self, frame: Frame) -> None:
+        in_flight_count = len(self._open_steps) + len(self._queued_frames)
+        step = self.completed_step_count + in_flight_count
+        is_allowed = step < self.plan.step_count and in_flight_count < self.plan.max_in_flight_count
+        frame.require_position(step if is_allowed else None)
+        self._queued_frames.append(frame)
+
+    def _may_run_forward(self, step: int) -> bool:
+        count = self.plan.micro_batch_count
+        missing_update_count = step // count - self.completed_step_count // count
+        return missing_update_count < self.plan.pipeline_depth
 
     def _run_forward(self, frame: Frame) -> bytes:
-        step = self.completed_step_count + len(self._open_steps)
-        max_open_count = self.plan.pipeline_depth * self.plan.micro_batch_count
-        is_expected = step < self.plan.step_count and len(self._open_steps) < max_open_count
-        frame.require_position(step if is_expected else None)
-        backbone = self._trainer.backbone
-        activations = frame.values.to(backbone.vector.device).to(backbone.vector.dtype)
-        outputs = backbone.layers(activations.requires_grad_())
+        with self._use_trainer() as trainer:
+            activations = frame.values.to(trainer.device).to(trainer.backbone.vector.dtype)
+            outputs = trainer.backbone.layers(activations.requires_grad_())
         self._open_steps.append((activations, outputs))
-        return self._codec.encode(FrameKind.OUTPUTS, step, outputs)
+        return self._codec.encode(FrameKind.OUTPUTS, frame.step, outputs)
 
-    def _run_backward(self, frame: Frame) -> bytes:
+    def _run_backward(self, frame: Frame) -> Tensor:
         step = self.completed_step_count
         if not self._open_steps:
             frame.require_position(None)
         activations, outputs = self._open_steps.popleft()
         frame.require_position(step, len(activations))
-        gradient = self._trainer.accumulate_gradient(activations, outputs, frame.values)
-        if self.plan.is_update_step(step):
-            factor = self.plan.get_learning_rate_factor(step)
-            self._trainer.update_weights(self.plan.backbone_learning_rate * factor)
+        with self._use_trainer() as trainer:
+            gradient = trainer.accumulate_gradient(activations, outputs, frame.values)
+            if self.plan.is_update_step(step):
+                factor = self.plan.get_learning_rate_factor(step)
+                trainer.update_weights(self.plan.backbone_learning_rate * factor)
         self.completed_step_count += 1
         self.row_count += min(len(activations), self.plan.batch_row_count)
-        return self._codec.encode(FrameKind.ACTIVATION_GRADIENT, step, gradient)
+        return gradient
