@@ -1,24 +1,110 @@
-"""A durable local sequence of ledger entries in SQLite."""
+"""A durable local sequence of committed ledger entries in SQLite."""
 
 import asyncio
 import sqlite3
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
+import structlog
+
+from ringvet.concurrency import ChangeNotifier
 from ringvet.errors import RingvetError
-from ringvet.storage.files import create_directory, sync_directory
+from ringvet.storage.files import choose_archive_path, create_directory, sync_directory
+from ringvet.storage.ledger import CorruptEntryError, add_checksum, strip_checksum
 
 FORMAT_VERSION = 1
 WATCH_BATCH_SIZE = 64
+_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 Result = TypeVar("Result")
+
+logger = structlog.get_logger()
 
 
 class EntryLogError(RingvetError):
     """The database cannot be read or written, or an append does not continue it."""
+
+
+def connect_database(path: Path) -> sqlite3.Connection:
+    """Open the database at path, and create it if it does not exist."""
+    create_directory(path.parent)
+    connection = sqlite3.connect(path)
+    try:
+        connection.execute("PRAGMA journal_mode = WAL")
+        connection.execute("PRAGMA synchronous = FULL")
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version == 0:
+            connection.executescript(
+                "BEGIN; CREATE TABLE entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL);"
+                f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+            )
+            sync_directory(path.parent)
+        elif version != FORMAT_VERSION:
+            raise EntryLogError(
+                f"{path} has format version {version}; this release reads {FORMAT_VERSION}"
+            )
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def select_entries(connection: sqlite3.Connection, start: int, limit: int = -1) -> Iterator[bytes]:
+    """Yield verified entries from one snapshot of the database, or raise CorruptEntryError."""
+    query = (
+        "SELECT entry_index, CAST(data AS BLOB) FROM entries "
+        "WHERE entry_index >= ? ORDER BY entry_index LIMIT ?"
+    )
+    for index, (stored_index, data) in enumerate(connection.execute(query, (start, limit)), start):
+        yield strip_checksum(index, data if stored_index == index and data else b"")
+
+
+def insert_entries(connection: sqlite3.Connection, start: int, entries: Iterable[bytes]) -> None:
+    rows = ((index, add_checksum(index, entry)) for index, entry in enumerate(entries, start))
+    with connection:
+        connection.executemany("INSERT INTO entries VALUES (?, ?)", rows)
+
+
+def iterate_entries(path: Path) -> Iterator[bytes]:
+    """Yield the verified entries of the existing database at path, which may be in use."""
+    try:
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as source:
+            yield from select_entries(source, 0)
+    except sqlite3.Error as error:
+        raise EntryLogError(f"cannot read {path}: {error}") from error
+
+
+def archive_database(path: Path, label: str) -> Path:
+    """Rename the closed database at path and its journal. Return the new path."""
+    archive_path = choose_archive_path(path, label)
+    for suffix in ("-shm", "-wal", ""):
+        with suppress(FileNotFoundError):
+            Path(f"{path}{suffix}").rename(f"{archive_path}{suffix}")
+    sync_directory(path.parent)
+    return archive_path
+
+
+def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
+    with suppress(EntryLogError, CorruptEntryError):
+        yield from iterate_entries(path)
+
+
+def _count_entries(path: Path) -> int:
+    """Verify every entry. A corrupt database is archived and replaced by its intact prefix."""
+    try:
+        with closing(connect_database(path)) as connection:
+            return sum(1 for _ in select_entries(connection, 0))
+    except (sqlite3.DatabaseError, CorruptEntryError) as error:
+        if isinstance(error, sqlite3.Error) and error.sqlite_errorcode not in _CORRUPTION_CODES:
+            raise
+        archive_path = archive_database(path, "corrupt")
+        logger.error("ledger_file_corrupt", error=str(error), archive_path=str(archive_path))
+    with closing(connect_database(path)) as connection:
+        insert_entries(connection, 0, _iterate_intact_prefix(archive_path))
+        return connection.total_changes
 
 
 class EntryLog:
@@ -29,36 +115,30 @@ class EntryLog:
         self.length = 0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="entry-log")
         self._connection: sqlite3.Connection
-        self._appended = asyncio.Event()
+        self._changes = ChangeNotifier()
 
     async def read(self, start: int, limit: int) -> list[bytes]:
-        query = "SELECT data FROM entries WHERE entry_index >= ? ORDER BY entry_index LIMIT ?"
-        rows = await self._run(lambda: self._connection.execute(query, (start, limit)).fetchall())
-        return [data for (data,) in rows]
+        return await self._run(lambda: list(select_entries(self._connection, start, limit)))
 
     async def append(self, start: int, entries: Sequence[bytes]) -> None:
         """Durably add entries at index start, which must be the length."""
         loop = asyncio.get_running_loop()
 
-        def insert_entries() -> None:
+        def append_entries() -> None:
             if start != self.length:
                 raise EntryLogError(f"cannot append at index {start}: the length is {self.length}")
-            with self._connection:
-                self._connection.executemany(
-                    "INSERT INTO entries VALUES (?, ?)", enumerate(entries, start)
-                )
+            insert_entries(self._connection, start, entries)
             self.length += len(entries)
-            loop.call_soon_threadsafe(self._notify_watchers)
+            loop.call_soon_threadsafe(self._changes.notify)
 
-        await self._run(insert_entries)
+        await self._run(append_entries)
 
     async def flush(self) -> None:
         """Wait for earlier appends, including those whose callers were cancelled."""
         await self._run(lambda: None)
 
     async def wait_for_length(self, length: int) -> None:
-        while self.length < length:
-            await self._appended.wait()
+        await self._changes.wait_until(lambda: self.length >= length)
 
     async def watch(self, start: int) -> AsyncIterator[bytes]:
         while True:
@@ -67,10 +147,6 @@ class EntryLog:
                 start += 1
                 yield entry
 
-    def _notify_watchers(self) -> None:
-        self._appended.set()
-        self._appended = asyncio.Event()
-
     async def _run(self, operation: Callable[[], Result]) -> Result:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
@@ -78,23 +154,8 @@ class EntryLog:
             raise EntryLogError(f"{self.path}: {error}") from error
 
     def _connect(self) -> None:
-        create_directory(self.path.parent)
-        self._connection = sqlite3.connect(self.path)
-        self._connection.execute("PRAGMA journal_mode = WAL")
-        self._connection.execute("PRAGMA synchronous = FULL")
-        (version,) = self._connection.execute("PRAGMA user_version").fetchone()
-        if version == 0:
-            self._connection.executescript(
-                "BEGIN; CREATE TABLE entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL);"
-                f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
-            )
-            sync_directory(self.path.parent)
-        elif version != FORMAT_VERSION:
-            raise RingvetError(
-                f"{self.path} has format version {version}; this release reads {FORMAT_VERSION}"
-            )
-        query = "SELECT coalesce(max(entry_index) + 1, 0) FROM entries"
-        (self.length,) = self._connection.execute(query).fetchone()
+        self.length = _count_entries(self.path)
+        self._connection = connect_database(self.path)
 
     def _disconnect(self) -> None:
         if hasattr(self, "_connection"):
@@ -103,7 +164,6 @@ class EntryLog:
 
 @asynccontextmanager
 async def open_entry_log(path: Path) -> AsyncIterator[EntryLog]:
-    """Open the database at path, and create it if it does not exist."""
     log = EntryLog(path)
     try:
         await log._run(log._connect)

@@ -1,6 +1,7 @@
 """File operations whose results survive a power loss."""
 
 import errno
+import itertools
 import os
 import secrets
 from collections.abc import Iterator
@@ -45,7 +46,7 @@ def open_atomically(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
     try:
         create_directory(path.parent)
         reach_failpoint("file.before_write")
-        with open(
+        with os.fdopen(
             os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb"
         ) as file:
             yield file
@@ -75,3 +76,9 @@ def remove_temporary_files(directory: Path) -> None:
     """Delete what interrupted writes left in directory. Call before any write to it starts."""
     for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):
         path.unlink(missing_ok=True)
+
+
+def choose_archive_path(path: Path, label: str) -> Path:
+    """Return the first of PATH.LABEL-1, PATH.LABEL-2, ... that does not exist."""
+    candidates = (Path(f"{path}.{label}-{number}") for number in itertools.count(1))
+    return next(candidate for candidate in candidates if not candidate.exists())

@@ -3,9 +3,12 @@
 from collections.abc import AsyncIterator
 from typing import Protocol
 
+from blake3 import blake3
+
 from ringvet.errors import RingvetError
 
 MAX_ENTRY_BYTES = 2 << 20
+CHECKSUM_BYTES = 16
 
 
 class LedgerUnavailableError(RingvetError):
@@ -14,6 +17,14 @@ class LedgerUnavailableError(RingvetError):
 
 class LeadershipLostError(RingvetError):
     """This term is over. The entry being appended may or may not be in the ledger."""
+
+
+class CorruptEntryError(RingvetError):
+    """A stored entry does not match its checksum."""
+
+
+class LedgerRewoundError(RingvetError):
+    """Entries that this replica has read are no longer in the ledger. Open the ledger again."""
 
 
 class Leadership(Protocol):
@@ -55,3 +66,19 @@ class Ledger(Protocol):
 def check_entry_size(entry: bytes) -> None:
     if len(entry) > MAX_ENTRY_BYTES:
         raise ValueError(f"the entry has {len(entry):,} bytes; the limit is {MAX_ENTRY_BYTES:,}")
+
+
+def _compute_checksum(index: int, entry: bytes) -> bytes:
+    return blake3(index.to_bytes(8)).update(entry).digest(CHECKSUM_BYTES)
+
+
+def add_checksum(index: int, entry: bytes) -> bytes:
+    """Return the stored form of entry. Neither SQLite nor etcd checksums the values in its file."""
+    return _compute_checksum(index, entry) + entry
+
+
+def strip_checksum(index: int, stored: bytes) -> bytes:
+    checksum, entry = stored[:CHECKSUM_BYTES], stored[CHECKSUM_BYTES:]
+    if checksum != _compute_checksum(index, entry):
+        raise CorruptEntryError(f"ledger entry {index} is missing or does not match its checksum")
+    return entry

@@ -6,6 +6,8 @@ from collections.abc import AsyncIterator
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.ledger import LeadershipLostError, check_entry_size
 
+FAILURE_DELAY_SECONDS = 0.5
+
 
 class SqliteLedger:
     """Implements storage.ledger.Ledger for the one process that has the database open."""
@@ -31,6 +33,10 @@ class SqliteLedger:
         self._leadership = SqliteLeadership(self.log)
         return self._leadership
 
+    def end_term(self) -> None:
+        if self._leadership:
+            self._leadership.ended.set()
+
     async def get_leader(self) -> str | None:
         is_leading = self._leadership is not None and not self._leadership.ended.is_set()
         return self._replica_name if is_leading else None
@@ -48,6 +54,8 @@ class SqliteLeadership:
         try:
             await self._log.append(index, [entry])
         except EntryLogError as error:
+            # The next term starts at once, so a full disk would otherwise be retried in a loop.
+            await asyncio.sleep(FAILURE_DELAY_SECONDS)
             self.ended.set()
             raise LeadershipLostError(str(error)) from error
 

@@ -1,0 +1,123 @@
+"""The ledger that a replica uses: closed until the replica has proved that it lacks no entry."""
+
+import asyncio
+from abc import ABC, abstractmethod
+from collections.abc import AsyncIterator
+
+import structlog
+
+from ringvet.concurrency import ChangeNotifier
+from ringvet.protocol.identity import Identity
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.replica.recovery.admission import describe_conflict
+from ringvet.replica.recovery.layout import Epoch, StateLayout
+from ringvet.replica.recovery.witnesses import Witnesses
+from ringvet.storage.entry_log import EntryLog
+from ringvet.storage.ledger import Leadership, Ledger, LedgerUnavailableError
+
+CHECK_INTERVAL_SECONDS = 0.2
+START_CHECK_INTERVAL_SECONDS = 0.05
+
+logger = structlog.get_logger()
+
+
+class ReplicaLedger(ABC):
+    """Implements storage.ledger.Ledger. read and watch return committed entries at any time."""
+
+    _backend: Ledger
+
+    def __init__(
+        self, identity: Identity, layout: StateLayout, log: EntryLog, witnesses: Witnesses
+    ) -> None:
+        self._identity, self._layout, self._log, self._witnesses = identity, layout, log, witnesses
+        self._epoch = layout.load_epoch()
+        self._wait_reason: str | None = "waiting for this replica to start"
+        self._changes = ChangeNotifier()
+
+    @property
+    def epoch(self) -> int:
+        """The number of recoveries that an operator has forced. New entries carry it."""
+        return self._epoch.number
+
+    def get_wait_reason(self) -> str | None:
+        """Return what is awaited and from whom, or None if this replica is up to date."""
+        return self._wait_reason
+
+    def record_witness(self, bank: str, entry: LedgerEntry | None) -> None:
+        """Record the newest entry that an authenticated bank has seen."""
+        self._witnesses.record(bank, entry, self._list_replica_keys())
+
+    async def get_length(self) -> int:
+        if self._wait_reason:
+            raise LedgerUnavailableError(self._wait_reason)
+        return await self._backend.get_length()
+
+    async def read(self, start: int, limit: int) -> list[bytes]:
+        return await self._backend.read(start, limit)
+
+    def watch(self, start: int) -> AsyncIterator[bytes]:
+        return self._backend.watch(start)
+
+    async def acquire_leadership(self) -> Leadership:
+        while True:
+            await self._changes.wait_until(lambda: self._wait_reason is None)
+            leadership = await self._backend.acquire_leadership()
+            if self._wait_reason is None:
+                return leadership
+            await leadership.resign()
+
+    async def get_leader(self) -> str | None:
+        return None if self._wait_reason else await self._backend.get_leader()
+
+    async def supervise(self) -> None:
+        """Open and close the ledger as the evidence changes. Runs until cancelled."""
+        for data in await self._log.read(max(0, self._log.length - 1), 1):
+            if (number := LedgerEntry.from_bytes(data).epoch) > self.epoch:
+                self._epoch = Epoch(number=number)
+        await self._supervise_backend()
+
+    @abstractmethod
+    async def _supervise_backend(self) -> None: ...
+
+    @abstractmethod
+    def _end_term(self, reason: str) -> None: ...
+
+    def _list_replica_keys(self) -> list[str]:
+        return [self._identity.public_key]
+
+    def _get_witnessed_length(self) -> int:
+        newest = self._witnesses.get_newest(self.epoch)
+        return newest.entry_index + 1 if newest else 0
+
+    async def _find_conflict(self) -> str | None:
+        conflict = await self._witnesses.find_conflict(self._log, self.epoch)
+        return describe_conflict(conflict) if conflict else None
+
+    def _find_requested_epoch(self) -> Epoch | None:
+        """Return the epoch that follows every known one, if an operator has asked for it."""
+        if not self._layout.recovery_request_path.exists():
+            return None
+        newest = self._witnesses.get_newest(self.epoch)
+        return Epoch(number=(newest.epoch if newest else self.epoch) + 1, is_forced=True)
+
+    async def _enter_epoch(self, epoch: Epoch) -> None:
+        logger.warning("epoch_changed", epoch=epoch.number, ledger_length=self._log.length)
+        await asyncio.to_thread(self._layout.save_epoch, epoch)
+        self._epoch = epoch
+        self._layout.recovery_request_path.unlink(missing_ok=True)
+
+    async def _open(self) -> None:
+        if self._epoch.is_forced:
+            epoch = Epoch(number=self.epoch)
+            await asyncio.to_thread(self._layout.save_epoch, epoch)
+            self._epoch = epoch
+        if self._wait_reason:
+            logger.info("ledger_opened", length=self._log.length, epoch=self.epoch)
+            self._wait_reason = None
+            self._changes.notify()
+
+    def _close(self, reason: str) -> None:
+        self._end_term(reason)
+        if reason != self._wait_reason:
+            logger.info("ledger_waiting", reason=reason)
+            self._wait_reason = reason

@@ -1,0 +1,217 @@
+"""The guard of a replicated ledger: admits this replica's etcd member, and watches over it."""
+
+import asyncio
+import time
+from collections.abc import Mapping
+
+import structlog
+
+from ringvet.consortium.config import ReplicaConfig
+from ringvet.replica.recovery.admission import (
+    PeerStatus,
+    Start,
+    decide_start,
+    describe_missing_entries,
+    format_names,
+)
+from ringvet.replica.recovery.layout import Epoch, StateLayout
+from ringvet.replica.recovery.ledger import (
+    CHECK_INTERVAL_SECONDS,
+    START_CHECK_INTERVAL_SECONDS,
+    ReplicaLedger,
+)
+from ringvet.replica.recovery.member import Member
+from ringvet.replica.recovery.peers import Peers
+from ringvet.replica.recovery.witnesses import Witnesses
+from ringvet.storage.entry_log import EntryLog, EntryLogError
+from ringvet.storage.etcd_client import EtcdClient, Term
+from ringvet.storage.etcd_ledger import EtcdLedger
+from ringvet.storage.etcd_process import EtcdSettings
+from ringvet.storage.files import DiskFullError
+from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
+from ringvet.transport.credentials import Credentials
+
+FAILURE_RETRY_SECONDS = 1.0
+FIRST_CATCH_UP_TIMEOUT_SECONDS = 15.0
+CLUSTER_STALL_FACTOR = 5
+"""How many heartbeat timeouts a term outlasts while no member of a running majority answers."""
+
+logger = structlog.get_logger()
+
+
+class ReplicatedLedger(ReplicaLedger):
+    _backend: EtcdLedger
+
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        credentials: Credentials,
+        run_id: str,
+        log: EntryLog,
+        witnesses: Witnesses,
+        settings: EtcdSettings,
+        clients: Mapping[str, EtcdClient],
+    ) -> None:
+        super().__init__(credentials.identity, StateLayout(config.state_directory), log, witnesses)
+        self._run_id = run_id
+        self._replica_names = [replica.name for replica in config.replicas]
+        self._timeout_seconds = config.timeouts.heartbeat_timeout_seconds
+        self._member = Member(settings, clients)
+        self._backend = EtcdLedger(clients[settings.name], log, settings.name, self._may_take_over)
+        addresses = [replica for replica in config.replicas if replica.name != settings.name]
+        self.peers = Peers(addresses, credentials, self._get_status, self._timeout_seconds)
+        self._has_quorum = False
+        self._catch_up_timeout_seconds = FIRST_CATCH_UP_TIMEOUT_SECONDS
+
+    def _get_status(self) -> PeerStatus:
+        leadership = self._backend.leadership
+        return PeerStatus(
+            name=self._identity.name,
+            public_key=self._identity.public_key,
+            epoch=self._epoch,
+            ledger_length=self._log.length,
+            witnessed_length=self._get_witnessed_length(),
+            is_member_running=self._member.is_running,
+            is_member_failing=self._member.failure is not None,
+            has_quorum=self._has_quorum,
+            position=self._member.position,
+            term=leadership.term if leadership else None,
+            reachable_peers=self.peers.list_reachable_names(),
+        )
+
+    def _list_peer_statuses(self, since: float = 0.0) -> list[PeerStatus]:
+        return [peer for peer in self.peers.list_statuses(since) if peer.epoch.number == self.epoch]
+
+    def _list_absent_names(self) -> list[str]:
+        running = [peer.name for peer in self._list_peer_statuses() if peer.is_member_running]
+        return [name for name in self._replica_names if name not in (self._identity.name, *running)]
+
+    def _list_replica_keys(self) -> list[str]:
+        return [self._identity.public_key, *(s.public_key for s in self.peers.list_statuses())]
+
+    def _end_term(self, reason: str) -> None:
+        self._backend.end_term(reason)
+
+    def _may_take_over(self, term: Term | None, since: float) -> bool:
+        if self._wait_reason or not self._has_quorum:
+            return False
+        if term is None or term.replica == self._identity.name:
+            return True
+        return self.peers.is_term_abandoned(term, since)
+
+    def _find_next_epoch(self) -> Epoch | None:
+        epochs = [peer.epoch for peer in self.peers.list_statuses()]
+        newest = max([self._epoch, *epochs], key=lambda epoch: epoch.number)
+        return newest if newest.number > self.epoch else self._find_requested_epoch()
+
+    async def _supervise_backend(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.peers.poll_continuously())
+            tasks.create_task(self._backend.copy_continuously())
+            while True:
+                try:
+                    await self._run_member(await self._wait_for_admission())
+                except (OSError, DiskFullError) as error:
+                    self._member.failure = str(error)
+                if self._member.failure:
+                    self._close(f"waiting for an operator: {self._member.failure}")
+                    await asyncio.sleep(FAILURE_RETRY_SECONDS)
+
+    async def _wait_for_admission(self) -> Start:
+        start_time = time.monotonic()
+        self._witnesses.restart_count()
+        await self._member.read_position()
+        while True:
+            if epoch := self._find_next_epoch():
+                await self._member.remove_data("previous-epoch")
+                await self._enter_epoch(epoch)
+            peers = self._list_peer_statuses(since=start_time)
+            decision = decide_start(
+                self._get_status(),
+                peers,
+                self._replica_names,
+                self._witnesses.summarize(self.epoch),
+            )
+            if decision is Start.JOIN:
+                names = [peer.name for peer in peers if peer.has_quorum]
+                try:
+                    await self._member.prepare_join(names)
+                except LedgerUnavailableError as error:
+                    decision = f"waiting for {format_names(names)} to commit a write ({error})"
+            if isinstance(decision, Start):
+                return decision
+            self._close(decision)
+            await asyncio.sleep(START_CHECK_INTERVAL_SECONDS)
+
+    async def _run_member(self, start: Start) -> None:
+        if not self._member.failure:
+            self._close("waiting for this replica's etcd member to catch up")
+        try:
+            async with self._member.run(start, f"{self._run_id}/{self.epoch}"):
+                try:
+                    await self._monitor_member()
+                finally:
+                    self._has_quorum = False
+                    self._backend.forget_member()
+                    self._close("waiting for this replica's etcd member to restart")
+        except CorruptEntryError as error:
+            logger.error("etcd_data_corrupt", error=str(error))
+            await self._member.remove_data("corrupt")
+
+    async def _monitor_member(self) -> None:
+        """Return when the member has exited or must be admitted again."""
+        start_time = peers_ahead_time = time.monotonic()
+        failure_time: float | None = None
+        while self._member.is_running and not self._find_next_epoch():
+            try:
+                await self._check_ledger()
+                failure_time = None
+            except (LedgerUnavailableError, EntryLogError) as error:
+                failure_time = failure_time or time.monotonic()
+                await self._handle_failure(error, time.monotonic() - failure_time)
+            now = time.monotonic()
+            self._member.record_uptime(now - start_time)
+            if self._has_quorum or not any(peer.has_quorum for peer in self._list_peer_statuses()):
+                peers_ahead_time = now
+            elif now - peers_ahead_time > self._catch_up_timeout_seconds:
+                logger.warning("etcd_member_stuck", seconds=self._catch_up_timeout_seconds)
+                self._catch_up_timeout_seconds *= 2  # Copying a large ledger may take this long.
+                return
+            is_open = self._has_quorum and not self._wait_reason
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_open else START_CHECK_INTERVAL_SECONDS)
+
+    async def _check_ledger(self) -> None:
+        # Whatever was seen before a linearizable read must be in its result.
+        newest = self._witnesses.get_newest(self.epoch)
+        peer_length = self.peers.get_required_length(self.epoch)
+        required_length, holder = max(
+            (peer_length, "another replica"),
+            (newest.entry_index + 1, newest.bank) if newest else (0, ""),
+        )
+        length = await self._backend.synchronize()
+        self._has_quorum, self._member.position = True, None
+        self._member.record_success()
+        if length < required_length:
+            absent = self._list_absent_names()
+            self._close(describe_missing_entries(length, required_length, holder, absent))
+        elif reason := await self._find_conflict():
+            self._close(reason)
+        else:
+            self._catch_up_timeout_seconds = FIRST_CATCH_UP_TIMEOUT_SECONDS
+            await self._open()
+
+    async def _handle_failure(self, error: Exception, duration_seconds: float) -> None:
+        if isinstance(error, EntryLogError):
+            self._close(f"waiting for an operator: {error}")
+            return
+        self._has_quorum = False
+        await self._member.read_position()
+        absent, peers = self._list_absent_names(), self._list_peer_statuses()
+        # While an election or a slow disk stalls every member, no other replica could lead either.
+        is_cluster_stalled = 2 * len(absent) < len(self._replica_names) and not any(
+            peer.has_quorum for peer in peers
+        )
+        factor = CLUSTER_STALL_FACTOR if is_cluster_stalled else 0.5
+        if duration_seconds >= factor * self._timeout_seconds and not self._member.failure:
+            awaited = format_names(absent) or "the other etcd members"
+            self._close(f"waiting for {awaited}: this replica's etcd member has no quorum")

@@ -1,0 +1,100 @@
+"""The newest ledger entry that each bank has seen, which exposes a replica's old disk."""
+
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from ringvet.protocol.identity import Role, parse_certificate
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.records import Charter
+from ringvet.protocol.state import RingState
+from ringvet.storage.entry_log import EntryLog
+
+StateGetter = Callable[[], RingState | None]
+
+
+@dataclass(frozen=True, order=True)
+class Sighting:
+    """A bank's proof that an entry was committed."""
+
+    epoch: int
+    entry_index: int
+    entry_hash: str
+    bank: str
+
+
+@dataclass(frozen=True)
+class WitnessSummary:
+    bank_count: int
+    silent_banks: list[str]
+    has_majority: bool
+    """Every bank has reported, or a majority has and the rest have had the grace period."""
+    is_grace_over: bool
+    newest: Sighting | None
+
+
+class Witnesses:
+    """A bank can withhold an entry but cannot forge one, because the leader signed it."""
+
+    def __init__(self, charter: Charter, get_state: StateGetter, grace_seconds: float) -> None:
+        self._run_id = charter.run_id
+        self._founders = [parse_certificate(pem) for pem in charter.certificates]
+        self._get_state = get_state
+        self._grace_seconds = grace_seconds
+        self._unconfirmed: dict[str, Sighting] = {}
+        self._reporters: set[str] = set()
+        self._start_time = time.monotonic()
+        self._majority_time: float | None = None
+
+    def restart_count(self) -> None:
+        """Require new reports, because entries may have committed since the earlier ones."""
+        self._reporters.clear()
+        self._start_time, self._majority_time = time.monotonic(), None
+
+    def record(self, bank: str, entry: LedgerEntry | None, peer_keys: Iterable[str]) -> None:
+        """peer_keys are the replicas' current keys, which an old disk may not know."""
+        state = self._get_state()
+        if entry is None or entry.run_id != self._run_id:
+            self._reporters.add(bank)
+            return
+        identities = [item.identity for item in state.members.values()] if state else self._founders
+        keys = {item.public_key for item in identities if item.role is Role.REPLICA}
+        if any(map(entry.is_signed_by, keys.union(peer_keys))):
+            sighting = Sighting(entry.epoch, entry.index, entry.compute_hash(), bank)
+            self._unconfirmed[bank] = max(sighting, self._unconfirmed.get(bank, sighting))
+        elif entry.index >= (state.length if state else 0):
+            return  # The signer's key may have been rotated in an entry that this disk lacks.
+        self._reporters.add(bank)
+
+    def get_newest(self, epoch: int) -> Sighting | None:
+        """Return the newest entry not yet found in the local log, unless an operator gave it up."""
+        return max(
+            (item for item in self._unconfirmed.values() if item.epoch >= epoch), default=None
+        )
+
+    def summarize(self, epoch: int) -> WitnessSummary:
+        state, now = self._get_state(), time.monotonic()
+        founders = [identity.name for identity in self._founders if identity.role is Role.BANK]
+        banks = state.list_members(Role.BANK) if state else founders
+        silent_banks = [bank for bank in banks if bank not in self._reporters]
+        if self._majority_time is None and 2 * len(silent_banks) < len(banks):
+            self._majority_time = now
+        waited_seconds = -1.0 if self._majority_time is None else now - self._majority_time
+        return WitnessSummary(
+            bank_count=len(banks),
+            silent_banks=silent_banks,
+            has_majority=not silent_banks or waited_seconds >= self._grace_seconds,
+            is_grace_over=now - self._start_time >= self._grace_seconds,
+            newest=self.get_newest(epoch),
+        )
+
+    async def find_conflict(self, log: EntryLog, epoch: int) -> Sighting | None:
+        """Forget the entries that log holds, and return one that log contradicts."""
+        for bank, sighting in list(self._unconfirmed.items()):
+            if sighting.epoch >= epoch and sighting.entry_index < log.length:
+                (data,) = await log.read(sighting.entry_index, 1)
+                if LedgerEntry.from_bytes(data).compute_hash() != sighting.entry_hash:
+                    return sighting
+                if self._unconfirmed.get(bank) is sighting:
+                    del self._unconfirmed[bank]
+        return None

@@ -1,0 +1,166 @@
+"""The ledger's keys and transactions in etcd, on the generated stubs."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import grpc
+from aetcd.rpc import rpc_pb2 as rpc
+from aetcd.rpc import rpc_pb2_grpc as stubs
+
+from ringvet.protocol.document import Document
+from ringvet.storage.ledger import (
+    CorruptEntryError,
+    LedgerUnavailableError,
+    add_checksum,
+    strip_checksum,
+)
+
+# JSON escapes the NUL byte, so no entry contains this prefix, and etcd_wal can search for it.
+ENTRY_KEY_PREFIX = b"entry\0"
+ENTRY_INDEX_DIGITS = 12
+LENGTH_KEY = b"head/length"
+TERM_KEY = b"head/term"
+BARRIER_KEY = b"barrier"
+REQUEST_TIMEOUT_SECONDS = 1.0
+BULK_TIMEOUT_SECONDS = 20.0
+CHANNEL_OPTIONS = (("grpc.max_receive_message_length", 256 << 20),)
+
+
+class Term(Document):
+    """One replica's claim to lead. Every append compares it, which fences earlier leaders."""
+
+    replica: str
+    nonce: str
+
+
+@dataclass(frozen=True)
+class LedgerHead:
+    length: int
+    term: Term | None
+
+
+@dataclass(frozen=True)
+class EtcdMember:
+    member_id: int
+    peer_urls: list[str]
+
+
+def _format_entry_key(index: int) -> bytes:
+    return b"%s%0*d" % (ENTRY_KEY_PREFIX, ENTRY_INDEX_DIGITS, index)
+
+
+def _compare_value(key: bytes, value: bytes | None) -> Any:
+    """Return the condition that key holds value, or that it does not exist for None."""
+    if value is None:
+        return rpc.Compare(key=key, target=rpc.Compare.VERSION, version=0)
+    return rpc.Compare(key=key, target=rpc.Compare.VALUE, value=value)
+
+
+def _put_value(key: bytes, value: bytes) -> Any:
+    return rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=value))
+
+
+async def _call(method: Any, request: Any, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS) -> Any:
+    try:
+        return await method(request, timeout=timeout_seconds)
+    except grpc.aio.AioRpcError as error:
+        raise LedgerUnavailableError(f"etcd: {error.details()}") from error
+
+
+class EtcdClient:
+    """Talks to one member. A write that raises LedgerUnavailableError may still commit."""
+
+    def __init__(self, channel: grpc.aio.Channel) -> None:
+        self._kv = stubs.KVStub(channel)
+        self._watch = stubs.WatchStub(channel)
+        self._cluster = stubs.ClusterStub(channel)
+        self._maintenance = stubs.MaintenanceStub(channel)
+
+    async def read_head(self) -> LedgerHead:
+        """Return the linearizable length and term."""
+        response = await _call(self._kv.Range, rpc.RangeRequest(key=b"head/", range_end=b"head0"))
+        values = {item.key: item.value for item in response.kvs}
+        try:
+            term = Term.model_validate_json(values[TERM_KEY]) if TERM_KEY in values else None
+            return LedgerHead(int(values.get(LENGTH_KEY, 0)), term)
+        except ValueError as error:
+            raise CorruptEntryError(f"etcd holds a malformed length or term: {values}") from error
+
+    async def read_entries(self, start: int, stop: int) -> list[bytes]:
+        """Return entries below a length that this member has reported, so it has applied them."""
+        request = rpc.RangeRequest(
+            key=_format_entry_key(start), range_end=_format_entry_key(stop), serializable=True
+        )
+        response = await _call(self._kv.Range, request, BULK_TIMEOUT_SECONDS)
+        values = {item.key: item.value for item in response.kvs}
+        return [
+            strip_checksum(index, values.get(_format_entry_key(index), b""))
+            for index in range(start, stop)
+        ]
+
+    async def append_entries(
+        self, start: int, entries: Sequence[bytes], term: Term | None, timeout_seconds: float
+    ) -> bool:
+        """Append if the length is start and term is current. None skips the check of the term.
+
+        Return whether the ledger now holds entries, which makes a retry commit exactly once.
+        """
+        stop = start + len(entries)
+        values = [add_checksum(index, entry) for index, entry in enumerate(entries, start)]
+        conditions = [_compare_value(LENGTH_KEY, b"%d" % start if start else None)]
+        if term:
+            conditions.append(_compare_value(TERM_KEY, term.to_bytes()))
+        keys = [_format_entry_key(index) for index in range(start, stop)]
+        request = rpc.TxnRequest(
+            compare=conditions,
+            success=[*map(_put_value, keys, values), _put_value(LENGTH_KEY, b"%d" % stop)],
+            failure=[rpc.RequestOp(request_range=rpc.RangeRequest(key=keys[-1]))],
+        )
+        response = await _call(self._kv.Txn, request, timeout_seconds)
+        if response.succeeded:
+            return True
+        return [item.value for item in response.responses[0].response_range.kvs] == values[-1:]
+
+    async def replace_term(self, expected: Term | None, term: Term) -> bool:
+        condition = _compare_value(TERM_KEY, expected.to_bytes() if expected else None)
+        request = rpc.TxnRequest(
+            compare=[condition], success=[_put_value(TERM_KEY, term.to_bytes())]
+        )
+        return bool((await _call(self._kv.Txn, request)).succeeded)
+
+    async def watch_length(self) -> AsyncIterator[int]:
+        """Yield each later length, until the stream fails with LedgerUnavailableError."""
+        call = self._watch.Watch()
+        try:
+            await call.write(
+                rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=LENGTH_KEY))
+            )
+            while (response := await call.read()) is not grpc.aio.EOF and not response.canceled:
+                if response.events:
+                    yield int(response.events[-1].kv.value)
+        except (grpc.aio.AioRpcError, asyncio.InvalidStateError) as error:
+            raise LedgerUnavailableError(f"the watch on etcd failed: {error}") from error
+        finally:
+            call.cancel()
+
+    async def write_barrier(self) -> None:
+        """Commit a write. The members that acknowledge it hold every earlier committed write."""
+        await _call(self._kv.Put, rpc.PutRequest(key=BARRIER_KEY), 2 * REQUEST_TIMEOUT_SECONDS)
+
+    async def list_members(self) -> dict[str, EtcdMember]:
+        response = await _call(self._cluster.MemberList, rpc.MemberListRequest())
+        return {item.name: EtcdMember(item.ID, list(item.peerURLs)) for item in response.members}
+
+    async def update_peer_url(self, member_id: int, url: str) -> None:
+        request = rpc.MemberUpdateRequest(ID=member_id, peerURLs=[url])
+        await _call(self._cluster.MemberUpdate, request)
+
+    async def get_raft_leader_id(self) -> int:
+        return int((await _call(self._maintenance.Status, rpc.StatusRequest())).leader)
+
+    async def move_raft_leader(self, member_id: int) -> None:
+        """Transfer Raft leadership. Only the current Raft leader accepts this call."""
+        request = rpc.MoveLeaderRequest(targetID=member_id)
+        await _call(self._maintenance.MoveLeader, request, 3 * REQUEST_TIMEOUT_SECONDS)

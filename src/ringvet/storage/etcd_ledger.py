@@ -1,0 +1,212 @@
+"""The replicated ledger: etcd orders the entries, and a local log holds the committed ones."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import suppress
+
+import structlog
+
+from ringvet.errors import RingvetError
+from ringvet.storage.entry_log import EntryLog, EntryLogError
+from ringvet.storage.etcd_client import BULK_TIMEOUT_SECONDS, EtcdClient, LedgerHead, Term
+from ringvet.storage.ledger import (
+    MAX_ENTRY_BYTES,
+    CorruptEntryError,
+    LeadershipLostError,
+    LedgerUnavailableError,
+    check_entry_size,
+)
+
+BATCH_ENTRY_COUNT = 64
+RETRY_INTERVAL_SECONDS = 0.05
+FIRST_APPEND_TIMEOUT_SECONDS = 0.5
+MAX_APPEND_TIMEOUT_SECONDS = 4.0
+
+TakeoverRule = Callable[[Term | None, float], bool]
+"""Whether this replica may replace a term that it first saw at the given monotonic time."""
+
+logger = structlog.get_logger()
+
+
+class LedgerDivergedError(RingvetError):
+    """The local log and etcd hold different entries at one index."""
+
+
+class EtcdLedger:
+    """Implements storage.ledger.Ledger. Its owner calls synchronize several times a second.
+
+    Safety rests on the term that each append compares. No lease or clock is involved, so
+    may_take_over affects only how soon a failed leader is replaced.
+    """
+
+    def __init__(
+        self, client: EtcdClient, log: EntryLog, replica_name: str, may_take_over: TakeoverRule
+    ) -> None:
+        self.client, self.log = client, log
+        self.leadership: EtcdLeadership | None = None
+        """The term that this replica holds or is about to claim."""
+        self._replica_name = replica_name
+        self._may_take_over = may_take_over
+        self._term: Term | None = None
+        self._term_time = 0.0
+        self._compared_length = 0
+        self._copy_lock = asyncio.Lock()
+
+    async def get_length(self) -> int:
+        try:
+            return (await self._read_head()).length
+        except (EntryLogError, CorruptEntryError, LedgerDivergedError) as error:
+            raise LedgerUnavailableError(str(error)) from error
+
+    async def read(self, start: int, limit: int) -> list[bytes]:
+        return await self.log.read(start, limit)
+
+    def watch(self, start: int) -> AsyncIterator[bytes]:
+        return self.log.watch(start)
+
+    async def get_leader(self) -> str | None:
+        return self._term.replica if self._term else None
+
+    async def acquire_leadership(self) -> "EtcdLeadership":
+        while True:
+            if self.leadership:
+                await self.leadership.wait_until_lost()
+            if self._may_take_over(self._term, self._term_time):
+                with suppress(LedgerUnavailableError):
+                    if leadership := await self._claim_term():
+                        return leadership
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    def end_term(self, reason: str) -> None:
+        if self.leadership:
+            self.leadership.end(reason)
+
+    def forget_member(self) -> None:
+        """Call when the etcd member has stopped. Its successor may hold other data."""
+        self.end_term("this replica's etcd member stopped")
+        self._term, self._compared_length = None, 0
+
+    async def synchronize(self) -> int:
+        """Copy entries in whichever direction they are missing, and return the length."""
+        local_length = self.log.length
+        while (head := await self._read_head()).length < local_length:
+            await self._publish_entries(head.length)
+        return head.length
+
+    async def copy_continuously(self) -> None:
+        """Copy each entry as soon as it commits. synchronize reports whatever fails here."""
+        while True:
+            with suppress(RingvetError):
+                async for length in self.client.watch_length():
+                    if not self.leadership:
+                        await self._copy_entries(length)
+            await asyncio.sleep(4 * RETRY_INTERVAL_SECONDS)
+
+    async def store_entry(self, index: int, entry: bytes) -> None:
+        """Add an entry that etcd has just committed to the local log."""
+        async with self._copy_lock:
+            if self.log.length == self._compared_length == index:
+                await self.log.append(index, [entry])
+                self._compared_length += 1
+                return
+        await self._copy_entries(index + 1)
+
+    async def _claim_term(self) -> "EtcdLeadership | None":
+        expected = self._term
+        leadership = EtcdLeadership(
+            self, Term(replica=self._replica_name, nonce=secrets.token_hex(8))
+        )
+        # Peers see the claim in this replica's status before they can read it from etcd.
+        self.leadership = leadership
+        try:
+            if not await self.client.replace_term(expected, leadership.term):
+                await self.get_length()
+                return None
+            self._term, self._term_time = leadership.term, time.monotonic()
+            leadership.is_confirmed = self.leadership is leadership
+        finally:
+            if not leadership.is_confirmed:
+                leadership.end("the claim failed")
+        return leadership if leadership.is_confirmed else None
+
+    async def _read_head(self) -> LedgerHead:
+        confirmed = self.leadership if self.leadership and self.leadership.is_confirmed else None
+        request_time = time.monotonic()
+        head = await self.client.read_head()
+        if confirmed and head.term != confirmed.term:
+            confirmed.end("another replica took over")
+        if head.term != self._term and request_time > self._term_time:
+            self._term, self._term_time = head.term, time.monotonic()
+        await self._copy_entries(head.length)
+        return head
+
+    async def _copy_entries(self, length: int) -> None:
+        while self._compared_length < length:
+            async with self._copy_lock:
+                await self.log.flush()
+                start, shared_length = self.log.length, min(self.log.length, length)
+                if self._compared_length < shared_length:
+                    await self._compare_entry(shared_length - 1)
+                    self._compared_length = shared_length
+                elif start < length:
+                    stop = min(length, start + BATCH_ENTRY_COUNT)
+                    await self.log.append(start, await self.client.read_entries(start, stop))
+                    self._compared_length = stop
+
+    async def _compare_entry(self, index: int) -> None:
+        """Entries are hash-chained, so one equal entry proves that all before it are equal."""
+        if await self.client.read_entries(index, index + 1) != await self.log.read(index, 1):
+            raise LedgerDivergedError(f"entry {index} in {self.log.path} differs from etcd's")
+
+    async def _publish_entries(self, start: int) -> None:
+        """Give etcd entries that were committed before its members lost their data."""
+        entries = await self.log.read(start, BATCH_ENTRY_COUNT)
+        while len(entries) > 1 and sum(map(len, entries)) > MAX_ENTRY_BYTES:
+            entries.pop()
+        logger.info("entries_published", start=start, count=len(entries))
+        await self.client.append_entries(start, entries, None, BULK_TIMEOUT_SECONDS)
+
+
+class EtcdLeadership:
+    def __init__(self, ledger: EtcdLedger, term: Term) -> None:
+        self.term = term
+        self.is_confirmed = False
+        self._ledger = ledger
+        self._ended = asyncio.Event()
+        self._end_reason = ""
+
+    async def append(self, index: int, entry: bytes) -> None:
+        check_entry_size(entry)
+        timeout_seconds = FIRST_APPEND_TIMEOUT_SECONDS
+        while not self._ended.is_set():
+            try:
+                client = self._ledger.client
+                if await client.append_entries(index, [entry], self.term, timeout_seconds):
+                    await self._ledger.store_entry(index, entry)
+                    return
+                self.end(f"another replica leads, or {index} is not the ledger's length")
+            except LedgerUnavailableError:
+                # A proposal that a Raft election dropped gets no reply. One that is merely slow
+                # needs a longer timeout.
+                timeout_seconds = min(2 * timeout_seconds, MAX_APPEND_TIMEOUT_SECONDS)
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            except (EntryLogError, CorruptEntryError, LedgerDivergedError) as error:
+                self.end(str(error))
+        raise LeadershipLostError(self._end_reason)
+
+    async def wait_until_lost(self) -> None:
+        await self._ended.wait()
+
+    async def resign(self) -> None:
+        self.end("this replica resigned")
+
+    def end(self, reason: str) -> None:
+        if self._ended.is_set():
+            return
+        self._end_reason = reason
+        self._ended.set()
+        self._ledger.leadership = None
+        if self.is_confirmed:
+            logger.info("term_ended", reason=reason)
