@@ -1,14 +1,15 @@
 """`ringvet replica`: run a replica, and back up, restore or replace its state."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from ringvet.cli.member_options import ConfigOption, silence_logs
+from ringvet.cli.member_options import ConfigOption, YesOption, silence_logs
 
 if TYPE_CHECKING:
     from ringvet.consortium.config import ReplicaConfig
+    from ringvet.replica.recovery.operations import BackupManifest
 
 app = typer.Typer(help="Run a replica, and back up or restore its state.", no_args_is_help=True)
 
@@ -21,6 +22,10 @@ def load_config(path: Path | None) -> "ReplicaConfig":
     return load_replica_config(find_config_path(path, Role.REPLICA))
 
 
+def describe_backup(manifest: "BackupManifest") -> str:
+    return f"{manifest.ledger_length:,} ledger entries and {len(manifest.object_digests):,} objects"
+
+
 @app.command("run")
 def run_replica(config: ConfigOption = None) -> None:
     """Serve the ring until SIGTERM or Ctrl-C. Logs JSON lines to standard error."""
@@ -29,3 +34,47 @@ def run_replica(config: ConfigOption = None) -> None:
     from ringvet.replica import service
 
     run_service(replica_config, service.run_replica)
+
+
+@app.command("backup")
+def back_up_replica(
+    output_directory: Annotated[
+        Path, typer.Argument(help="A new directory, or an earlier backup to extend.")
+    ],
+    config: ConfigOption = None,
+) -> None:
+    """Copy the ledger and the checkpoints. The replica may be running."""
+    from ringvet.replica.recovery.operations import create_backup
+
+    manifest = create_backup(load_config(config), output_directory)
+    print(f"{output_directory} holds {describe_backup(manifest)}.")
+
+
+@app.command("restore")
+def restore_replica(backup_directory: Path, config: ConfigOption = None) -> None:
+    """Verify a backup and copy it into the empty state directory of a stopped replica."""
+    from ringvet.replica.recovery.operations import restore_backup
+
+    manifest = restore_backup(load_config(config), backup_directory)
+    print(f"Restored {describe_backup(manifest)}.\nNext: ringvet replica run")
+
+
+@app.command("replace")
+def replace_replica(config: ConfigOption = None) -> None:
+    """Archive a stopped replica's state, so that it copies everything from its peers."""
+    from ringvet.replica.recovery.operations import discard_replica_state
+
+    archive_directory = discard_replica_state(load_config(config))
+    print(f"Moved the state to {archive_directory}.\nNext: ringvet replica run")
+
+
+@app.command("recover")
+def recover_cluster(yes: YesOption = False, config: ConfigOption = None) -> None:
+    """Continue from the longest ledger among the running replicas, abandoning later entries."""
+    from ringvet.replica.recovery.operations import request_recovery
+
+    replica_config = load_config(config)
+    if not yes:
+        typer.confirm("Abandon the entries that only absent replicas hold?", abort=True)
+    request_recovery(replica_config)
+    print("The replica recovers now if it is running, and otherwise at its next start.")
