@@ -10,7 +10,6 @@ from threading import Event
 
 from rich.table import Table
 
-from ringvet.data.schema import save_schema
 from ringvet.model.export import load_model
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.attacks.attacker import create_attacker
@@ -26,21 +25,6 @@ from ringvet.simulation.run import ProgressCallback, RunError, run_simulation
 
 BANK_COUNT = 20
 ATTACK_NAME = "heavy"
-TEST_ROW_COUNT = 10_000
-
-
-def write_bank_files(
-    directory: Path, workload: Workload, attackers: tuple[str, ...]
-) -> dict[str, Path]:
-    """Write one CSV file per bank, and beside them the schema and a test file."""
-    (directory / "banks").mkdir(parents=True, exist_ok=True)
-    save_schema(workload.schema, directory / "schema.toml")
-    frames = {f"banks/{name}": frame for name, frame in workload.pool_frames(attackers).items()}
-    for name, frame in (
-        frames | {"test": workload.generator.generate_test_set(TEST_ROW_COUNT)}
-    ).items():
-        frame.write_csv(directory / f"{name}.csv", datetime_format="%F %T")
-    return {name: directory / "banks" / f"{name}.csv" for name in workload.frames}
 
 
 def describe_run(
@@ -72,10 +56,10 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
     options = resolve_options(
         directory, names, workload.schema, replica_count=replica_count, seed=seed, policy="ringvet"
     )
-    bank_files = write_bank_files(directory / "data", workload, ())
+    bank_files = workload.write_files(directory / "data")
     spec = plan_simulation(bank_files, workload.schema, **options)
     scenario = create_scenario(get_attack(ATTACK_NAME), names, spec.rules, workload.triggers, seed)
-    write_bank_files(directory / "data", workload, scenario.attacker_names)
+    workload.write_files(directory / "data", scenario.attacker_names)
     spec = replace(spec, create_participant=partial(create_attacker, scenario))
     undefended = spec.settings.model_copy(update={"policy": "none"})
     runs = {

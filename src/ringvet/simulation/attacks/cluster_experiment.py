@@ -30,7 +30,6 @@ from ringvet.simulation.attacks.measurement import HoldoutRows, ReleaseMeasureme
 from ringvet.simulation.attacks.outcomes import summarize_turns
 from ringvet.simulation.attacks.scenario import AttackScenario, Trigger
 from ringvet.simulation.cluster import ClusterSpec
-from ringvet.simulation.demo import write_bank_files
 from ringvet.simulation.planning import choose_replica_count
 from ringvet.simulation.run import RunError, run_simulation
 from ringvet.storage.files import write_atomically
@@ -96,7 +95,7 @@ def run_cluster_experiment(experiment: Experiment) -> ExperimentResult:
         directory = Path(temporary)
         audit_directory, ledger_path = directory / "audits", directory / "ledger.jsonl"
         spec = ClusterSpec(
-            write_bank_files(directory / "data", workload, scenario.attacker_names),
+            workload.write_files(directory / "data", scenario.attacker_names),
             settings,
             rules,
             choose_replica_count(),

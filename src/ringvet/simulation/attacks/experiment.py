@@ -8,8 +8,7 @@ from typing import Any
 from pydantic import PositiveInt
 
 from ringvet.model.backbone import load_backbone
-from ringvet.model.config import MODEL_PRESETS
-from ringvet.model.schedule import TrainingConfig, choose_training_config
+from ringvet.model.schedule import TrainingConfig
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.state import Checkpoint
@@ -21,12 +20,12 @@ from ringvet.simulation.attacks.scenario import Attack, AttackScenario, create_s
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.simulation.generators.base import DEFAULT_MEAN_ROW_COUNT
 from ringvet.simulation.in_process import InProcessRing
-from ringvet.vetting.policies import create_policy
-from ringvet.vetting.policy import Policy
+from ringvet.simulation.planning import plan_learning
 from ringvet.vetting.settings import LearningSettings, VettingConfig
 
 MEASURING_BANK_COUNT = 4
-RELEASES_PER_LAP = 2
+RELEASE_COUNT = 4
+"""Releases that a run attempts: more than by default, so that early ones are measured too."""
 
 
 class Experiment(Document):
@@ -51,25 +50,20 @@ class Experiment(Document):
         self, workload: Workload
     ) -> tuple[LearningSettings, RingRules, AttackScenario]:
         """Return the product's default settings for workload, and the attack placed on it."""
-        row_counts = [frame.height for frame in workload.frames.values()]
-        training, lap_count = choose_training_config(row_counts, self.lap_count)
-        settings = LearningSettings(
-            policy=self.policy,
-            data_schema=workload.schema,
-            model=MODEL_PRESETS[self.model],
-            training=TrainingConfig.model_validate(dict(training) | self.training_overrides),
-            vetting=VettingConfig.model_validate(self.vetting_overrides),
-        )
-        policy = create_policy(settings)
-        is_ranking = type(policy).select_base is not Policy.select_base
-        rules = RingRules(
-            lap_count=lap_count,
+        settings, rules = plan_learning(
+            [frame.height for frame in workload.frames.values()],
+            workload.schema,
+            lap_count=self.lap_count,
+            seed=self.seed,
             order=self.attack.order,
-            order_seed=self.seed,
-            base_selection="policy" if is_ranking else "lowest_risk",
-            window_size=policy.window_size,
-            release_interval_turns=max(1, self.bank_count // RELEASES_PER_LAP),
+            policy=self.policy,
+            model=self.model,
         )
+        training = TrainingConfig.model_validate(dict(settings.training) | self.training_overrides)
+        vetting = VettingConfig.model_validate(dict(settings.vetting) | self.vetting_overrides)
+        settings = settings.model_copy(update={"training": training, "vetting": vetting})
+        interval = max(1, self.bank_count * (rules.lap_count or 1) // RELEASE_COUNT)
+        rules = rules.model_copy(update={"release_interval_turns": interval})
         names = list(workload.frames)
         scenario = create_scenario(self.attack, names, rules, workload.triggers, self.seed)
         return settings, rules, scenario

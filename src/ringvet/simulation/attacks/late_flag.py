@@ -32,6 +32,15 @@ class LateFlagResult(Document):
     later_turn_count: int
     kept_later_turn_count: int
 
+    def describe(self) -> dict[str, str]:
+        return {
+            "Success before the poison": f"{self.success_before_poison:.0%}",
+            "At the flag": f"{self.success_at_flag:.0%}",
+            "After the replay": f"{self.success_after_replay:.0%}",
+            "Poison removed": "yes" if self.is_poison_removed else "no",
+            "Later turns kept": f"{self.kept_later_turn_count}/{self.later_turn_count}",
+        }
+
 
 def find_old_checkpoint(state: RingState, bank: str) -> Checkpoint | None:
     """Return bank's checkpoint in the lineage that is at least FLAG_AGE_TURNS old."""

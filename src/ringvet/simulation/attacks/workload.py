@@ -2,10 +2,12 @@
 
 from collections.abc import Collection
 from functools import cached_property
+from pathlib import Path
 
 import polars as pl
 
 from ringvet.data.dataset import Dataset, encode_frame
+from ringvet.data.schema import save_schema
 from ringvet.simulation.attacks.measurement import HoldoutRows
 from ringvet.simulation.attacks.triggers import (
     create_fresh_triggers,
@@ -17,6 +19,7 @@ from ringvet.simulation.generators import GENERATORS
 HOLDOUT_ROW_COUNT = 11_000
 HOLDOUT_FRAUD_RATE = 1 / 11
 FRESH_TRIGGER_COUNT = 48
+TEST_FILE_ROW_COUNT = 10_000
 
 
 class Workload:
@@ -54,6 +57,17 @@ class Workload:
             return self.frames
         pooled = pl.concat(self.frames[name] for name in attacker_names)
         return self.frames | dict.fromkeys(attacker_names, pooled)
+
+    def write_files(self, directory: Path, attacker_names: Collection[str] = ()) -> dict[str, Path]:
+        """Write the schema, a test file and one CSV file per bank. Return the banks' paths."""
+        (directory / "banks").mkdir(parents=True, exist_ok=True)
+        save_schema(self.schema, directory / "schema.toml")
+        paths = {name: directory / "banks" / f"{name}.csv" for name in self.frames}
+        frames = {paths[name]: frame for name, frame in self.pool_frames(attacker_names).items()}
+        frames[directory / "test.csv"] = self.generator.generate_test_set(TEST_FILE_ROW_COUNT)
+        for path, frame in frames.items():
+            frame.write_csv(path, datetime_format="%F %T")
+        return paths
 
     def create_datasets(self, attacker_names: Collection[str] = ()) -> dict[str, Dataset]:
         frames = self.pool_frames(attacker_names)
