@@ -60,7 +60,7 @@ class LinkEmulator:
         """Return one address for several links, for a target that advertises only one.
 
         markers maps each link's name to a part of the command line of the descendant process whose
-        connections use that link. The empty marker matches any process. Needs process_count=1.
+        connections use that link. Needs Linux and process_count=1.
         """
         host, _, port = target_address.rpartition(":")
         if host not in (LOOPBACK_HOST, "localhost"):
