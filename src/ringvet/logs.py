@@ -10,7 +10,7 @@ from typing import Any
 import structlog
 
 
-def configure_logging(process_name: str) -> None:
+def configure_logging(process_name: str, minimum_level: str = "info") -> None:
     """Send every later log event of this process to standard error, tagged with process_name."""
     structlog.configure(
         processors=[
@@ -21,6 +21,7 @@ def configure_logging(process_name: str) -> None:
             structlog.processors.JSONRenderer(),
         ],
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        wrapper_class=structlog.make_filtering_bound_logger(minimum_level),
     )
 
 

@@ -22,6 +22,7 @@ from ringvet.cli import (
     status,
 )
 from ringvet.errors import RingvetError
+from ringvet.logs import configure_logging
 
 app = typer.Typer(
     help="Train one fraud model across banks that do not trust each other.",
@@ -52,6 +53,7 @@ ledger.app.command("export")(ledger_export.export_ledger)
 
 def main() -> None:
     """Run the command line, printing expected failures without a traceback."""
+    configure_logging("ringvet", minimum_level="error")
     try:
         app()
     except (RingvetError, OSError) as error:

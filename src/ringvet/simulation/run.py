@@ -8,6 +8,8 @@ from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
 from itertools import pairwise
 from pathlib import Path
 
+import torch
+
 from ringvet.bank.serving import export_release
 from ringvet.errors import RingvetError
 from ringvet.protocol.commands import SetLapCount
@@ -125,6 +127,7 @@ def run_simulation(
     disturb: Disturbance | None = None,
 ) -> RunReport:
     """Train until the final release, resuming if directory holds a run. Leaves nothing running."""
+    torch.set_num_threads(1)  # The cores belong to the children.
     with lock_directory(directory) as start_times, LocalCluster(directory, spec) as cluster:
         monitor = RunMonitor(cluster, on_progress)
         try:
