@@ -26,7 +26,7 @@ from ringvet.model.sessions.optimizer import BETAS
 from ringvet.model.sessions.server import MAX_GRADIENT_NORM, SessionSupersededError
 from ringvet.model.weights import create_initial_weights
 
-CONFIG = MODEL_PRESETS["tiny"].model_copy(update={"cut_encoding": "float32"})
+CONFIG = MODEL_PRESETS["tiny"].model_copy(update={"cut_encoding": "float32", "adam_epsilon": 1e-8})
 BASE = create_initial_weights(CONFIG, seed=0)
 LEVEL_COUNTS = (0, 0, 0, 5)
 ROW_COUNT = 64

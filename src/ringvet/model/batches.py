@@ -14,6 +14,9 @@ from ringvet.model.schedule import TurnPlan
 if TYPE_CHECKING:
     from ringvet.data.dataset import Dataset
 
+FRAUD_WEIGHT = 0.5
+"""Many fraud rows at a low weight give a less noisy gradient than few at full weight."""
+
 
 @dataclass(frozen=True)
 class Batch:
@@ -57,5 +60,7 @@ def sample_labelled_rows(
 
 
 def compute_classification_loss(logits: Tensor, labels: Tensor) -> Tensor:
-    """Return the mean binary cross-entropy of logits."""
-    return functional.binary_cross_entropy_with_logits(logits, labels.to(logits))
+    """Return the mean binary cross-entropy of logits, with fraud rows weighted by FRAUD_WEIGHT."""
+    labels = labels.to(logits)
+    weights = 1 + (FRAUD_WEIGHT - 1) * labels
+    return functional.binary_cross_entropy_with_logits(logits, labels, weights)

@@ -1,26 +1,37 @@
 """The architecture that every member of a consortium agrees on."""
 
+import math
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
-from pydantic import PositiveInt, StringConstraints
+from pydantic import PositiveFloat, PositiveInt, StringConstraints
 
+from ringvet.model.feature_layout import FeatureLayout
 from ringvet.protocol.document import Document
 
 CutEncoding = Literal["float32", "bfloat16", "int8"]
 DeltaBitCount = Literal[2, 4, 8]
 ImportPath = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][\w.]*:[A-Za-z_]\w*$")]
 
+MAX_EXPANDED_INPUT_WIDTH = 512
+MAX_INPUT_WIDTH = 768
+
 
 class ModelConfig(Document):
     """Layer sizes and number formats. The defaults are the small preset."""
 
-    input_width: PositiveInt = 64
+    input_width: PositiveInt = 224
     """Values per row that the head sends to the backbone."""
     output_width: PositiveInt = 16
     """Values per row that the backbone sends to the tail."""
-    width: PositiveInt = 128
-    hidden_width: PositiveInt = 256
-    block_count: PositiveInt = 3
+    width: PositiveInt = 64
+    hidden_width: PositiveInt = 128
+    block_count: PositiveInt = 2
+    learning_rate_scale: PositiveFloat = 1.0
+    """Multiplies the plan's backbone learning rate. Wider backbones need a lower one."""
+    adam_epsilon: PositiveFloat = 0.1
+    """Gradients below this size are not normalised, so a large value gives SGD with momentum.
+    Weights that a bank's rows hardly use then hardly move (journal/forgetting.md)."""
     mixed_precision: bool = False
     """Run the backbone in bfloat16 on devices with native support, in float32 on others."""
     cut_encoding: CutEncoding = "float32"
@@ -35,10 +46,31 @@ MODEL_PRESETS: dict[str, ModelConfig] = {
     "tiny": ModelConfig(input_width=32, output_width=8, width=32, hidden_width=64, block_count=1),
     "small": ModelConfig(),
     "full": ModelConfig(
+        input_width=64,
         width=1024,
         hidden_width=4192,
         block_count=7,
+        learning_rate_scale=0.004,
+        adam_epsilon=1e-4,
         mixed_precision=True,
         cut_encoding="bfloat16",
     ),
 }
+
+
+def choose_model_config(preset: str, level_counts: Sequence[int]) -> ModelConfig:
+    """Return a preset. The small one gets a cut that is wide enough for level_counts.
+
+    The head cannot learn which features to drop, so a narrow cut loses information for good.
+    """
+    if preset != "small":
+        return MODEL_PRESETS[preset]
+    layout = FeatureLayout.choose(level_counts, MAX_EXPANDED_INPUT_WIDTH)
+    input_width = min(MAX_INPUT_WIDTH, 32 * math.ceil(layout.feature_count / 32))
+    return MODEL_PRESETS[preset].model_copy(update={"input_width": input_width})
+
+
+def find_preset_name(config: ModelConfig, level_counts: Sequence[int]) -> str:
+    """Return the preset from which choose_model_config derives config, or "custom"."""
+    names = (name for name in MODEL_PRESETS if choose_model_config(name, level_counts) == config)
+    return next(names, "custom")

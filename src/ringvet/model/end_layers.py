@@ -1,5 +1,7 @@
 """A bank's private head and tail."""
 
+import itertools
+import math
 from collections.abc import Callable, Sequence
 
 import safetensors.torch
@@ -11,6 +13,10 @@ from torch import Tensor, nn
 from ringvet.errors import RingvetError
 from ringvet.model.config import ModelConfig
 from ringvet.model.factory import load_factory, seed_initialization
+from ringvet.model.feature_layout import FeatureLayout
+
+RAMP_LIMIT = 2.0
+"""The ramps of a numeric column divide [-RAMP_LIMIT, RAMP_LIMIT] into equal intervals."""
 
 
 class InvalidEndLayersError(RingvetError):
@@ -27,19 +33,30 @@ class EndLayers(nn.Module):
         self._categorical_columns = counts.nonzero().flatten()
         counts = counts[self._categorical_columns]
         self._level_offsets = counts.cumsum(0) - counts
-        self._level_count = int(counts.sum())
-        self.feature_count = 2 * len(self._numeric_columns) + self._level_count
+        self._layout = FeatureLayout.choose(level_counts, config.input_width)
+        self._knots = torch.linspace(-RAMP_LIMIT, RAMP_LIMIT, self._layout.ramp_count + 1).tolist()
+        self.feature_count = self._layout.feature_count
         factory = load_factory(config)
         with seed_initialization(int.from_bytes(blake3(seed).digest(8))):
             self.head = factory.create_head(self.feature_count)
             self.tail = factory.create_tail()
 
     def expand_rows(self, rows: Tensor) -> Tensor:
-        """Return the head's input: numeric values, their missing flags, and one-hot levels."""
+        """Return the head's input: numeric values, one-hot levels, ramps and missing flags.
+
+        A ramp rises by 1 between two knots and is flat elsewhere, so thresholds are easy to
+        learn. The features are scaled to a mean square of about 1.
+        """
         numeric = rows.index_select(1, self._numeric_columns)
+        values = numeric.nan_to_num()
         levels = rows.index_select(1, self._categorical_columns).long() + self._level_offsets
-        one_hot = rows.new_zeros(len(rows), self._level_count).scatter_(1, levels, 1.0)
-        return torch.cat([numeric.nan_to_num(), numeric.isnan(), one_hot], 1)
+        one_hot = rows.new_zeros(len(rows), self._layout.level_count).scatter_(1, levels, 1.0)
+        ramps = [
+            (values.clamp(start, end) - min(max(0, start), end)) / (end - start)
+            for start, end in itertools.pairwise(self._knots)
+        ]
+        features = torch.cat([values, one_hot, *ramps, numeric.isnan()], 1)
+        return features * math.sqrt(self.feature_count / rows.shape[1])
 
     def forward(self, backbone: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
         """Return one fraud logit per row."""

@@ -1,26 +1,50 @@
-"""The built-in head, backbone and tail."""
+"""The built-in head, backbone and tail. journal/forgetting.md compares the alternatives."""
 
+import math
+
+import torch
 from torch import Tensor, nn
 
 from ringvet.model.config import ModelConfig
-from ringvet.model.linear import Linear
+from ringvet.model.linear import Linear, apply_linear
+
+ACTIVATION_NORM = 14.0
+"""Approximate norm of a row at the cut, fixed so that one learning rate suits every schema."""
+DETECTORS_PER_OUTPUT = 4
+DETECTOR_GAIN = 2.0
+DETECTOR_OFFSET = 8.0
+"""Detectors start far below the decision threshold, so each fraud pattern raises only a few."""
 
 
-def create_normalization(width: int) -> nn.Module:
-    # No gain: the next linear layer subsumes it, and float16 resolves values near 1 poorly.
-    return nn.LayerNorm(width, elementwise_affine=False)
+class MixingHead(nn.Module):
+    """Trainable per-feature gains, followed by a secret rotation.
+
+    The rotation is not trained: banks would train it in different directions, and the backbone
+    would then learn a different function for each of them.
+    """
+
+    rotation: Tensor
+
+    def __init__(self, feature_count: int, width: int) -> None:
+        super().__init__()
+        self.log_gains = nn.Parameter(0.01 * torch.randn(feature_count))
+        # The first features get orthogonal directions, and any beyond width get random ones.
+        directions = nn.functional.normalize(torch.randn(feature_count, width))
+        nn.init.orthogonal_(directions[:width])
+        scale = ACTIVATION_NORM / math.sqrt(feature_count)
+        self.register_buffer("rotation", (scale * directions.T).contiguous())
+
+    def forward(self, features: Tensor) -> Tensor:
+        return apply_linear(features * self.log_gains.exp(), self.rotation)
 
 
 class ResidualBlock(nn.Module):
-    """A pre-normalised two-layer perceptron with a skip connection."""
+    """A two-layer perceptron with a skip connection."""
 
     def __init__(self, width: int, hidden_width: int) -> None:
         super().__init__()
         self.layers = nn.Sequential(
-            create_normalization(width),
-            Linear(width, hidden_width),
-            nn.GELU(),
-            Linear(hidden_width, width),
+            Linear(width, hidden_width), nn.ReLU(), Linear(hidden_width, width)
         )
 
     def forward(self, inputs: Tensor) -> Tensor:
@@ -28,23 +52,50 @@ class ResidualBlock(nn.Module):
         return inputs + residual
 
 
+class DetectorLayer(nn.Module):
+    """Linear detectors, pooled in groups by log-sum-exp.
+
+    The pooling sends a row's gradient to the detectors that respond to it. A bank therefore
+    leaves alone the detectors of fraud patterns that its own rows lack.
+    """
+
+    def __init__(self, width: int, output_width: int) -> None:
+        super().__init__()
+        self.detectors = Linear(width, DETECTORS_PER_OUTPUT * output_width)
+        self.detectors.weight.data.mul_(DETECTOR_GAIN)
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        logits: Tensor = self.detectors(inputs) * DETECTOR_GAIN
+        return logits.unflatten(-1, (DETECTORS_PER_OUTPUT, -1)).logsumexp(-2) - DETECTOR_OFFSET
+
+
+class PoolingTail(nn.Module):
+    """Averages the odds of the backbone's outputs, each with a trainable prior."""
+
+    def __init__(self, width: int) -> None:
+        super().__init__()
+        self.log_priors = nn.Parameter(0.1 * torch.randn(width))
+
+    def forward(self, outputs: Tensor) -> Tensor:
+        return (outputs + self.log_priors).logsumexp(-1, keepdim=True) - math.log(outputs.shape[-1])
+
+
 def create_head(config: ModelConfig, feature_count: int) -> nn.Module:
     """Return a module from feature_count values per row to config.input_width."""
-    head = Linear(feature_count, config.input_width)
-    nn.init.orthogonal_(head.weight)
-    return head
+    return MixingHead(feature_count, config.input_width)
 
 
 def create_backbone(config: ModelConfig) -> nn.Module:
     """Return a module from config.input_width values per row to config.output_width."""
+    input_layer = Linear(config.input_width, config.width)
+    input_layer.weight.data.mul_(math.sqrt(config.input_width) / ACTIVATION_NORM)
     return nn.Sequential(
-        Linear(config.input_width, config.width),
+        input_layer,
         *(ResidualBlock(config.width, config.hidden_width) for _ in range(config.block_count)),
-        create_normalization(config.width),
-        Linear(config.width, config.output_width),
+        DetectorLayer(config.width, config.output_width),
     )
 
 
 def create_tail(config: ModelConfig) -> nn.Module:
     """Return a module from config.output_width values per row to one fraud logit."""
-    return Linear(config.output_width, 1)
+    return PoolingTail(config.output_width)

@@ -1,7 +1,6 @@
 """The training schedule: how much one turn trains, and how much of its update is kept."""
 
 import math
-import statistics
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -11,10 +10,18 @@ from ringvet.protocol.document import Document
 
 Fraction = Annotated[float, Field(gt=0, le=1)]
 
-DEFAULT_TURN_COUNT = 80
-"""Turns that a run gets, rounded up to whole laps, when the user sets no lap count."""
-MIN_RUN_STEP_COUNT = 4096
-"""Optimizer steps that a run needs. A run of few turns gets longer turns to reach it."""
+PASS_COUNT = 6
+"""Passes over the consortium's rows that a run aims for. More passes overfit small data sets."""
+RUN_STEP_COUNTS = (1024, 10_240)
+"""The range of optimizer steps in a run, unless a large ring needs more."""
+DEFAULT_TURN_COUNTS = (48, 160)
+"""The range of turns in a run without a lap count. Vetting needs the lower limit to calibrate."""
+TURN_STEP_COUNT = 64
+"""Steps in a turn if the run has enough turns. Many short turns beat a few long ones."""
+MIN_TURN_STEP_COUNT = 16
+BATCH_ROW_COUNTS = (128, 4096)
+SIMULATION_ROW_BUDGET = 8_000_000
+"""Rows that the small model trains on in about two minutes of one core."""
 
 
 class TrainingConfig(Document):
@@ -23,17 +30,17 @@ class TrainingConfig(Document):
     min_step_count: PositiveInt = 64
     max_step_count: PositiveInt = 64
     """A turn makes one pass over the bank's rows, limited to this range of steps."""
-    batch_row_count: Annotated[int, Field(ge=2)] = 256
-    fraud_fraction: Annotated[float, Field(gt=0, lt=1)] = 0.125
+    batch_row_count: Annotated[int, Field(ge=2)] = 128
+    fraud_fraction: Annotated[float, Field(gt=0, lt=1)] = 0.25
     """Fraction of each batch that is drawn from the bank's fraud rows."""
-    backbone_learning_rate: PositiveFloat = 5e-4
-    end_layer_learning_rate: NonNegativeFloat = 1e-4
-    damping: Fraction = 0.3
+    backbone_learning_rate: PositiveFloat = 0.04
+    end_layer_learning_rate: NonNegativeFloat = 2e-4
+    damping: Fraction = 1.0
     """Fraction of a turn's update that is kept once the first turns are over."""
     damping_decay_turns: PositiveInt = 8
     """Damping starts at 1 and is 1/2 after this many turns."""
-    averaging_turn_count: PositiveInt = 16
-    """Checkpoints whose mean is released."""
+    averaging_turn_count: PositiveInt = 240
+    """The most checkpoints whose mean is released."""
     pipeline_depth: PositiveInt = 1
     """Optimizer steps that share one round trip; forward passes miss depth - 1 updates. Off
     because stale gradients cost more quality than a larger batch does; turn it to 2 when the
@@ -80,19 +87,33 @@ class TurnPlan(Document):
 
 
 def choose_training_config(
-    row_counts: Sequence[int], lap_count: int | None
+    row_counts: Sequence[int], lap_count: int | None, row_budget: int | None = SIMULATION_ROW_BUDGET
 ) -> tuple[TrainingConfig, int]:
-    """Return a config and a lap count that suit banks with these row counts."""
-    bank_count = len(row_counts)
+    """Return a config and a lap count that suit banks with these row counts.
+
+    row_budget limits the rows in the whole run. With None, a turn can be one pass over a bank.
+    """
+    bank_count, min_batch_row_count = len(row_counts), BATCH_ROW_COUNTS[0]
+    supported_step_count = max(
+        RUN_STEP_COUNTS[0], PASS_COUNT * sum(row_counts) // min_batch_row_count
+    )
+    run_step_count = min(supported_step_count, RUN_STEP_COUNTS[1])
     if lap_count is None:
-        lap_count = max(2, math.ceil(DEFAULT_TURN_COUNT / bank_count))
+        turn_count = _clamp(run_step_count // TURN_STEP_COUNT, *DEFAULT_TURN_COUNTS)
+        lap_count = max(2, math.ceil(turn_count / bank_count))
     turn_count = bank_count * lap_count
-    step_count = max(64, MIN_RUN_STEP_COUNT // turn_count)
+    step_count = max(
+        run_step_count // turn_count,
+        _clamp(supported_step_count // turn_count, MIN_TURN_STEP_COUNT, TURN_STEP_COUNT),
+    )
+    turn_row_count = sum(row_counts) // bank_count
+    if row_budget is not None:
+        turn_row_count = min(turn_row_count, row_budget // turn_count)
+    batch_row_count = _clamp(turn_row_count // step_count // 64 * 64, *BATCH_ROW_COUNTS)
     config = TrainingConfig(
         min_step_count=step_count,
-        max_step_count=step_count,
-        batch_row_count=256 if statistics.median(row_counts) < 200_000 else 512,
-        averaging_turn_count=min(bank_count, 32),
+        max_step_count=max(step_count, math.ceil(turn_row_count / batch_row_count)),
+        batch_row_count=batch_row_count,
     )
     return config, lap_count
 
@@ -125,3 +146,7 @@ def plan_turn(
 def get_averaging_turn_count(config: TrainingConfig, lineage_length: int) -> int:
     """Return how many of the newest checkpoints a release averages: at most half the lineage."""
     return max(1, min(config.averaging_turn_count, (lineage_length + 1) // 2))
+
+
+def _clamp(value: int, minimum: int, maximum: int) -> int:
+    return max(minimum, min(value, maximum))

@@ -17,9 +17,10 @@ class Adam:
     It also does not import torch._dynamo, which costs every process a second and 100 MB.
     """
 
-    def __init__(self, parameters: Iterable[Tensor]) -> None:
+    def __init__(self, parameters: Iterable[Tensor], epsilon: float = 1e-8) -> None:
         self._parameters = [parameter.data for parameter in parameters]
         self._betas = BETAS
+        self._epsilon = epsilon
         self._means = [torch.zeros_like(parameter) for parameter in self._parameters]
         self._variances = [torch.zeros_like(parameter) for parameter in self._parameters]
         self._step_counts = [parameter.new_zeros(()) for parameter in self._parameters]
@@ -48,6 +49,6 @@ class Adam:
             beta2=self._betas[1],
             lr=learning_rate,
             weight_decay=0.0,
-            eps=1e-8,
+            eps=self._epsilon,
             maximize=False,
         )

@@ -39,7 +39,7 @@ class BackboneTrainer:
         working_weights = self.master_weights.to(choose_compute_dtype(config, self.device))
         self.backbone = Backbone(config, working_weights, requires_grad=True)
         self._parameters = list(self.backbone.parameters())
-        self._optimizer = Adam([self.master_weights])
+        self._optimizer = Adam([self.master_weights], config.adam_epsilon)
         self._gradient = torch.zeros_like(self.master_weights)
         self._accumulated_count = 0
         sizes = [parameter.numel() for parameter in self._parameters]
@@ -78,6 +78,7 @@ class BackboneTrainer:
         if not math.isfinite(norm):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
         divisor = norm.div_(MAX_GRADIENT_NORM).clamp_(min=self._accumulated_count)
+        learning_rate *= self.config.learning_rate_scale
         self._optimizer.apply_gradients([self._gradient], learning_rate, divisor)
         self.backbone.vector.copy_(self.master_weights)
         self._accumulated_count = 0

@@ -1,0 +1,31 @@
+"""How many features the head receives for a schema. Importable without torch."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+RAMP_COUNTS = (4, 2, 0)
+"""The choices of piecewise-linear features per numeric column, best first."""
+
+
+@dataclass(frozen=True)
+class FeatureLayout:
+    """Each numeric column yields its value, ramp_count ramps and a missing flag."""
+
+    numeric_column_count: int
+    level_count: int
+    ramp_count: int
+
+    @classmethod
+    def choose(cls, level_counts: Sequence[int], width: int) -> "FeatureLayout":
+        """Return the layout with the most ramps whose features fit into width values."""
+        layouts = [cls(level_counts.count(0), sum(level_counts), count) for count in RAMP_COUNTS]
+        return next((item for item in layouts if item.dense_feature_count <= width), layouts[-1])
+
+    @property
+    def dense_feature_count(self) -> int:
+        """All features except the missing flags, which are zero in most rows."""
+        return self.numeric_column_count * (1 + self.ramp_count) + self.level_count
+
+    @property
+    def feature_count(self) -> int:
+        return self.dense_feature_count + self.numeric_column_count
