@@ -23,7 +23,7 @@ from ringvet.replica.coordinator import Coordinator
 from ringvet.replica.history import EvidenceLog
 from ringvet.replica.log import RingLog
 from ringvet.replica.receipts import ReceiptWriter
-from ringvet.replica.recovery import GuardedLedger
+from ringvet.replica.recovery import ReplicaLedger
 from ringvet.replica.sessions import SessionRegistry
 from ringvet.replica.store import CheckpointStore
 from ringvet.replica.term import Term
@@ -78,7 +78,7 @@ class Replica:
         if entry.signer != self.name:
             self.peers.prefer_replica(entry.signer)
 
-    def get_status(self, ledger: GuardedLedger) -> ReplicaStatus:
+    def get_status(self, ledger: ReplicaLedger) -> ReplicaStatus:
         if reason := ledger.get_wait_reason():
             activity = Activity(awaiting=reason)
         elif self.coordinator:
@@ -97,11 +97,11 @@ class Replica:
             activity=activity,
         )
 
-    async def run(self, ledger: GuardedLedger) -> None:
+    async def run(self, ledger: ReplicaLedger) -> None:
         async with self.peers:
             await run_until_first_completes(self.log.follow(ledger), self._take_part(ledger))
 
-    async def _take_part(self, ledger: GuardedLedger) -> None:
+    async def _take_part(self, ledger: ReplicaLedger) -> None:
         await self._catch_up(ledger)
         await self.store.repair_missing_objects()
         self.is_ready = True
@@ -116,7 +116,7 @@ class Replica:
             self.store.scrub_continuously(),
         )
 
-    async def _catch_up(self, ledger: GuardedLedger) -> None:
+    async def _catch_up(self, ledger: ReplicaLedger) -> None:
         while True:
             try:
                 return await self.log.catch_up(ledger)
@@ -132,7 +132,7 @@ class Replica:
             except InvalidRecordError as error:
                 raise RequestRefusedError(str(error)) from error
 
-    async def _campaign(self, ledger: GuardedLedger) -> None:
+    async def _campaign(self, ledger: ReplicaLedger) -> None:
         while True:
             await self.log.changes.wait_until(self._has_current_key)
             leadership = await ledger.acquire_leadership()
@@ -154,7 +154,7 @@ class Replica:
     def _has_current_key(self) -> bool:
         return not self.log.length or self.log.state.is_member(self.credentials.identity)
 
-    async def _lead(self, ledger: GuardedLedger, term: Term) -> None:
+    async def _lead(self, ledger: ReplicaLedger, term: Term) -> None:
         await self._catch_up(ledger)
         if not self.log.length:
             charter = self.log.charter

@@ -19,7 +19,7 @@ from ringvet.protocol.statements import Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.coordinator import Coordinator
 from ringvet.replica.node import Replica
-from ringvet.replica.recovery import GuardedLedger, open_ledger
+from ringvet.replica.recovery import ReplicaLedger, open_ledger
 from ringvet.replica.sessions import BankSession
 from ringvet.replica.store import STORAGE_ERRORS
 from ringvet.storage.files import Buffer
@@ -41,7 +41,7 @@ class RingService:
 
     # ruff: noqa: N802  (gRPC fixes the method names)
 
-    def __init__(self, replica: Replica, ledger: GuardedLedger) -> None:
+    def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
         self._replica, self._ledger, self._log = replica, ledger, replica.log
 
     @asynccontextmanager
@@ -74,20 +74,26 @@ class RingService:
             if not isinstance(request := await context.read(), messages.FollowRequest):
                 return
             data = request.hello.witnessed_entry
-            self._ledger.record_witness(
+            report_expired = self._ledger.record_witness(
                 identity.name, LedgerEntry.from_bytes(data) if data else None
             )
-            if not isinstance(request := await context.read(), messages.FollowRequest):
-                return
-            session = self._replica.sessions.open_session(identity.name, request.ready_row_count)
-            try:
-                await run_until_first_completes(
-                    self._read_heartbeats(context, identity, session),
-                    self._write_events(context, session),
-                    session.closed.wait(),
-                )
-            finally:
-                self._replica.sessions.close_session(session)
+            # Ending the stream makes the bank reconnect, and so report its newest entry again.
+            await run_until_first_completes(
+                self._run_session(context, identity), report_expired.wait()
+            )
+
+    async def _run_session(self, context: Context, identity: Identity) -> None:
+        if not isinstance(request := await context.read(), messages.FollowRequest):
+            return
+        session = self._replica.sessions.open_session(identity.name, request.ready_row_count)
+        try:
+            await run_until_first_completes(
+                self._read_heartbeats(context, identity, session),
+                self._write_events(context, session),
+                session.closed.wait(),
+            )
+        finally:
+            self._replica.sessions.close_session(session)
 
     async def _read_heartbeats(
         self, context: Context, identity: Identity, session: BankSession

@@ -18,6 +18,8 @@ from ringvet.storage.etcd_client import Term
 from ringvet.storage.etcd_wal import LogPosition
 
 MAX_LISTED_NAME_COUNT = 5
+FOUNDING_TERM = 1
+"""The Raft term of the entries that every member writes by itself, before any election."""
 RECOVERY_HINT = "`ringvet replica recover`"
 
 
@@ -46,7 +48,7 @@ class Start(Enum):
     RESUME = auto()
     """Start with whatever the disk holds."""
     BOOTSTRAP = auto()
-    """No member has a log: found a new etcd cluster."""
+    """No member has seen an election: found a new etcd cluster."""
 
 
 def format_names(names: Sequence[str]) -> str:
@@ -129,7 +131,7 @@ def decide_start(
     if reason := find_missing_proof(present, replica_names, witnesses):
         return reason
     best = max(position[:2] for position in positions.values())
-    if best == (0, 0):
+    if best[0] <= FOUNDING_TERM:
         return Start.BOOTSTRAP
     # Fewer than a quorum of the members behind may run, so every election includes a best log.
     behind = sorted(

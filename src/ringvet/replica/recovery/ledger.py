@@ -43,9 +43,13 @@ class ReplicaLedger(ABC):
         """Return what is awaited and from whom, or None if this replica is up to date."""
         return self._wait_reason
 
-    def record_witness(self, bank: str, entry: LedgerEntry | None) -> None:
-        """Record the newest entry that an authenticated bank has seen."""
+    def record_witness(self, bank: str, entry: LedgerEntry | None) -> asyncio.Event:
+        """Record the newest entry that an authenticated bank has seen.
+
+        The returned event is set when the bank must report again.
+        """
         self._witnesses.record(bank, entry, self._list_replica_keys())
+        return self._witnesses.reports_expired
 
     async def get_length(self) -> int:
         if self._wait_reason:

@@ -1,5 +1,6 @@
 """The newest ledger entry that each bank has seen, which exposes a replica's old disk."""
 
+import asyncio
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -43,12 +44,15 @@ class Witnesses:
         self._grace_seconds = grace_seconds
         self._unconfirmed: dict[str, Sighting] = {}
         self._reporters: set[str] = set()
+        self.reports_expired = asyncio.Event()
         self._start_time = time.monotonic()
         self._majority_time: float | None = None
 
     def restart_count(self) -> None:
         """Require new reports, because entries may have committed since the earlier ones."""
         self._reporters.clear()
+        self.reports_expired.set()
+        self.reports_expired = asyncio.Event()
         self._start_time, self._majority_time = time.monotonic(), None
 
     def record(self, bank: str, entry: LedgerEntry | None, peer_keys: Iterable[str]) -> None:
