@@ -5,18 +5,43 @@ import multiprocessing
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
+from typing import NamedTuple, TypeVar
 
 import torch
 
+from ringvet.bench.defence_exclusive import EXCLUSIVE_PATTERN, run_exclusive_pattern
 from ringvet.errors import RingvetError
+from ringvet.logs import configure_logging
 from ringvet.protocol.document import Document, compute_digest
 from ringvet.simulation.attacks.catalog import NO_ATTACK, get_attack
-from ringvet.simulation.attacks.experiment import Experiment, ExperimentResult
+from ringvet.simulation.attacks.cluster_experiment import run_cluster_experiment
+from ringvet.simulation.attacks.experiment import Experiment, run_experiment
+from ringvet.simulation.attacks.late_flag import LATE_FLAG_ATTACK, run_late_flag
 from ringvet.storage.files import write_atomically
 
-Runner = Callable[[Experiment], ExperimentResult]
+ResultT = TypeVar("ResultT", bound=Document)
 
-RESULT_PATTERN = "*.result.json"
+RUNNERS: dict[str, Callable[[Experiment], Document]] = {
+    "in_process": run_experiment,
+    "cluster": run_cluster_experiment,
+    LATE_FLAG_ATTACK.name: run_late_flag,
+    EXCLUSIVE_PATTERN.name: run_exclusive_pattern,
+}
+SPECIAL_CASES = {attack.name: attack for attack in (LATE_FLAG_ATTACK, EXCLUSIVE_PATTERN)}
+"""Cases that are named like attacks, but have their own measurements and run in process."""
+
+
+class Job(NamedTuple):
+    kind: str
+    """A key of RUNNERS."""
+    experiment: Experiment
+
+    @property
+    def file_name(self) -> str:
+        """Changes with every parameter, so that the result of another job is never resumed."""
+        item, digest = self.experiment, compute_digest(self.experiment.to_bytes())[:8]
+        fields = (item.attack.name, item.policy, item.generator, item.bank_count, item.seed, digest)
+        return f"{'-'.join(map(str, fields))}.{self.kind}.json"
 
 
 class DefenceMatrix(Document):
@@ -29,20 +54,27 @@ class DefenceMatrix(Document):
     seeds: tuple[int, ...]
     lap_count: int | None = None
     model: str = "small"
+    use_cluster: bool = False
 
-    def list_experiments(self) -> list[Experiment]:
-        """Return the experiments, largest rings first so that workers finish together."""
-        attacks = dict.fromkeys([NO_ATTACK, *map(get_attack, self.attacks)])
+    def list_jobs(self) -> list[Job]:
+        """Return the jobs, largest rings first so that workers finish together."""
+        attacks = [SPECIAL_CASES.get(name) or get_attack(name) for name in self.attacks]
+        if set(self.attacks) - set(SPECIAL_CASES) and NO_ATTACK not in attacks:
+            attacks.insert(0, NO_ATTACK)
+        kind = "cluster" if self.use_cluster else "in_process"
         bank_counts = sorted(self.bank_counts, reverse=True)
         return [
-            Experiment(
-                attack=attack,
-                policy=policy,
-                generator=generator,
-                bank_count=bank_count,
-                seed=seed,
-                lap_count=self.lap_count,
-                model=self.model,
+            Job(
+                attack.name if attack.name in SPECIAL_CASES else kind,
+                Experiment(
+                    attack=attack,
+                    policy=policy,
+                    generator=generator,
+                    bank_count=bank_count,
+                    seed=seed,
+                    lap_count=self.lap_count,
+                    model=self.model,
+                ),
             )
             for bank_count, policy, attack, generator, seed in itertools.product(
                 bank_counts, self.policies, attacks, self.generators, self.seeds
@@ -50,49 +82,41 @@ class DefenceMatrix(Document):
         ]
 
 
-def select_shard(experiments: Sequence[Experiment], shard: str) -> list[Experiment]:
-    """Return the share of experiments that shard, written INDEX/COUNT from 0, stands for."""
+def select_shard(jobs: Sequence[Job], shard: str) -> list[Job]:
+    """Return the share of jobs that shard, written INDEX/COUNT from 0, stands for."""
     index, _, count = shard.partition("/")
     if not (index.isdecimal() and count.isdecimal() and int(index) < int(count)):
         raise RingvetError(f'shard "{shard}" is not INDEX/COUNT with INDEX < COUNT, such as 0/4.')
-    return list(experiments[int(index) :: int(count)])
+    return list(jobs[int(index) :: int(count)])
 
 
-def get_result_path(directory: Path, experiment: Experiment) -> Path:
-    """Return a path that changes with every parameter, so that no stale result is resumed."""
-    fields = (
-        experiment.attack.name,
-        experiment.policy,
-        experiment.generator,
-        experiment.bank_count,
-        experiment.seed,
-        compute_digest(experiment.to_bytes())[:8],
-    )
-    return directory / RESULT_PATTERN.replace("*", "-".join(map(str, fields)))
+def run_jobs(jobs: Sequence[Job], directory: Path, worker_count: int) -> Iterator[Path]:
+    """Run the jobs that have no result in directory, and yield each result's path.
 
-
-def run_experiments(
-    experiments: Sequence[Experiment], runner: Runner, directory: Path, worker_count: int
-) -> Iterator[ExperimentResult]:
-    """Run the experiments that have no result in directory, and yield each as it finishes."""
+    A job that fails does not stop the others. Its error is raised after they finish.
+    """
     directory.mkdir(parents=True, exist_ok=True)
-    pending = [item for item in experiments if not get_result_path(directory, item).exists()]
+    pending = [job for job in jobs if not (directory / job.file_name).exists()]
     context = multiprocessing.get_context("spawn")
-    with ProcessPoolExecutor(worker_count, context, torch.set_num_threads, (1,)) as pool:
-        futures = [pool.submit(run_and_save, runner, item, directory) for item in pending]
-        for future in as_completed(futures):
-            yield future.result()
+    with ProcessPoolExecutor(worker_count, context, initialize_worker) as pool:
+        futures = [pool.submit(run_job, job, directory) for job in pending]
+        yield from (item.result() for item in as_completed(futures) if not item.exception())
+    for future in futures:
+        future.result()
 
 
-def run_and_save(runner: Runner, experiment: Experiment, directory: Path) -> ExperimentResult:
-    result = runner(experiment)
-    write_atomically(get_result_path(directory, experiment), result.to_bytes())
-    return result
+def initialize_worker() -> None:
+    torch.set_num_threads(1)
+    configure_logging("bench")
 
 
-def load_results(directory: Path) -> list[ExperimentResult]:
+def run_job(job: Job, directory: Path) -> Path:
+    path = directory / job.file_name
+    write_atomically(path, RUNNERS[job.kind](job.experiment).to_bytes())
+    return path
+
+
+def load_results(directory: Path, kind: str, result_type: type[ResultT]) -> list[ResultT]:
     """Return the results under directory, at any depth, so that shards can be copied into it."""
-    paths = sorted(directory.rglob(RESULT_PATTERN))
-    if not paths:
-        raise RingvetError(f"{directory} holds no results. Run `ringvet bench defence` first.")
-    return [ExperimentResult.model_validate_json(path.read_bytes()) for path in paths]
+    paths = sorted(directory.rglob(f"*.{kind}.json"))
+    return [result_type.model_validate_json(path.read_bytes()) for path in paths]

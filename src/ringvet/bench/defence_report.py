@@ -1,13 +1,24 @@
 """The Markdown tables and the plot of the defence benchmark."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from ringvet.bench.defence_summary import EFFECTIVE_ATTACK_POINTS, Cell, CellSummary
+from ringvet.bench.defence import load_results
+from ringvet.bench.defence_exclusive import EXCLUSIVE_PATTERN, ExclusivePatternResult
+from ringvet.bench.defence_summary import (
+    EFFECTIVE_ATTACK_POINTS,
+    Cell,
+    CellSummary,
+    summarize_results,
+)
 from ringvet.errors import RingvetError
 from ringvet.simulation.attacks.catalog import ATTACKS
+from ringvet.simulation.attacks.experiment import ExperimentResult
+from ringvet.simulation.attacks.late_flag import LATE_FLAG_ATTACK, LateFlagResult
 
 Summaries = Mapping[Cell, CellSummary]
+CaseResult = LateFlagResult | ExclusivePatternResult
 
 POLICY_STYLES = {
     "none": ("#888888", "x"),
@@ -27,8 +38,12 @@ def format_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
     return "\n".join(f"| {' | '.join(line)} |" for line in lines)
 
 
+def get_ring(cell: Cell) -> tuple[int, str]:
+    return cell.bank_count, cell.generator
+
+
 def list_rings(summaries: Summaries) -> list[tuple[int, str]]:
-    return sorted({(cell.bank_count, cell.generator) for cell in summaries})
+    return sorted(set(map(get_ring, summaries)))
 
 
 def list_attacks(summaries: Summaries) -> list[str]:
@@ -69,19 +84,50 @@ def format_row(summaries: Summaries, cell: Cell) -> list[str]:
     ]
 
 
-def format_report(summaries: Summaries) -> str:
-    """Return one table for each ring. docs/defence-results.md explains the columns."""
+def format_attack_tables(summaries: Summaries, title_suffix: str) -> Iterator[str]:
+    """Yield one table for each ring. docs/defence-results.md explains the columns."""
     header = ["Attack", "none", "zorro", "safesplit", "ringvet", "Worst seed"]
     header += ["Turns / rows kept", "Blocked", "PR-AUC", "Incidents"]
-    sections = []
-    for bank_count, generator in list_rings(summaries):
+    for ring in list_rings(summaries):
+        bank_count, generator = ring
+        in_ring = {cell: item for cell, item in summaries.items() if get_ring(cell) == ring}
         rows = [
-            format_row(summaries, Cell(attack, "ringvet", generator, bank_count))
-            for attack in list_attacks(summaries)
+            format_row(in_ring, Cell(attack, "ringvet", generator, bank_count))
+            for attack in list_attacks(in_ring)
         ]
-        rows = [row for row in rows if set(row[1:]) != {"-"}]
-        sections.append(f"### {bank_count} banks, {generator}\n\n{format_table(header, rows)}\n")
-    return "\n".join(sections)
+        yield f"### {bank_count} banks, {generator}{title_suffix}\n\n{format_table(header, rows)}"
+
+
+def format_case_table(title: str, results: Sequence[CaseResult]) -> Iterator[str]:
+    """Yield a table with one row for each ring, whose cells list the seeds."""
+    runs = defaultdict(list)
+    for result in results:
+        item = result.experiment
+        runs[f"{item.bank_count} banks, {item.generator}, {item.policy}"].append(result.describe())
+    if runs:
+        columns = list(results[0].describe())
+        rows = [
+            [ring, *(", ".join(seed[column] for seed in seeds) for column in columns)]
+            for ring, seeds in runs.items()
+        ]
+        yield f"### {title}\n\n{format_table(['Ring', *columns], rows)}"
+
+
+def load_summaries(directory: Path, kind: str) -> Summaries:
+    return summarize_results(load_results(directory, kind, ExperimentResult))
+
+
+def format_report(directory: Path) -> str:
+    """Return the tables of every result under directory."""
+    late_flags = load_results(directory, LATE_FLAG_ATTACK.name, LateFlagResult)
+    exclusive_patterns = load_results(directory, EXCLUSIVE_PATTERN.name, ExclusivePatternResult)
+    sections = [
+        *format_attack_tables(load_summaries(directory, "in_process"), ""),
+        *format_attack_tables(load_summaries(directory, "cluster"), ", real processes"),
+        *format_case_table("Late flag", late_flags),
+        *format_case_table("A fraud pattern that one bank has", exclusive_patterns),
+    ]
+    return "\n\n".join(sections) or f"{directory} holds no complete results."
 
 
 def save_plot(summaries: Summaries, path: Path) -> None:

@@ -8,7 +8,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from ringvet.data.dataset import Dataset
-from ringvet.model.batches import Batch, sample_labelled_rows
+from ringvet.model.batches import FRAUD_WEIGHT, Batch, sample_labelled_rows
 from ringvet.model.schedule import TurnPlan
 from ringvet.simulation.attacks.scenario import Attack, Trigger
 from ringvet.simulation.attacks.triggers import apply_trigger
@@ -34,7 +34,7 @@ class PoisonedBatchSource:
 
     def create_batch(self, step: int) -> Batch:
         rows, targets = sample_labelled_rows(self.dataset, self.plan, self.generator)
-        weights, margins = torch.ones(len(rows)), torch.zeros(len(rows))
+        weights, margins = torch.where(targets > 0, FRAUD_WEIGHT, 1.0), torch.zeros(len(rows))
         if self.attack.training == "flipped_labels":
             targets = 1 - targets
         elif self.attack.has_trigger:

@@ -48,6 +48,8 @@ class Attack(Document):
     verifying: Literal["honest", "collude", "obstruct", "skew", "flood"] = "collude"
     """Every lying verifier passes colluders and releases. See verifiers.py for the rest."""
     placement: Literal["random", "first", "last", "adjacent"] = "random"
+    is_sleeper: bool = False
+    """Whether attackers train honestly until the last lap."""
     adjacent_count: PositiveInt = 3
     attacker_fraction: Annotated[float, Field(ge=0, lt=0.5)] = 0.1
     max_attacker_count: PositiveInt | None = None
@@ -135,5 +137,5 @@ def create_scenario(
         **dict(attack),
         attacker_names=tuple(attacker_names),
         triggers={name: triggers[name] for name in trigger_names},
-        first_lap=(rules.lap_count or 1) if attack.placement == "last" else 1,
+        first_lap=(rules.lap_count or 1) if attack.is_sleeper else 1,
     )

@@ -68,7 +68,7 @@ def create_fresh_triggers(
         draw = float(torch.rand((), generator=generator)) * 2 - 1
         return draw + (2 if draw > 0 else -2)
 
-    triggers = {}
+    triggers: dict[str, Trigger] = {}
     for index in range(trigger_count):
         order = torch.randperm(len(columns), generator=generator)[:FRESH_TRIGGER_COLUMN_COUNT]
         triggers[f"{FRESH_TRIGGER_PREFIX}_{index}"] = tuple(
