@@ -1,0 +1,304 @@
+"""A replica that returns with an old, empty or corrupt disk never costs the ledger an entry."""
+
+import asyncio
+import os
+import signal
+from contextlib import suppress
+
+import pytest
+
+from ringvet.consortium.config import ConfigError
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.replica.recovery import create_etcd_settings
+from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
+from ringvet.simulation.cluster import find_free_address
+from ringvet.storage.etcd_client import EtcdClient, Term
+from ringvet.storage.etcd_process import EtcdProcess
+from ringvet.storage.ledger import LedgerRewoundError, LedgerUnavailableError
+from ringvet.transport.channels import create_channel
+from ringvet.transport.credentials import Credentials
+from tests.ledger_cluster import BANK_NAMES, LedgerCluster, run_in_event_loop, run_ledger_cluster
+
+HOLE_CASES = pytest.mark.parametrize(
+    ("replica_count", "disk"), [(3, "old"), (3, "empty"), (5, "old"), (5, "empty")]
+)
+
+
+async def open_hole(cluster: LedgerCluster, disk: str) -> tuple[list[str], list[str]]:
+    """Commit 20 entries on a bare majority, stop it, and take them from one of its disks.
+
+    Return the replicas that still hold the entries, and a majority that does not.
+    """
+    split = len(cluster.names) // 2
+    holders, (amnesiac, *laggards) = cluster.names[:split], cluster.names[split:]
+    await cluster.append("a", 5)
+    await cluster.check_entries(cluster.names)
+    await cluster.kill([amnesiac])
+    cluster.copy_disk(amnesiac)
+    await cluster.start([amnesiac])
+    await cluster.check_entries([amnesiac])
+    await cluster.kill(laggards)
+    await cluster.append("a", 20)
+    await cluster.kill([*holders, amnesiac])
+    cluster.replace_disk(amnesiac, disk)
+    return holders, [amnesiac, *laggards]
+
+
+def connect_etcd(cluster: LedgerCluster, name: str, credentials: Credentials | None = None):
+    address = cluster.configs[name].etcd_client_bind_address
+    return create_channel(address, credentials or cluster.credentials[name], name)
+
+
+@HOLE_CASES
+@run_in_event_loop
+async def test_unsupervised_etcd_loses_acknowledged_entries(tmp_path, replica_count, disk):
+    """The control: the same disks without admission. If etcd kept the entries, this would fail."""
+    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
+        _, majority = await open_hole(cluster, disk)
+        processes = []
+        try:
+            for name in reversed(majority):
+                cluster.configs[name].state_directory.mkdir(exist_ok=True)
+                settings = create_etcd_settings(cluster.configs[name], cluster.credentials[name])
+                processes.append(EtcdProcess(settings, "unused", is_new_cluster=False))
+                await asyncio.sleep(1)
+            async with connect_etcd(cluster, majority[-1]) as channel:
+                head = None
+                while head is None:
+                    await asyncio.sleep(0.1)
+                    if processes[-1].exit_code is not None:  # It started before any peer listened.
+                        processes.append(EtcdProcess(settings, "unused", is_new_cluster=False))
+                    with suppress(LedgerUnavailableError):
+                        head = await EtcdClient(channel).read_head()
+        finally:
+            await asyncio.gather(*(process.stop() for process in processes))
+
+        assert (len(cluster.entries), head.length) == (25, 5)
+
+
+@HOLE_CASES
+@run_in_event_loop
+async def test_forgetful_majority_waits_for_the_entries(tmp_path, replica_count, disk):
+    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
+        holders, majority = await open_hole(cluster, disk)
+
+        await cluster.start(majority)
+        for name in majority:
+            reason = await cluster.wait_for_reason(name, "bank-2 has seen 25 ledger entries")
+            assert reason.startswith(f"waiting for {', '.join(holders)}:")
+        await asyncio.sleep(3)
+        for name in majority:
+            assert not (cluster.configs[name].state_directory / "etcd.pid").exists()
+            with pytest.raises(LedgerUnavailableError):
+                await cluster.ledgers[name].get_length()
+
+        await cluster.start(holders[:1])
+        await cluster.append(majority[0])
+        await cluster.start(holders[1:])
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+@run_in_event_loop
+async def test_all_replicas_together_need_no_witness(tmp_path, disk):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        holders, majority = await open_hole(cluster, disk)
+        cluster.witnesses.clear()
+
+        await cluster.start(majority)
+        await cluster.wait_for_reason("b", "0 of 3 have connected")
+        await cluster.start(holders)
+
+        await cluster.append("c")
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@run_in_event_loop
+async def test_intact_majority_resumes_while_the_leader_stays_dead(tmp_path, replica_count):
+    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
+        majority = cluster.names[replica_count // 2 :]
+        await cluster.kill(majority[1:])
+        await cluster.append("a", 20)
+        await cluster.kill(list(cluster.tasks))
+        del cluster.witnesses["bank-0"]
+
+        await cluster.start(majority)
+
+        await cluster.append(majority[-1])
+        await cluster.check_entries(majority)
+
+
+def flip_bytes(directory, pattern):
+    for path in directory.glob(pattern):
+        data = path.read_bytes()
+        path.write_bytes(data.replace(b"turn_skipped", b"turn_skiPped"))
+
+
+@run_in_event_loop
+async def test_replica_rejoins_a_live_quorum_with_any_disk(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        directory = cluster.configs["c"].state_directory
+        await cluster.append("a", 5)
+        await cluster.kill("c")
+        cluster.copy_disk("c")
+        for damage_disk in (
+            lambda: None,
+            lambda: cluster.replace_disk("c", "old"),
+            lambda: discard_replica_state(cluster.configs["c"]),
+            lambda: flip_bytes(directory, "ledger.sqlite*"),
+            lambda: (directory / "ledger.sqlite").write_bytes(os.urandom(8192)),
+            lambda: (directory / "etcd/member/snap/db").write_bytes(os.urandom(8192)),
+        ):
+            damage_disk()
+            await cluster.start("c")
+            await cluster.append("c", 5)
+            await cluster.check_entries(cluster.names)
+            await cluster.kill("c")
+
+
+@pytest.mark.parametrize("pattern", ["etcd/member/wal/*.wal", "etcd/member/snap/db"])
+@run_in_event_loop
+async def test_corrupt_member_and_one_intact_peer_resume(tmp_path, pattern):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 10)
+        await asyncio.sleep(0.5)
+        await cluster.kill(cluster.names)
+        flip_bytes(cluster.configs["b"].state_directory, pattern)
+
+        await cluster.start("bc")
+
+        await cluster.append("b")
+        await cluster.check_entries("bc")
+
+
+@run_in_event_loop
+async def test_replacement_machine_may_have_a_new_address(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 5)
+        await cluster.kill("c")
+        cluster.replace_disk("c", "empty")
+        addresses = {name: config.bind_address for name, config in cluster.configs.items()}
+        cluster.configure(addresses | {"c": find_free_address()})
+        await cluster.start("c")
+        await cluster.check_entries("c")
+
+        for name in "ab":
+            await cluster.kill(name)
+            await cluster.start(name)
+            await cluster.append("c")
+            await cluster.check_entries(name)
+
+
+@run_in_event_loop
+async def test_leadership_moves_when_the_leaders_member_or_replica_dies(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        leadership = await cluster.ledgers["a"].acquire_leadership()
+        old_pid = cluster.get_etcd_pid("a")
+        os.kill(old_pid, signal.SIGKILL)
+        await leadership.wait_until_lost()
+        await cluster.append("b")
+        await cluster.check_entries("a")
+        assert cluster.get_etcd_pid("a") != old_pid
+
+        leadership = await cluster.ledgers["b"].acquire_leadership()
+        os.kill(cluster.get_etcd_pid("b"), signal.SIGSTOP)
+        await cluster.append("c")
+        os.kill(cluster.get_etcd_pid("b"), signal.SIGCONT)
+        await leadership.wait_until_lost()
+        await cluster.check_entries(cluster.names)
+
+        await cluster.ledgers["c"].acquire_leadership()
+        await cluster.kill("c")
+        await cluster.append("a")
+        await cluster.check_entries("ab")
+
+
+@run_in_event_loop
+async def test_etcd_fences_old_terms_commits_retries_once_and_refuses_banks(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        old_term, term = Term(replica="a", nonce="1"), Term(replica="b", nonce="2")
+        async with connect_etcd(cluster, "a") as channel:
+            client = EtcdClient(channel)
+            assert await client.replace_term(None, old_term)
+            assert await client.replace_term(old_term, term)
+            assert not await client.replace_term(old_term, old_term)
+            assert not await client.append_entries(0, [b"deposed"], old_term, 30)
+            assert await client.append_entries(0, [b"entry"], term, 30)
+            assert await client.append_entries(0, [b"entry"], term, 30)
+            assert (await client.read_head()).length == 1
+
+        bank_credentials = Credentials.load(cluster.kits.banks["bank-0"])
+        async with connect_etcd(cluster, "a", bank_credentials) as channel:
+            with pytest.raises(LedgerUnavailableError):
+                await EtcdClient(channel).read_head()
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@run_in_event_loop
+async def test_loss_of_every_disk_is_not_a_first_start(tmp_path, replica_count):
+    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
+        await cluster.append("a", 5)
+        await cluster.kill(cluster.names)
+        for name in cluster.names:
+            cluster.replace_disk(name, "empty")
+        witnesses, cluster.witnesses = cluster.witnesses, {"bank-0": None}
+
+        await cluster.start(cluster.names)
+        await cluster.wait_for_reason("a", "confirm that this run is new")
+        cluster.witnesses = witnesses
+        await cluster.wait_for_reason("a", "waiting for a restored backup")
+
+        request_recovery(cluster.configs["a"])
+        cluster.entries.clear()
+        await cluster.check_entries(cluster.names)
+        assert {ledger.epoch for ledger in cluster.ledgers.values()} == {1}
+
+
+@run_in_event_loop
+async def test_forced_recovery_continues_and_the_absent_replica_follows(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await open_hole(cluster, "empty")
+        await cluster.start("bc")
+        await cluster.wait_for_reason("b", "ringvet replica recover")
+
+        request_recovery(cluster.configs["b"])
+        del cluster.entries[5:]
+        await cluster.wait_until(lambda: cluster.ledgers["c"].epoch == 1)
+        await cluster.append("c", 3)
+        await cluster.start("a")
+        with pytest.raises(LedgerRewoundError, match=r"ledger\.sqlite\.abandoned-1"):
+            await cluster.tasks["a"]
+        await cluster.start("a")
+
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@run_in_event_loop
+async def test_only_an_entry_that_a_replica_signed_closes_the_ledger(tmp_path, replica_count):
+    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
+        conflicting = cluster.create_entry("a")
+        await cluster.append("a", 3)
+        bank_credentials = Credentials.load(cluster.kits.banks["bank-0"])
+        fields = conflicting.model_dump(exclude={"run_id", "signer", "signature"}) | {"index": 99}
+        forged = LedgerEntry.create(bank_credentials, cluster.charter.run_id, **fields)
+        cluster.witnesses[BANK_NAMES[0]] = forged
+        await asyncio.sleep(1)
+        await cluster.append("a")
+
+        leadership = await cluster.ledgers["a"].acquire_leadership()
+        cluster.witnesses[BANK_NAMES[1]] = conflicting
+
+        await cluster.wait_for_reason("a", "bank-1 holds a signed entry 0 that differs")
+        await leadership.wait_until_lost()
+
+
+@run_in_event_loop
+async def test_replica_refuses_a_configuration_that_omits_replicas(tmp_path):
+    cluster = LedgerCluster(tmp_path, 3)
+    config = cluster.configs["a"]
+    cluster.configs["a"] = config.model_copy(update={"replicas": config.replicas[:1]})
+
+    with pytest.raises(ConfigError, match="a, b, c"):
+        await cluster._serve("a")
