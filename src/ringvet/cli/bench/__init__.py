@@ -2,7 +2,12 @@
 
 import typer
 
-from ringvet.cli.bench import defence
+from ringvet.cli.bench import defence, faults, speed
 
 app = typer.Typer(help="Reproduce the figures in the documentation.", no_args_is_help=True)
 app.command("defence")(defence.measure_defence)
+app.command("ring")(speed.measure_ring)
+app.command("codec")(speed.measure_codec)
+app.command("variants")(speed.measure_variants)
+app.command("faults")(faults.run_faults)
+app.command("failover")(faults.measure_failover)

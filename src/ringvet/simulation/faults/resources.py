@@ -1,31 +1,40 @@
 """Memory, threads and file descriptors of a cluster's processes over time."""
 
+import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from statistics import median
 
 import psutil
 
+from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.history.events import EventWriter
 from ringvet.simulation.history.ledger_model import Json
 
 MEASURES = ("memory_mib", "thread_count", "descriptor_count")
 QUARTER_COUNT = 4
+SAMPLE_INTERVAL_SECONDS = 2.0
 
 
-def record_resources(writer: EventWriter, pids_by_role: Mapping[str, Iterable[int]]) -> None:
-    for role, pids in pids_by_role.items():
-        for pid in pids:
-            with suppress(psutil.Error):
-                process = psutil.Process(pid)
-                writer.record(
-                    "resources_sampled",
-                    role=role,
-                    memory_mib=process.memory_info().rss / 2**20,
-                    thread_count=process.num_threads(),
-                    descriptor_count=process.num_fds(),
-                )
+async def sample_resources(cluster: LocalCluster, writer: EventWriter) -> None:
+    """Record every process of cluster until cancelled."""
+    while True:
+        for name, child in cluster.children.items():
+            for role, pid in ((child.role, cluster.get_pid(name)), ("etcd", child.get_etcd_pid())):
+                with suppress(psutil.Error):
+                    if pid:
+                        record_process(writer, role, psutil.Process(pid))
+        await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+
+
+def record_process(writer: EventWriter, role: str, process: psutil.Process) -> None:
+    writer.record(
+        "resources_sampled",
+        role=role,
+        memory_mib=process.memory_info().rss / 2**20,
+        thread_count=process.num_threads(),
+        descriptor_count=process.num_fds(),
+    )
 
 
 def summarize_resources(samples: list[Json]) -> dict[str, dict[str, list[int]]]:

@@ -6,13 +6,11 @@ from contextlib import AsyncExitStack
 
 from ringvet.simulation.faults.injector import DATA_LOSS_KINDS
 from ringvet.simulation.faults.plan import Fault, FaultKind, FaultPlan, Target
-from ringvet.simulation.faults.resources import record_resources
 from ringvet.simulation.faults.session import FaultSession
 from ringvet.simulation.faults.steps import ALL_STEPS
 
 MAX_FLAG_AGE = 12
 STEP_TIMEOUT_SECONDS = 10.0
-SAMPLE_INTERVAL_SECONDS = 2.0
 
 
 class FaultRunner:
@@ -37,14 +35,12 @@ class FaultRunner:
         await self._session.observer.wait_until("ring state", lambda: True)
         slots = asyncio.Semaphore(self._plan.max_concurrent_count)
         async with asyncio.TaskGroup() as tasks:
-            sampling = tasks.create_task(self._sample_resources())
             for wait_seconds, fault in self._plan.draw_faults():
                 await asyncio.sleep(wait_seconds)
                 await slots.acquire()
                 if self._stopping.is_set():
                     break
                 tasks.create_task(self._inject(fault)).add_done_callback(lambda _: slots.release())
-            sampling.cancel()
 
     async def _inject(self, fault: Fault) -> None:
         session, generator = self._session, random.Random(fault.seed)
@@ -102,15 +98,3 @@ class FaultRunner:
         if loses_data:
             await self._session.observer.wait_for_replicas(names)
             self._damaged_replicas.difference_update(names)
-
-    async def _sample_resources(self) -> None:
-        cluster = self._session.cluster
-        while True:
-            replicas = [cluster.children[name] for name in self._replica_names]
-            pids_by_role = {
-                "replica": filter(None, map(cluster.get_pid, self._replica_names)),
-                "etcd": filter(None, (child.get_etcd_pid() for child in replicas)),
-                "bank": filter(None, map(cluster.get_pid, cluster.bank_configs)),
-            }
-            record_resources(self._session.writer, pids_by_role)
-            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)

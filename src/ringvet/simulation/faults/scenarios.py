@@ -41,10 +41,25 @@ class FaultReport(Document):
     """By role and measure: the median in each quarter of the run, then the peak."""
     violations: list[Violation]
 
+    def describe(self) -> str:
+        lines = [f"faults: {format_counts(self.fault_counts)}"]
+        lines.append(f"ledger records: {format_counts(self.record_counts)}")
+        for role, measures in self.resources.items():
+            lines += [
+                f"{role} {name} by quarter, then peak: {values}"
+                for name, values in measures.items()
+            ]
+        return "\n".join([*lines, f"violations: {len(self.violations)}"])
+
     def raise_violations(self) -> None:
         if self.violations:
             lines = [f"{item.promise}: {item.description}" for item in self.violations[:20]]
             raise PromiseViolatedError("\n".join([f"{len(self.violations)} violations", *lines]))
+
+
+def format_counts(counts: dict[str, int]) -> str:
+    details = ", ".join(f"{name} {count}" for name, count in sorted(counts.items()))
+    return f"{sum(counts.values())} ({details})"
 
 
 def check_run(directory: Path) -> FaultReport:

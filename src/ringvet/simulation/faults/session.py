@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
+from ringvet.concurrency import run_until_first_completes
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.faults import steps
 from ringvet.simulation.faults.failpoints import FailpointBoard, FailpointHook
@@ -17,6 +18,7 @@ from ringvet.simulation.faults.network import FaultNetwork
 from ringvet.simulation.faults.observer import STALL_TIMEOUT_SECONDS, RingObserver
 from ringvet.simulation.faults.operator import RingOperator
 from ringvet.simulation.faults.plan import FaultKind
+from ringvet.simulation.faults.resources import sample_resources
 from ringvet.simulation.history.events import EventWriter
 from ringvet.simulation.history.recorder import install_recorder
 from ringvet.simulation.links import LinkEmulator
@@ -113,7 +115,9 @@ async def open_session(cluster: LocalCluster, network: FaultNetwork) -> AsyncIte
     with closing(EventWriter(cluster.directory, "runner")) as writer:
         failpoints, observer = FailpointBoard(cluster.directory), RingObserver(cluster, writer)
         injector = FaultInjector(cluster, network, failpoints, writer)
-        observing = asyncio.create_task(observer.run())
+        observing = asyncio.create_task(
+            run_until_first_completes(observer.run(), sample_resources(cluster, writer))
+        )
         try:
             async with cluster.create_operator_client() as client:
                 operator = RingOperator(cluster, observer, client)

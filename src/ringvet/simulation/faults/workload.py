@@ -3,6 +3,7 @@
 from functools import partial
 from pathlib import Path
 
+from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.schedule import TrainingConfig
 from ringvet.protocol.rules import RingRules
@@ -11,6 +12,7 @@ from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import create_scenario
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.simulation.cluster import ClusterSpec
+from ringvet.simulation.run import RunError
 from ringvet.vetting.settings import LearningSettings
 
 MEAN_ROW_COUNT = 2000
@@ -31,6 +33,8 @@ def create_workload_spec(
 
     11 banks are the fewest in which some sit idle and a panel outnumbers the committee.
     """
+    if (directory / CHARTER_FILE).exists():
+        raise RunError(f"{directory} already holds a run. Choose another --output.")
     workload = Workload("transactions", bank_count, MEAN_ROW_COUNT, seed)
     rules = RingRules(
         order_seed=seed,
