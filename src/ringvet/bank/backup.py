@@ -16,7 +16,7 @@ from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 _MANIFEST_FILE = "manifest.json"
-FileName = Annotated[str, StringConstraints(pattern=r"^[0-9]+\.[a-z]+\.safetensors$")]
+FileName = Annotated[str, StringConstraints(pattern=r"^[0-9]+\.[0-9a-f]+\.[a-z]+\.safetensors$")]
 
 
 class BackupError(RingvetError):
@@ -77,7 +77,9 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> int:
     create_directory(config.state_directory, 0o700)
     create_directory(directory, 0o700)
     missing_names = [
-        name for name in versions if not any(directory.glob(f"{name.partition('.')[0]}.*"))
+        name
+        for name in versions
+        if not any(directory.glob(f"{name.partition('.')[0]}.*.safetensors"))
     ]
     for name in missing_names:
         write_atomically(directory / name, versions[name], PRIVATE_FILE_MODE)

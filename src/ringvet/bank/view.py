@@ -10,12 +10,14 @@ from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.errors import RingvetError
 from ringvet.protocol.ledger import LedgerEntry, fold_entry
 from ringvet.protocol.state import RingState
+from ringvet.protocol.validation import InvalidRecordError
 from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.client import CALL_TIMEOUT_SECONDS, RingClient
 
 logger = structlog.get_logger()
 
+DIGEST_LENGTH = 64
 RECONNECT_INTERVAL_SECONDS = 0.2
 LOCKED_OUT_INTERVAL_SECONDS = 2.0
 HEARTBEAT = messages.FollowRequest(heartbeat=messages.Empty())
@@ -23,6 +25,20 @@ HEARTBEAT = messages.FollowRequest(heartbeat=messages.Empty())
 
 class ForkedLedgerError(RingvetError):
     """A replica's ledger does not extend the newest entry that this bank has seen."""
+
+
+def load_witness(path: Path) -> LedgerEntry | None:
+    """Return the stored entry. A bank without an intact one is no witness, but still a member."""
+    try:
+        entry = LedgerEntry.from_bytes((data := path.read_bytes())[DIGEST_LENGTH + 1 :])
+        if data[:DIGEST_LENGTH] == entry.compute_hash().encode():
+            return entry
+    except FileNotFoundError:
+        return None
+    except InvalidRecordError:
+        pass
+    logger.error("witness_damaged", path=str(path))
+    return None
 
 
 class RingView:
@@ -41,10 +57,8 @@ class RingView:
         self.context = b""
         self._client = client
         self._row_count = asyncio.get_running_loop().create_future()
-        self._witness_path = state_directory / "witness.json"
-        self._witness: LedgerEntry | None = None
-        if self._witness_path.exists():
-            self._witness = LedgerEntry.from_bytes(self._witness_path.read_bytes())
+        self._witness_path = state_directory / "witness.txt"
+        self._witness = load_witness(self._witness_path)
         self._stored_witness = self._witness
         self._witness_lock = asyncio.Lock()
         self._has_new_decision = asyncio.Event()
@@ -70,7 +84,8 @@ class RingView:
         """Make the newest entry seen durable. Call before acting on it irreversibly."""
         async with self._witness_lock:
             if (witness := self._witness) and witness is not self._stored_witness:
-                await asyncio.to_thread(write_atomically, self._witness_path, witness.to_bytes())
+                data = witness.compute_hash().encode() + b"\n" + witness.to_bytes()
+                await asyncio.to_thread(write_atomically, self._witness_path, data)
                 self._stored_witness = witness
 
     async def _follow_forever(self, replica: str) -> None:

@@ -76,7 +76,12 @@ class EvidenceLog:
             if update.status != status:
                 self._updates[index] = replace(update, status=status)
         return History(
-            updates=tuple(self._updates),
+            # An accepted update beyond rollback_horizon can be neither flagged nor averaged.
+            updates=tuple(
+                update
+                for update in self._updates
+                if update.status == "refused" or update.attempt_id in state.checkpoints
+            ),
             previous_context=self._context,
             turn_index=state.tip.height,
             planned_turn_count=count_planned_turns(state),

@@ -10,7 +10,7 @@ from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.data.loading import count_rows
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
-from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.config import choose_model_config, find_preset_name
 from ringvet.model.schedule import choose_training_config
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.records import Charter
@@ -62,7 +62,10 @@ def plan_learning(
     """Return the default settings and rules for banks with row_counts."""
     training, lap_count = choose_training_config(row_counts, lap_count)
     settings = LearningSettings(
-        policy=policy, data_schema=schema, model=MODEL_PRESETS[model], training=training
+        policy=policy,
+        data_schema=schema,
+        model=choose_model_config(model, schema.level_counts),
+        training=training,
     )
     rules = RingRules(
         lap_count=lap_count,
@@ -115,7 +118,7 @@ def load_stored_options(directory: Path) -> dict[str, object]:
         "seed": charter.seed,
         "order": charter.rules.order,
         "policy": settings.policy,
-        "model": next((k for k, v in MODEL_PRESETS.items() if v == settings.model), "custom"),
+        "model": find_preset_name(settings.model, settings.data_schema.level_counts),
         "lap_count": charter.rules.lap_count,
     }
 
