@@ -39,9 +39,11 @@ OMITTED = {
     "transaction_id": RNG.permutation(ROW_COUNT) * 7,
     "CustomerID": RNG.integers(0, 100, ROW_COUNT),
     "bank_id": INDEXES % 2,
-    "txn": RNG.permutation(ROW_COUNT) + 5000,
+    "custid": RNG.integers(0, 500, ROW_COUNT),
+    "account": [f"A{index % 150}" for index in INDEXES],
+    "x4": RNG.permutation(ROW_COUNT) + 5000,
     "sequence": INDEXES * 10,
-    "card": RNG.integers(4 * 10**15, 5 * 10**15, 300)[INDEXES % 300],
+    "x5": RNG.integers(4 * 10**15, 5 * 10**15, 300)[INDEXES % 300],
     "memo": [f"payment {index}" for index in INDEXES],
     "version": np.full(ROW_COUNT, 3),
     "source": ["core"] * ROW_COUNT,
@@ -145,6 +147,12 @@ def test_explicit_choices_override_the_inferred_kinds(write_file):
 @pytest.mark.parametrize(
     ("amounts", "message"),
     [
+        (
+            pl.when(pl.col("amount") > 50)
+            .then(pl.col("amount").cast(pl.String))
+            .otherwise(pl.lit("void")),
+            '.*"void"',
+        ),
         (pl.format("${}", "amount"), "row 2: .* Remove the unit"),
         (pl.col("amount").cast(pl.String).shift(-1, fill_value="oops"), 'row 2,001: "oops"'),
     ],

@@ -98,6 +98,7 @@ VARIANTS = {
     "month_names": format_csv(
         time=["05-Jan-2026 18:00", "January 18, 2026 00:00", "3 Feb 26 13:30"]
     ),
+    "spreadsheet_days": format_csv(time=["46027.75", "46040", "46056.5625"]),
     "unix_times": format_csv(time=["1767636000", "1768694400000", "1770125400"]),
 }
 
@@ -123,6 +124,7 @@ INVALID_FILES = {
     'column "time", row 2: .* ambiguous.*timestamp_format': format_csv(time=AMBIGUOUS_DATES),
     'row 2: "2026-02-30 10:00:00" is not a valid': format_csv(time=["2026-02-30 10:00:00"] * 3),
     "row 2: .* has no time of day": format_csv(time=["2026-01-05"] * 3),
+    'row 2: "46027" has no time of day': format_csv(time=["46027"] * 3),
     "row 2: .* has no date": format_csv(time=["10:30"] * 3),
     "row 2: 6 fields; the header has 5": CLEAN.replace("1234.5", "1,234.5"),
     "row 4: 3 fields; the header has 5": CLEAN[: CLEAN.rindex(",2026")],

@@ -12,7 +12,11 @@ from ringvet.data.inference.samples import FileSample
 from ringvet.data.names import BOOLEAN_SPELLINGS, normalize_level
 from ringvet.data.parsing.numbers import match_numbers, match_numbers_with_units
 from ringvet.data.parsing.text import strip_text
-from ringvet.data.parsing.timestamps import convert_epoch_times, match_timestamps
+from ringvet.data.parsing.timestamps import (
+    convert_epoch_times,
+    convert_serial_dates,
+    match_timestamps,
+)
 
 # A column named like an identifier is a code, such as channel_id, up to this many values.
 _MAX_CODE_COUNT = 40
@@ -25,6 +29,7 @@ _IDENTIFIER_WORDS = frozenset(
     | {"idx", "pan", "iban", "ssn", "hash", "token", "name", "email", "phone", "address"}
 )
 _OWNER_WORDS = frozenset({"bank", "institution", "customer", "client", "user", "account", "card"})
+_RECORD_WORDS = frozenset({"txn", "transaction", "order", "row", "record", "serial"})
 _CODE_WORDS = frozenset(
     {"code", "mcc", "zip", "zipcode", "postcode", "type", "category", "country", "currency"}
     | {"region", "channel", "status"}
@@ -68,7 +73,8 @@ def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission
     has_fractions = _has_fractions(values.filter(is_number))
     # Such as risk_index or num_cards_at_address.
     is_measure = has_fractions or bool((_QUANTITY_WORDS | _MEASURE_PREFIXES) & set(words[:-1]))
-    if words[-1] in _IDENTIFIER_WORDS and not is_measure:
+    is_entity = len(words) == 1 and words[0] in _OWNER_WORDS | _RECORD_WORDS
+    if (is_entity or _is_identifier_word(words[-1])) and not is_measure:
         if _CODE_WORDS & set(words):
             return Kind.CATEGORICAL
         if is_varied or (words[-1] == "id" and len(words) == 2 and words[0] in _OWNER_WORDS):
@@ -81,7 +87,10 @@ def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission
         return Kind.NUMERIC
     # A value with a unit is counted as a number, so that reading it names the row and the fix.
     is_quantity = is_number | match_numbers_with_units(values)
-    if _get_share(is_quantity) < _MIN_PARSABLE_SHARE or (not is_varied and not is_number.all()):
+    quantity_share = max(
+        _get_share(is_quantity), values.filter(is_quantity).n_unique() / len(distinct_values)
+    )
+    if quantity_share < _MIN_PARSABLE_SHARE or (not is_varied and not is_number.all()):
         return Kind.CATEGORICAL
     if has_fractions:
         return Kind.NUMERIC
@@ -99,6 +108,11 @@ def _split_words(name: str) -> list[str]:
     return re.findall(r"[^\W\d_]+", spaced_name.casefold()) or [""]
 
 
+def _is_identifier_word(word: str) -> bool:
+    has_id_suffix = word.endswith("id") and not word.endswith(("paid", "bid", "valid", "liquid"))
+    return has_id_suffix or word in _IDENTIFIER_WORDS
+
+
 def _get_share(matches: pl.Series) -> float:
     return float(matches.sum()) / len(matches)
 
@@ -108,6 +122,8 @@ def _is_timestamp(words: list[str], values: pl.Series) -> bool:
     is_match = match_timestamps(head)
     if _TIME_WORDS & set(words):
         is_match |= convert_epoch_times(head).is_not_null()
+        if words[-1] in ("date", "datetime", "timestamp"):
+            is_match |= convert_serial_dates(head).is_not_null()
     else:
         is_match &= ~match_numbers(head)
     return _get_share(is_match) >= _MIN_PARSABLE_SHARE
@@ -130,7 +146,7 @@ def _is_integer_identifier(texts: Sequence[pl.Series], samples: Sequence[FileSam
         return False
     # Distinct integers that fill their range, or rise in step with the row number.
     numbers = digits.cast(pl.Float64, strict=False).to_numpy()
-    if np.ptp(numbers) < 1.5 * sample.row_count:
+    if 0.9 < np.ptp(numbers) / sample.row_count < 1.5:
         return True
     row_numbers = sample.batch.row_numbers[text.is_not_null().to_numpy()]
     return bool(np.corrcoef(numbers, row_numbers)[0, 1] > 0.9999)

@@ -1,6 +1,7 @@
 """Numbers with either decimal separator, with or without thousands separators."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 import polars as pl
@@ -40,8 +41,19 @@ class NumberParser:
 
     def parse_columns(self, batch: RawBatch) -> list[pl.Series]:
         """Return the columns as Float64; raise DataError for an invalid or ambiguous value."""
+        batch = self._cast_integer_columns(batch)
         self._detect_separators(batch)
         return [self._parse_column(batch, name) for name in self._names]
+
+    def _cast_integer_columns(self, batch: RawBatch) -> RawBatch:
+        """Integers never show a decimal separator, so they would be searched in every batch."""
+        frame = batch.frame.clone()
+        for name in self._names:
+            if name not in self._separators and frame[name].dtype == pl.String:
+                integers = frame[name].cast(pl.Int64, strict=False)
+                if integers.null_count() == frame[name].null_count():
+                    frame.replace_column(frame.get_column_index(name), integers)
+        return replace(batch, frame=frame)
 
     def _parse_column(self, batch: RawBatch, name: str) -> pl.Series:
         values = get_values(batch, name, self._table.options)

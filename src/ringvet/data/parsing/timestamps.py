@@ -10,6 +10,8 @@ from ringvet.data.tables.base import RawBatch, Table
 
 # 1990 to 2100. Milliseconds, microseconds and nanoseconds are told apart by magnitude.
 _EPOCH_SECONDS_RANGE = (6.3e8, 4.1e9)
+# Spreadsheets count days from 1899-12-30.
+_SERIAL_DAY_OF_EPOCH = 25569
 _ISO_FORMATS = ("%Y-%m-%d %H:%M:%S", "%Y-%m-%dT%H:%M:%S")
 _ISO_LENGTH = 19
 # A date matches the first format of an order that parses it, so two-digit years come first.
@@ -42,6 +44,7 @@ class TimestampParser:
         self._name = name
         self._parts = parts
         self._date_order: str | None = None
+        self._has_seen_time = False
 
     def parse_column(self, batch: RawBatch) -> pl.Series:
         """Return the column as Datetime; raise DataError for an invalid or ambiguous value."""
@@ -51,9 +54,13 @@ class TimestampParser:
         if (timestamps := self._parse_given_format(batch, values)) is not None:
             return timestamps
         if (timestamps := _parse_iso_text(values)) is not None:
+            self._has_seen_time = self._has_seen_time or bool(timestamps.count())
             return timestamps
         text = strip_text(values)
         timestamps = convert_epoch_times(text)
+        if timestamps.is_null().all():
+            timestamps = convert_serial_dates(text)
+            self._require_time(batch, timestamps.is_not_null(), timestamps.dt.hour() > 0)
         if timestamps.null_count() > text.null_count():
             timestamps = self._parse_text(batch, text)
         batch.reject_values(
@@ -94,10 +101,7 @@ class TimestampParser:
         if "weekday" in self._parts:
             cause = "has no date, and the schema uses the weekday. Export the date as well."
             batch.reject_values(self._name, has_time & ~has_date, cause)
-        # Some programs omit the time of single rows at midnight.
-        if "hour" in self._parts and not has_time.any():
-            cause = "has no time of day, and the schema uses the hour. Export the time as well."
-            batch.reject_values(self._name, has_date, cause)
+        self._require_time(batch, has_date, has_time)
         dates = _parse_dates(fields["date"], self._get_date_order(batch, fields["date"]))
         hour = pl.col("hour").cast(pl.Int32)
         afternoon_hours = (pl.col("period") == "pm").cast(pl.Int32) * 12
@@ -105,6 +109,13 @@ class TimestampParser:
         time = pl.time(hour.fill_null(0), pl.col("minute").cast(pl.Int32).fill_null(0))
         date = pl.when(has_time & ~has_date).then(pl.date(1970, 1, 1)).otherwise(dates)
         return fields.select(date.dt.combine(time)).to_series()
+
+    def _require_time(self, batch: RawBatch, has_date: pl.Series, has_time: pl.Series) -> None:
+        """Reject dates if no row so far has a time; some programs omit it at midnight only."""
+        self._has_seen_time = self._has_seen_time or bool(has_time.any())
+        if "hour" in self._parts and not self._has_seen_time:
+            cause = "has no time of day, and the schema uses the hour. Export the time as well."
+            batch.reject_values(self._name, has_date, cause)
 
     def _get_date_order(self, batch: RawBatch, dates: pl.Series) -> str:
         """Return the order of day and month, reading ahead in the table if dates allow both."""
@@ -138,6 +149,15 @@ def convert_epoch_times(text: pl.Series) -> pl.Series:
         for unit in (1, 1e3, 1e6, 1e9)
     )
     return pl.select((seconds * 1000).round().cast(pl.Int64).cast(pl.Datetime("ms"))).to_series()
+
+
+def convert_serial_dates(text: pl.Series) -> pl.Series:
+    """Return spreadsheet day numbers as Datetime, and null for any other value."""
+    days = text.str.replace(",", ".", literal=True).cast(pl.Float64, strict=False)
+    seconds = ((days - _SERIAL_DAY_OF_EPOCH) * 86400).round()
+    return convert_epoch_times(
+        seconds.set((seconds > _EPOCH_SECONDS_RANGE[1]).fill_null(False), None)
+    )
 
 
 def _parse_iso_text(values: pl.Series) -> pl.Series | None:
