@@ -97,9 +97,9 @@ class BankAgent:
         """Drop the cached checkpoints once this bank has been idle for longer than a failover."""
         await self._view.changes.wait(IDLE_RELEASE_SECONDS)
         if self._view.leader is None:
-            self._workspace.cache.clear()
             self._prepared_key = None
             await self._workspace.thread.run(self._workspace.participant.release_memory)
+            self._workspace.cache.clear()
             await self._view.changes.wait_until(lambda: self._view.leader)
 
     async def _train(self, attempt: Attempt, leader: str) -> None:

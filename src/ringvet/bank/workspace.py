@@ -16,7 +16,9 @@ from ringvet.vetting.participant import Participant
 from ringvet.vetting.settings import LearningSettings
 
 # Below this size, a download is faster from the leader than from a follower that has yet to get it.
-SPREAD_PARAMETER_COUNT = 4_000_000
+LARGE_PARAMETER_COUNT = 4_000_000
+LARGE_CACHE_CAPACITY = 3
+"""A parent, a refused candidate and the next one. A small model keeps its whole window check."""
 
 
 class Workspace:
@@ -33,10 +35,11 @@ class Workspace:
         self.credentials, self.client, self.view = credentials, client, view
         self.participant, self.end_layer_store = participant, end_layer_store
         self.thread = ComputeThread("compute")
-        self._parameter_count = count_parameters(settings.model)
+        parameter_count = count_parameters(settings.model)
+        self._is_large = parameter_count >= LARGE_PARAMETER_COUNT
         self.cache = CheckpointCache(
-            self._parameter_count,
-            self.state.rules.window_check_depth + 2,
+            parameter_count,
+            LARGE_CACHE_CAPACITY if self._is_large else self.state.rules.window_check_depth + 2,
             self._fetch_object,
             self._find_derivation,
         )
@@ -72,7 +75,7 @@ class Workspace:
 
     async def _fetch_object(self, digest: str) -> Buffer:
         first_replica, names = None, self.client.replica_names
-        if self._parameter_count >= SPREAD_PARAMETER_COUNT:
+        if self._is_large:
             attempt = self.state.attempt
             seats = attempt.verifiers if attempt else ()
             index = seats.index(self.name) if self.name in seats else zlib.crc32(self.name.encode())

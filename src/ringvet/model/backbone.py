@@ -3,7 +3,7 @@
 import torch
 from torch import Tensor, nn
 
-from ringvet.model.buffers import allocate_vector
+from ringvet.model.buffers import convert_vector
 from ringvet.model.config import ModelConfig
 from ringvet.model.devices import choose_compute_dtype, parse_device
 from ringvet.model.factory import ModelFactoryError, load_factory
@@ -55,5 +55,4 @@ def load_backbone(
 ) -> Backbone:
     """Return a frozen backbone for inference and input gradients. Costs one type conversion."""
     device = parse_device(device)
-    vector = allocate_vector(len(weights), choose_compute_dtype(config, device), device)
-    return Backbone(config, vector.copy_(weights.to(device)))
+    return Backbone(config, convert_vector(weights, choose_compute_dtype(config, device), device))

@@ -13,6 +13,7 @@ from ringvet.errors import RingvetError
 from ringvet.model.buffers import allocate_vector
 from ringvet.model.quantization import BLOCK_SIZE, MAX_STEP, MIN_STEP, ZERO_CODES, Blocks
 from ringvet.model.weights import WEIGHTS_DTYPE, Buffer, Weights, view_buffer
+from ringvet.storage.buffers import allocate_buffer
 
 # Magic, format version, bit count, parameter count, scale. The codes and the steps follow.
 _HEADER = struct.Struct("<4sHHQd")
@@ -111,7 +112,7 @@ def _process_blocks(
 def encode_delta(update: Tensor, scale: float = 1.0, bit_count: int = 4) -> Delta:
     """Quantise scale * update on the device that holds update."""
     update = update.detach().float().contiguous()
-    payload = allocate_vector(compute_delta_size(len(update), bit_count), torch.uint8).numpy().data
+    payload = allocate_buffer(compute_delta_size(len(update), bit_count))
     _HEADER.pack_into(payload, 0, _MAGIC, _VERSION, bit_count, len(update), scale)
     delta = Delta(payload, len(update), bit_count, scale)
     _process_blocks(delta, update.device, lambda blocks, span: blocks.quantize(update[span], scale))

@@ -24,6 +24,15 @@ SIMULATION_ROW_BUDGET = 8_000_000
 """Rows that the small model trains on in about two minutes of one core."""
 
 
+class PrivacyConfig(Document):
+    """Clipping and noise at the cut, relative to each batch. See docs/privacy.md."""
+
+    activation_clip_factor: PositiveFloat | None = None
+    activation_noise: NonNegativeFloat = 0.0
+    gradient_clip_factor: PositiveFloat | None = None
+    gradient_noise: NonNegativeFloat = 0.0
+
+
 class TrainingConfig(Document):
     """Training parameters that every member agrees to in the charter. See docs/quality.md."""
 
@@ -35,6 +44,10 @@ class TrainingConfig(Document):
     """Fraction of each batch that is drawn from the bank's fraud rows."""
     backbone_learning_rate: PositiveFloat = 0.04
     end_layer_learning_rate: NonNegativeFloat = 2e-4
+    weight_decay: NonNegativeFloat = 0.0
+    feature_noise: NonNegativeFloat = 0.0
+    """Noise on features that the model hardly uses, in deviations of the feature."""
+    privacy: PrivacyConfig = PrivacyConfig()
     damping: Fraction = 1.0
     """Fraction of a turn's update that is kept once the first turns are over."""
     damping_decay_turns: PositiveInt = 8
@@ -49,7 +62,7 @@ class TrainingConfig(Document):
     """Parts that each batch is sent in, so that the round trip overlaps with the backbone's
     computation and nothing in the backbone is stale. Off because it only adds overhead to a
     small model; turn it to 2 or more when a step computes for longer than a round trip."""
-    lookahead_step_count: NonNegativeInt = 0
+    lookahead_step_count: NonNegativeInt = 2
     """Optimizer steps for which the bank sends activations early. That halves the round trips
     of a step; the head, but not the backbone, is stale by this many steps."""
 
@@ -64,6 +77,9 @@ class TurnPlan(Document):
     fraud_row_count: NonNegativeInt = 32
     backbone_learning_rate: PositiveFloat
     end_layer_learning_rate: NonNegativeFloat
+    weight_decay: NonNegativeFloat = 0.0
+    feature_noise: NonNegativeFloat = 0.0
+    privacy: PrivacyConfig = PrivacyConfig()
     damping: Fraction
     pipeline_depth: PositiveInt = 1
     micro_batch_count: PositiveInt = 1
@@ -136,6 +152,9 @@ def plan_turn(
         fraud_row_count=max(1, round(config.fraud_fraction * batch_row_count)),
         backbone_learning_rate=config.backbone_learning_rate,
         end_layer_learning_rate=config.end_layer_learning_rate,
+        weight_decay=config.weight_decay,
+        feature_noise=config.feature_noise,
+        privacy=config.privacy,
         damping=max(config.damping, 1 / (1 + turn_index / config.damping_decay_turns)),
         pipeline_depth=config.pipeline_depth,
         micro_batch_count=config.micro_batch_count,

@@ -19,6 +19,8 @@ from ringvet.transport.channels import MAX_MESSAGE_BYTES
 
 MAX_UNSENT_FRAME_COUNT = 64
 MAX_UNREAD_FRAME_COUNT = 4
+MAX_INLINE_MULTIPLICATION_COUNT = 400_000_000
+"""About 10 ms of one core. A step this short runs on the event loop, saving two thread switches."""
 
 TrainContext = grpc.aio.ServicerContext[messages.TrainRequest, messages.Frame]
 
@@ -44,9 +46,7 @@ class TrainingStream:
     inbound: asyncio.Queue[messages.TrainRequest | None] = field(
         default_factory=lambda: asyncio.Queue(MAX_UNREAD_FRAME_COUNT)
     )
-    outbound: asyncio.Queue[bytes] = field(
-        default_factory=lambda: asyncio.Queue(MAX_UNSENT_FRAME_COUNT)
-    )
+    outbound: asyncio.Queue[bytes] = field(default_factory=asyncio.Queue)
 
     async def relay(self, context: TrainContext) -> None:
         """Carry the call's messages until the attempt's training ends."""
@@ -86,14 +86,12 @@ class TurnTrainer:
             if request.WhichOneof("kind") != "frame":
                 raise AttemptFailedError(RefusalReason.MALFORMED, "the turn ended before its steps")
             try:
-                frames = await self._thread.run(session.handle_frame, request.frame)
+                await self._answer_frame(session, request.frame)
             except InvalidFrameError as error:
                 raise AttemptFailedError(RefusalReason(error.reason), str(error)) from error
             reach_failpoint("leader.training_step")
-            for frame in frames:
-                if self._stream.outbound.full():
-                    raise AttemptFailedError(RefusalReason.TIMEOUT, "the bank reads no replies")
-                self._stream.outbound.put_nowait(frame)
+            if self._stream.outbound.qsize() > MAX_UNSENT_FRAME_COUNT:
+                raise AttemptFailedError(RefusalReason.TIMEOUT, "the bank reads no replies")
             if session.is_complete:
                 self.last_step_at = monotonic()
                 return
@@ -102,6 +100,19 @@ class TurnTrainer:
             allowance = timeouts.turn_timeout_seconds * progress - self._waited_seconds
             timeout = timeouts.step_timeout_seconds + min(0.0, allowance)
             request = await self._receive("the next step", timeout)
+
+    async def _answer_frame(self, session: ServerSession, frame: bytes) -> None:
+        send, loop = self._stream.outbound.put_nowait, asyncio.get_running_loop()
+
+        def send_replies_as_computed() -> None:
+            for reply in session.iterate_replies(frame):
+                loop.call_soon_threadsafe(send, reply)
+
+        if session.step_multiplication_count > MAX_INLINE_MULTIPLICATION_COUNT:
+            await self._thread.run(send_replies_as_computed)
+        else:
+            for reply in session.handle_frame(frame):
+                send(reply)
 
     async def receive_completion(self) -> Completion:
         request = await self._receive("the completion", self._term.timeouts.step_timeout_seconds)

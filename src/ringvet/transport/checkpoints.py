@@ -7,6 +7,7 @@ from ringvet.concurrency import AsyncCache
 from ringvet.errors import RingvetError
 from ringvet.model.delta import Delta, apply_delta
 from ringvet.model.weights import Weights, compute_weights_digest, deserialize_weights
+from ringvet.storage.buffers import release_free_buffers
 from ringvet.storage.files import Buffer
 
 Derivation = tuple[str, str]
@@ -46,6 +47,7 @@ class CheckpointCache:
     def clear(self) -> None:
         self.weights.clear()
         self.deltas.clear()
+        release_free_buffers()
 
     async def _load_delta(self, digest: str) -> Delta:
         data = await self._load_object(digest)

@@ -16,6 +16,7 @@ from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Attestation, Verdict
 from ringvet.protocol.status import ReplicaStatus
+from ringvet.storage.buffers import allocate_buffer
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
@@ -40,6 +41,21 @@ class ClusterUnavailableError(RingvetError):
 
 class RequestRefusedError(RingvetError):
     """A replica understood the request and refused it."""
+
+
+class _Download:
+    """An object that is being received, hashed chunk by chunk into one allocation."""
+
+    def __init__(self) -> None:
+        self.data, self.offset, self.hasher = allocate_buffer(0), 0, blake3()
+
+    def append(self, chunk: messages.Chunk) -> None:
+        if self.offset == 0:
+            self.data = allocate_buffer(chunk.object_size)
+        piece = chunk.data[: len(self.data) - self.offset]
+        self.data[self.offset : self.offset + len(piece)] = piece
+        self.hasher.update(piece)
+        self.offset += len(piece)
 
 
 class RingClient:
@@ -130,17 +146,16 @@ class RingClient:
 
     async def fetch_object(
         self, digest: str, first_replica: str | None = None, stall_seconds: float = 3.0
-    ) -> bytearray:
+    ) -> memoryview:
         """Download an object and verify its digest, resuming on the next replica after a stall."""
-        data, hasher, errors = bytearray(), blake3(), {}
+        download, errors = _Download(), {}
         for replica in self._order_replicas(first_replica or self.preferred_replica):
-            request = messages.FetchRequest(digest=digest, offset=len(data))
+            request = messages.FetchRequest(digest=digest, offset=download.offset)
             call = self.get_stub(replica, bulk=True).Fetch(request)
             try:
                 async with asyncio.timeout(stall_seconds) as deadline:
                     async for chunk in call:
-                        data += (piece := chunk.data)
-                        hasher.update(piece)
+                        download.append(chunk)
                         deadline.reschedule(asyncio.get_running_loop().time() + stall_seconds)
             except TimeoutError:
                 errors[replica] = f"no data for {stall_seconds} s"
@@ -148,11 +163,11 @@ class RingClient:
             except grpc.aio.AioRpcError as error:
                 errors[replica] = self._handle_error(replica, error)
             else:
-                if hasher.hexdigest() == digest:
-                    logger.info("object_fetched", digest=digest, byte_count=len(data))
-                    return data
+                if download.hasher.hexdigest() == digest:
+                    logger.info("object_fetched", digest=digest, byte_count=download.offset)
+                    return download.data
                 errors[replica] = "the data does not match its digest"
-                data, hasher = bytearray(), blake3()
+                download = _Download()
             finally:
                 call.cancel()
         raise ClusterUnavailableError(f"no replica served {digest[:16]}: {describe(errors)}")

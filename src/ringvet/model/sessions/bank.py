@@ -4,15 +4,16 @@ from collections import deque
 from dataclasses import dataclass
 
 import torch
-from blake3 import blake3
 from torch import Tensor, nn
 
 from ringvet.model.batches import Batch, BatchSource
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
+from ringvet.model.feature_noise import FeatureNoise
+from ringvet.model.privacy import SecretGenerator, perturb_rows
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
-from ringvet.model.sessions.optimizer import Adam
+from ringvet.model.sessions.optimizer import BETAS, Adam
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,7 @@ class _LayerTrainer:
         self._plan = plan
         self._parameters = [p for p in layer.parameters() if p.requires_grad]
         self._optimizer = Adam(self._parameters)
+        self._optimizer.reset(BETAS)
 
     def train_step(self, step: int, result: Tensor, gradient: Tensor | None = None) -> None:
         if not result.requires_grad:
@@ -63,7 +65,8 @@ class BankSession:
         self._codec = FrameCodec(config, plan.max_batch_row_count)
         self._head_trainer = _LayerTrainer(end_layers.head, plan)
         self._tail_trainer = _LayerTrainer(end_layers.tail, plan)
-        self._generator = torch.Generator()
+        self._feature_noise = FeatureNoise(plan.feature_noise, end_layers.feature_count)
+        self._generator: SecretGenerator
         self._awaiting_outputs: deque[_OpenStep] = deque()
         self._awaiting_gradient: deque[_OpenStep] = deque()
 
@@ -96,13 +99,20 @@ class BankSession:
 
     def _start_step(self, step: int) -> bytes:
         batch = self.batch_source.create_batch(step)
-        if step == 0:  # A seed from private rows is reproducible, yet unknown to the server.
-            seed = blake3(batch.rows.detach().numpy().tobytes()).digest(8)
-            self._generator.manual_seed(int.from_bytes(seed))
+        if step == 0:  # A seed from private values is reproducible, yet unknown to the server.
+            rows = batch.rows.detach().numpy().tobytes()
+            self._generator = SecretGenerator(rows + self.end_layers.to_bytes())
         # Batches are grouped by class, so an unshuffled row's index would reveal its label.
-        row_order = torch.randperm(len(batch.rows), generator=self._generator)
+        row_order = self._generator.draw_permutation(len(batch.rows))
         features = self.end_layers.expand_rows(batch.rows.index_select(0, row_order))
-        activations = self.end_layers.head(features)
+        features = self._feature_noise.perturb_features(features, self._generator)
+        privacy = self.plan.privacy
+        activations = perturb_rows(
+            self.end_layers.head(features),
+            privacy.activation_clip_factor,
+            privacy.activation_noise,
+            self._generator,
+        )
         self._awaiting_outputs.append(_OpenStep(step, batch, row_order, activations))
         return self._codec.encode(FrameKind.ACTIVATIONS, step, activations)
 
@@ -113,7 +123,11 @@ class BankSession:
         self._tail_trainer.train_step(step.index, loss)
         self._awaiting_gradient.append(step)
         assert outputs.grad is not None, "the loss does not depend on the logits"
-        gradient = self.transform_gradient(step.index, outputs.grad)
+        privacy = self.plan.privacy
+        gradient = perturb_rows(
+            outputs.grad, privacy.gradient_clip_factor, privacy.gradient_noise, self._generator
+        )
+        gradient = self.transform_gradient(step.index, gradient)
         if len(gradient) == len(outputs):
             gradient = gradient.index_select(0, step.row_order)
         return self._codec.encode(FrameKind.OUTPUT_GRADIENT, step.index, gradient)

@@ -2,13 +2,18 @@
 
 from collections.abc import Iterable, Sequence
 
-import torch
 from torch import Tensor
 from torch.optim.adam import adam
+
+from ringvet.model.buffers import allocate_vector
 
 BETAS = (0.9, 0.99)
 STALE_BETAS = (0.5, BETAS[1])
 """Momentum adds to the delay of stale gradients, and the two together oscillate."""
+
+
+def _allocate_like(tensor: Tensor) -> Tensor:
+    return allocate_vector(tensor.numel(), tensor.dtype, tensor.device).view(tensor.shape)
 
 
 class Adam:
@@ -21,18 +26,22 @@ class Adam:
         self._parameters = [parameter.data for parameter in parameters]
         self._betas = BETAS
         self._epsilon = epsilon
-        self._means = [torch.zeros_like(parameter) for parameter in self._parameters]
-        self._variances = [torch.zeros_like(parameter) for parameter in self._parameters]
+        self._means = [_allocate_like(parameter) for parameter in self._parameters]
+        self._variances = [_allocate_like(parameter) for parameter in self._parameters]
         self._step_counts = [parameter.new_zeros(()) for parameter in self._parameters]
 
     def reset(self, betas: tuple[float, float]) -> None:
-        """Forget all earlier gradients."""
+        """Forget all earlier gradients. Call before the first step too."""
         self._betas = betas
         for state in (*self._means, *self._variances, *self._step_counts):
             state.zero_()
 
     def apply_gradients(
-        self, gradients: Sequence[Tensor], learning_rate: float, divisor: Tensor | None = None
+        self,
+        gradients: Sequence[Tensor],
+        learning_rate: float,
+        divisor: Tensor | None = None,
+        weight_decay: float = 0.0,
     ) -> None:
         """Take one step along gradients / divisor."""
         adam(
@@ -48,7 +57,8 @@ class Adam:
             beta1=self._betas[0],
             beta2=self._betas[1],
             lr=learning_rate,
-            weight_decay=0.0,
+            weight_decay=weight_decay,
+            decoupled_weight_decay=True,
             eps=self._epsilon,
             maximize=False,
         )

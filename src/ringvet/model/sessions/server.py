@@ -5,6 +5,7 @@ import threading
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 
 import torch
 from torch import Tensor
@@ -35,12 +36,15 @@ class BackboneTrainer:
         # An abandoned session may still be in the middle of a step on another thread.
         self.lock = threading.Lock()
         self.session: ServerSession | None = None
-        self.master_weights = torch.zeros(count_parameters(config), device=self.device)
-        working_weights = self.master_weights.to(choose_compute_dtype(config, self.device))
+        # Nothing is written before the first session, so a follower pays no memory for these.
+        allocate = partial(allocate_vector, count_parameters(config), device=self.device)
+        self.master_weights = working_weights = allocate(torch.float32)
+        if (dtype := choose_compute_dtype(config, self.device)) != torch.float32:
+            working_weights = allocate(dtype)
         self.backbone = Backbone(config, working_weights, requires_grad=True)
         self._parameters = list(self.backbone.parameters())
         self._optimizer = Adam([self.master_weights], config.adam_epsilon)
-        self._gradient = torch.zeros_like(self.master_weights)
+        self._gradient = allocate(torch.float32)
         self._accumulated_count = 0
         sizes = [parameter.numel() for parameter in self._parameters]
         self._gradient_views = self._gradient.split_with_sizes(sizes)
@@ -72,14 +76,14 @@ class BackboneTrainer:
         self._accumulated_count += 1
         return activation_gradient
 
-    def update_weights(self, learning_rate: float) -> None:
+    def update_weights(self, learning_rate: float, weight_decay: float) -> None:
         """Take one optimizer step along the clipped mean of the accumulated gradients."""
         norm = self._gradient.dot(self._gradient).sqrt_()
         if not math.isfinite(norm):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
         divisor = norm.div_(MAX_GRADIENT_NORM).clamp_(min=self._accumulated_count)
         learning_rate *= self.config.learning_rate_scale
-        self._optimizer.apply_gradients([self._gradient], learning_rate, divisor)
+        self._optimizer.apply_gradients([self._gradient], learning_rate, divisor, weight_decay)
         self.backbone.vector.copy_(self.master_weights)
         self._accumulated_count = 0
 
@@ -101,6 +105,12 @@ class ServerSession:
     @property
     def is_complete(self) -> bool:
         return self.completed_step_count == self.plan.step_count
+
+    @property
+    def step_multiplication_count(self) -> int:
+        """An upper estimate of the multiplications that one frame can cause."""
+        row_count = self.plan.max_batch_row_count * (2 + self.plan.micro_batch_count)
+        return row_count * len(self._base)
 
     def handle_frame(self, frame: bytes) -> list[bytes]:
         """Process the bank's next frame and return the frames to send."""
@@ -163,7 +173,9 @@ class ServerSession:
             gradient = trainer.accumulate_gradient(activations, outputs, frame.values)
             if self.plan.is_update_step(step):
                 factor = self.plan.get_learning_rate_factor(step)
-                trainer.update_weights(self.plan.backbone_learning_rate * factor)
+                trainer.update_weights(
+                    self.plan.backbone_learning_rate * factor, self.plan.weight_decay
+                )
         self.completed_step_count += 1
         self.row_count += min(len(activations), self.plan.batch_row_count)
         return gradient

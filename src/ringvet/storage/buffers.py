@@ -1,0 +1,38 @@
+"""Recycled memory for checkpoints and deltas.
+
+The C allocator returns large blocks to the kernel, and faulting a fresh 120 MB back in takes
+several times as long as applying a delta to it (journal/delta-codec.md).
+"""
+
+import mmap
+import weakref
+from collections import defaultdict, deque
+from contextlib import suppress
+
+import numpy as np
+
+MIN_RECYCLED_BYTES = 8 << 20
+# In the steady state each allocation follows a release, so few spare buffers are needed.
+_free_buffers: defaultdict[int, deque[mmap.mmap]] = defaultdict(lambda: deque(maxlen=2))
+
+
+def allocate_buffer(size: int) -> memoryview:
+    """Return size writable bytes with arbitrary content."""
+    if size < MIN_RECYCLED_BYTES:
+        return memoryview(bytearray(size))
+    try:
+        buffer = _free_buffers[size].pop()
+    except IndexError:
+        buffer = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+        with suppress(AttributeError, OSError):  # Transparent huge pages are optional.
+            buffer.madvise(mmap.MADV_HUGEPAGE)
+    # Every view keeps its exporter alive, so this runs once the last of them is gone.
+    exporter = np.frombuffer(buffer, np.uint8)
+    weakref.finalize(exporter, _free_buffers[size].append, buffer)
+    return exporter.data
+
+
+def release_free_buffers() -> None:
+    """Return the spare buffers to the operating system. Call before a long idle period."""
+    for buffers in list(_free_buffers.values()):
+        buffers.clear()
