@@ -177,10 +177,14 @@ def check_end_layers(history: RecordedHistory, model: LedgerModel) -> Violations
 
 
 def measure_checkpoint_traffic(history: RecordedHistory, model: LedgerModel) -> float:
-    """Return the bytes that banks downloaded per decided candidate, in whole checkpoints (P8)."""
+    """Return the bytes that banks downloaded per candidate, in whole checkpoints (P8).
+
+    Each bank process starts without weights, so its first checkpoint is not charged to a turn.
+    """
     banks = set(model.members) - set(model.list_members("replica"))
     downloads = [event for event in history.events["object_fetched"] if event["process"] in banks]
     sizes = Counter(event["byte_count"] for event in downloads)
     candidate_count = sum(bool(attempt.candidate) for attempt in model.attempts.values())
     total_bytes = sum(size * count for size, count in sizes.items())
-    return float(total_bytes / max(sizes, default=1) / candidate_count)
+    process_count = len({(event["process"], event["pid"]) for event in downloads})
+    return float(total_bytes / max(sizes, default=1) - process_count) / candidate_count

@@ -1,0 +1,164 @@
+"""Changes that tests make inside child processes: planted bugs, slow banks and wiretaps.
+
+Each public function is a process initializer. The product has no switch for any of them.
+"""
+
+import asyncio
+import os
+import time
+from functools import wraps
+from pathlib import Path
+
+import grpc
+from aetcd import rpc
+
+from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.verifier import Verifier
+from ringvet.model.sessions import BackboneTrainer
+from ringvet.protocol import decisions, transitions
+from ringvet.replica.coordinator import Coordinator
+from ringvet.simulation.attacks.attacker import create_attacker
+from ringvet.simulation.attacks.catalog import get_attack
+from ringvet.simulation.attacks.scenario import AttackScenario
+from ringvet.simulation.history.recorder import wrap_attribute
+from ringvet.storage.etcd_client import EtcdClient
+from ringvet.storage.objects import ObjectStore, hash_object
+from ringvet.vetting.participant import Participant
+
+VERDICT_DELAY_SECONDS = 1.0
+LONG_COMPUTATION_SECONDS = 7.0
+
+
+def plant_accept_before_fsync(role: str, name: str) -> None:
+    def put(store: ObjectStore, data: bytes, digest: str | None = None) -> str:
+        digest = digest or hash_object(data)
+        temporary_path = store.directory / f"{digest}.{time.time_ns()}"
+        temporary_path.write_bytes(data)
+        temporary_path.replace(store.get_path(digest))
+        return digest
+
+    ObjectStore.put = put
+
+
+def plant_no_fencing(role: str, name: str) -> None:
+    """Drop the conditions of the transaction that appends an entry."""
+
+    @wrap_attribute(EtcdClient, "append_entries")
+    async def append_entries(original, client, *arguments):
+        def send_unconditionally(request, **options):
+            if request.failure:
+                request = rpc.TxnRequest(success=request.success)
+            return send(request, **options)
+
+        send, client._kv.Txn = client._kv.Txn, send_unconditionally
+        try:
+            return await original(client, *arguments)
+        finally:
+            client._kv.Txn = send
+
+
+def delay_most_verdicts(role: str, name: str) -> None:
+    """Two banks in three stay connected but are slow to vote."""
+    if role == "bank" and int(name[-3:]) % 3:
+
+        @wrap_attribute(Verifier, "_submit")
+        async def submit(original, *arguments):
+            await asyncio.sleep(VERDICT_DELAY_SECONDS)
+            return await original(*arguments)
+
+
+def plant_silence_as_vote(role: str, name: str) -> None:
+    delay_most_verdicts(role, name)
+
+    @wrap_attribute(decisions, "count_committee_vote")
+    def count_committee_vote(original, seats, votes, *arguments):
+        return original(seats, dict.fromkeys(seats, True) | votes, *arguments)
+
+
+def plant_serving_flagged_release(role: str, name: str) -> None:
+    @wrap_attribute(transitions, "flag_checkpoints")
+    def flag_checkpoints(original, state, *arguments):
+        releases = state.releases
+        original(state, *arguments)
+        state.releases = releases
+
+
+def plant_early_promotion(role: str, name: str) -> None:
+    """Make the end layers of a turn current as soon as they are stored."""
+
+    @wrap_attribute(EndLayerStore, "store_pending")
+    def store_pending(original, store, attempt_id, end_layers):
+        original(store, attempt_id, end_layers)
+        (store.directory / "current").write_bytes(end_layers.to_bytes())
+
+    @wrap_attribute(EndLayerStore, "load")
+    def load(original, store, version):
+        end_layers = original(store, version)
+        if (store.directory / "current").exists():
+            end_layers.load_bytes((store.directory / "current").read_bytes())
+        return end_layers
+
+
+def find_poison_on_request(request_path: Path, role: str, name: str) -> None:
+    """Make the policy suspect the tip while request_path exists."""
+
+    @wrap_attribute(Coordinator, "_find_poisoned_checkpoints")
+    async def find_poisoned_checkpoints(original, coordinator, *arguments):
+        tip = coordinator.term.state.tip
+        if request_path.exists() and tip.bank:
+            request_path.unlink()
+            return [tip.id]
+        return await original(coordinator, *arguments)
+
+
+def stall_once(trigger_directory: Path, role: str, name: str) -> None:
+    """Make one call busy for over three heartbeat timeouts, once the file ROLE.FUNCTION exists."""
+
+    def stall(original, *arguments):
+        try:
+            (trigger_directory / f"{role}.{original.__name__}").unlink()
+        except FileNotFoundError:
+            return original(*arguments)
+        deadline = time.monotonic() + LONG_COMPUTATION_SECONDS
+        while time.monotonic() < deadline:
+            pass
+        return original(*arguments)
+
+    wrap_attribute(Participant, "create_session")(stall)
+    wrap_attribute(Participant, "verify")(stall)
+    wrap_attribute(BackboneTrainer, "start_session")(stall)
+    wrap_attribute(os, "fsync")(stall)
+
+
+def create_faulty_participant(attack_names: dict[str, str], name: str, *arguments) -> Participant:
+    """Give each bank in attack_names its own attack."""
+    if name not in attack_names:
+        return Participant(name, *arguments)
+    scenario = AttackScenario(
+        **dict(get_attack(attack_names[name])), attacker_names=(name,), triggers={"none": ()}
+    )
+    return create_attacker(scenario, name, *arguments)
+
+
+def capture_messages(directory: Path, role: str, name: str) -> None:
+    """Append every gRPC message that this process sends or receives as a client to a file."""
+    capture = (directory / f"{name}.capture").open("ab", buffering=0)
+
+    def create_method(original, method, request_serializer, response_deserializer, **options):
+        @wraps(request_serializer)
+        def serialize(message):
+            capture.write(data := request_serializer(message))
+            return data
+
+        def deserialize(data):
+            capture.write(data)
+            return response_deserializer(data)
+
+        return original(method, serialize, deserialize, **options)
+
+    @wrap_attribute(grpc.aio, "secure_channel")
+    def create_channel(original, *arguments):
+        channel = original(*arguments)
+        for call_type in ("unary_unary", "unary_stream", "stream_stream"):
+            wrap_attribute(channel, call_type)(create_method)
+        return channel

@@ -1,0 +1,65 @@
+"""SIGKILL at every named step, with an attacker in the ring. A group shares one cluster."""
+
+import asyncio
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from ringvet.simulation.faults import steps
+from ringvet.simulation.faults.plan import FaultKind
+from ringvet.simulation.faults.scenarios import run_scenario
+from ringvet.simulation.faults.session import FaultSession
+from ringvet.simulation.faults.workload import create_workload_spec
+from tests.faults import patches
+
+STEP_GROUPS = {
+    "leader": steps.LEADER_STEPS,
+    "replica": steps.REPLICA_STEPS,
+    "bank": steps.BANK_STEPS,
+    "release": steps.RELEASE_STEPS,
+    "replay": steps.REPLAY_STEPS,
+    "restore": steps.RESTORE_STEPS,
+    "review": steps.REVIEW_STEPS,
+}
+
+
+async def crash_and_recover(session: FaultSession, step: str) -> None:
+    assert await session.fail_at_step(step), f"no process reached {step}"
+    await session.observer.wait_for_replicas(session.cluster.spec.replica_names)
+
+
+@pytest.mark.parametrize("group", STEP_GROUPS)
+def test_crash_at_each_step_breaks_no_promise(tmp_path, group):
+    async def crash_at_each_step(session: FaultSession) -> None:
+        await session.observer.wait_for_turns(session.cluster.spec.rules.window_size + 2)
+        for step in STEP_GROUPS[group]:
+            await crash_and_recover(session, step)
+        await session.observer.wait_for_turns(2)
+
+    report = run_scenario(tmp_path, create_workload_spec(tmp_path), crash_at_each_step)
+
+    assert report.violations == []
+    assert report.fault_counts[FaultKind.CRASH_STEP] == len(STEP_GROUPS[group])
+
+
+def test_crash_around_an_automatic_rollback_breaks_no_promise(tmp_path):
+    request_path = tmp_path / "find-poison"
+
+    async def crash_around_rollbacks(session: FaultSession) -> None:
+        for step in steps.list_append_steps("checkpoints_flagged"):
+            await session.observer.wait_for_turns(4)
+            crash = asyncio.create_task(crash_and_recover(session, step))
+            await asyncio.sleep(0)
+            request_path.touch()
+            await crash
+        await session.observer.wait_for_turns(2)
+
+    spec = replace(
+        create_workload_spec(tmp_path),
+        process_initializer=partial(patches.find_poison_on_request, request_path),
+    )
+    report = run_scenario(tmp_path, spec, crash_around_rollbacks)
+
+    assert report.violations == []
+    assert report.record_counts["checkpoints_flagged"] >= 1

@@ -1,0 +1,85 @@
+"""P5: what crosses the network and what replicas store, in a run with crashes and a rollback."""
+
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+
+from ringvet.consortium.kits import load_end_layer_seed
+from ringvet.data.loading import iterate_batches
+from ringvet.data.options import InputOptions
+from ringvet.model.end_layers import EndLayers
+from ringvet.simulation.cluster import ClusterSpec
+from ringvet.simulation.faults.scenarios import run_scenario
+from ringvet.simulation.faults.session import FaultSession
+from ringvet.simulation.faults.workload import create_workload_spec
+from tests.faults import patches
+from tests.faults.leaks import LeakDetector, encode_tensor
+
+
+def collect_secrets(directory: Path, spec: ClusterSpec) -> dict[str, list[bytes]]:
+    schema = spec.settings.data_schema
+    seed = load_end_layer_seed(directory / "banks" / next(iter(spec.bank_files)) / "kit")
+    initial_layers = EndLayers(spec.settings.model, schema.level_counts, seed)
+    versions = [
+        dict(initial_layers.named_parameters()),
+        *map(safetensors.torch.load_file, directory.glob("banks/*/state/end-layers/*.safetensors")),
+    ]
+    assert len(versions) > len(spec.bank_files)
+    row_batches = [
+        rows
+        for path in spec.bank_files.values()
+        for rows, _ in iterate_batches(path, schema, InputOptions(), require_label=True)
+    ]
+    return {
+        "the end-layer seed": [seed],
+        "end-layer weights": [
+            data
+            for version in versions
+            for name, _ in initial_layers.named_parameters()
+            for data in encode_tensor(version[name])
+        ],
+        "encoded rows": [data for rows in row_batches for data in encode_tensor(rows)],
+        "raw rows": [path.read_bytes().partition(b"\n")[2] for path in spec.bank_files.values()],
+    }
+
+
+def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
+    async def train_crash_and_roll_back(session: FaultSession) -> None:
+        observer = session.observer
+        await observer.wait_until("release", lambda: observer.state.release)
+        await session.fail_at_step("leader.training_step")
+        await session.fail_at_step("bank.training_step")
+        await session.operator.flag_turn(2)
+        await observer.wait_for_turns(8)
+
+    spec = replace(
+        create_workload_spec(tmp_path),
+        process_initializer=partial(patches.capture_messages, tmp_path),
+    )
+    assert run_scenario(tmp_path, spec, train_crash_and_roll_back).violations == []
+
+    captures = list(tmp_path.glob("*.capture"))
+    assert len(captures) == len(spec.bank_files) + spec.replica_count
+    assert all(path.stat().st_size > 100_000 for path in captures)
+    detector = LeakDetector(collect_secrets(tmp_path, spec))
+    for path in filter(Path.is_file, [*captures, *(tmp_path / "replicas").rglob("*")]):
+        assert detector.find_leaks(path.read_bytes().rstrip(b"\0")) == set(), path
+    own_file = next(tmp_path.glob("banks/*/state/end-layers/*.safetensors"))
+    assert "end-layer weights" in detector.find_leaks(own_file.read_bytes())
+
+
+@pytest.mark.parametrize("format_index", range(4))
+def test_detector_finds_one_row_or_one_batch_of_labels(format_index):
+    generator = torch.Generator().manual_seed(0)
+    rows, noise = torch.randn(2, 100, 26, generator=generator)
+    labels = (torch.rand(128, generator=generator) < 0.125).float()
+    detector = LeakDetector({"rows": encode_tensor(rows)})
+    padding = encode_tensor(noise)[format_index] + b"x"
+
+    assert detector.find_leaks(padding) == set()
+    assert detector.find_leaks(padding + encode_tensor(rows[7])[format_index]) == {"rows"}
+    assert detector.find_leaks(padding + encode_tensor(labels)[format_index]) == {"labels"}
