@@ -85,7 +85,7 @@ async def test_forgetful_majority_waits_for_the_entries(tmp_path, replica_count,
         await cluster.start(majority)
         for name in majority:
             reason = await cluster.wait_for_reason(name, "bank-2 has seen 25 ledger entries")
-            assert reason.startswith(f"waiting for {', '.join(holders)}:")
+            assert reason.startswith(f"{', '.join(holders)}:")
         await asyncio.sleep(3)
         for name in majority:
             assert not (cluster.configs[name].state_directory / "etcd.pid").exists()
@@ -247,7 +247,7 @@ async def test_loss_of_every_disk_is_not_a_first_start(tmp_path, replica_count):
         await cluster.start(cluster.names)
         await cluster.wait_for_reason("a", "confirm that this run is new")
         cluster.witnesses = witnesses
-        await cluster.wait_for_reason("a", "waiting for a restored backup")
+        await cluster.wait_for_reason("a", "a restored backup")
 
         request_recovery(cluster.configs["a"])
         cluster.entries.clear()

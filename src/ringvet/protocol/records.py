@@ -182,6 +182,12 @@ class RingPaused(Document):
     reason: Reason
 
 
+class LedgerRecovered(Document):
+    """The first entry of an epoch, which lets banks give up entries that an operator abandoned."""
+
+    type: Literal["ledger_recovered"] = "ledger_recovered"
+
+
 class CommandApplied(Document):
     type: Literal["command_applied"] = "command_applied"
     command: Command
@@ -200,5 +206,6 @@ Record = (
     | ReviewConcluded
     | CheckpointsFlagged
     | RingPaused
+    | LedgerRecovered
     | CommandApplied
 )

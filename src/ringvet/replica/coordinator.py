@@ -18,7 +18,7 @@ from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.attempts import AttemptRunner
 from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.history import EvidenceLog
-from ringvet.replica.store import CheckpointStore
+from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
 from ringvet.replica.term import Term
 from ringvet.vetting.evidence import History
 from ringvet.vetting.policy import Policy
@@ -44,7 +44,7 @@ class Coordinator:
         self.term = term
         self.attempts = AttemptRunner(term, store, builder, policy)
         self._settings, self._policy, self._evidence = settings, policy, evidence
-        self._builder = builder
+        self._store, self._builder = store, builder
         self._started_at = monotonic()
 
     async def run(self) -> None:
@@ -75,8 +75,18 @@ class Coordinator:
             await self._wait("nothing: every lap is trained and the model is released")
         elif awaited_banks := self._list_awaited_banks():
             await self._wait("a connection", awaited_banks)
+        elif not await self._load_tip():
+            await self._wait(f"the files of checkpoint {state.tip.id} from another replica")
         else:
             await self._open_next_attempt(self._evidence.build_history(state))
+
+    async def _load_tip(self) -> bool:
+        """Return False if only an absent replica can rebuild the tip."""
+        try:
+            await self._store.cache.get_weights(self.term.state.tip.digest)
+        except STORAGE_ERRORS:
+            return False
+        return True
 
     async def _wait(self, awaiting: str, banks: list[str] | None = None) -> None:
         self.term.set_activity(awaiting, banks)

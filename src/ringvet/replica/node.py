@@ -13,7 +13,7 @@ from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
 from ringvet.protocol.identity import Identity, Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import CommandApplied, RunStarted
+from ringvet.protocol.records import CommandApplied, LedgerRecovered, RunStarted
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.statements import Receipt
 from ringvet.protocol.status import Activity, ReplicaStatus
@@ -24,6 +24,7 @@ from ringvet.replica.history import EvidenceLog
 from ringvet.replica.log import RingLog
 from ringvet.replica.receipts import ReceiptWriter
 from ringvet.replica.recovery import ReplicaLedger
+from ringvet.replica.repair import repair_continuously, repair_objects, scrub_continuously
 from ringvet.replica.sessions import SessionRegistry
 from ringvet.replica.store import CheckpointStore
 from ringvet.replica.term import Term
@@ -53,7 +54,7 @@ class Replica:
         self.access = AccessControl(self._is_member, config.limits)
         self.peers = create_client(config, self.credentials)
         objects = ObjectStore(config.state_directory / "objects")
-        objects.remove_partial_objects()
+        objects.finish_interrupted_writes()
         self.store = CheckpointStore(self.log, objects, self.peers, self.settings.model)
         self.sessions = SessionRegistry(self.log, config.timeouts)
         self.coordinator: Coordinator | None = None
@@ -81,6 +82,8 @@ class Replica:
     def get_status(self, ledger: ReplicaLedger) -> ReplicaStatus:
         if reason := ledger.get_wait_reason():
             activity = Activity(awaiting=reason)
+        elif self.store.write_error:
+            activity = Activity(awaiting=f"an operator: {self.store.write_error}")
         elif self.coordinator:
             activity = self.coordinator.term.get_activity()
         elif self.is_ready:
@@ -93,7 +96,7 @@ class Replica:
             is_ready=self.is_ready and not reason,
             ledger_length=self.log.length,
             connected_banks=tuple(self.sessions.list_connected_banks()),
-            missing_object_count=self.store.missing_object_count,
+            missing_object_count=len(self.store.missing),
             activity=activity,
         )
 
@@ -103,7 +106,8 @@ class Replica:
 
     async def _take_part(self, ledger: ReplicaLedger) -> None:
         await self._catch_up(ledger)
-        await self.store.repair_missing_objects()
+        if self.log.length:
+            await repair_objects(self.store, self.store.list_ancestry(self.log.state.tip.digest))
         self.is_ready = True
         logger.info("replica_ready", ledger_length=self.log.length)
         receipts = ReceiptWriter(
@@ -112,8 +116,8 @@ class Replica:
         await run_until_first_completes(
             self._campaign(ledger),
             receipts.run(),
-            self.store.repair_continuously(),
-            self.store.scrub_continuously(),
+            repair_continuously(self.store),
+            scrub_continuously(self.store),
         )
 
     async def _catch_up(self, ledger: ReplicaLedger) -> None:
@@ -164,6 +168,8 @@ class Replica:
             digest = await asyncio.to_thread(compute_weights_digest, weights)
             self.store.cache.weights.put(digest, weights)
             await term.append(RunStarted(charter=charter, initial_digest=digest))
+        elif self.log.last_entry and self.log.last_entry.epoch < term.epoch:
+            await term.append(LedgerRecovered())
         self.coordinator = Coordinator(
             term, self.settings, self._policy, self._evidence, self.store, self._builder
         )

@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 import grpc
+import structlog
 from pydantic import ValidationError
 
 from ringvet.concurrency import run_until_first_completes
@@ -22,8 +23,9 @@ from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
 from ringvet.replica.sessions import BankSession
 from ringvet.replica.store import STORAGE_ERRORS
+from ringvet.storage.entry_log import EntryLogError
 from ringvet.storage.files import Buffer
-from ringvet.storage.ledger import LeadershipLostError, LedgerUnavailableError
+from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
@@ -31,9 +33,11 @@ from ringvet.transport.client import LEDGER_PAGE_SIZE
 from ringvet.transport.echo import create_echo_handler
 from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
 
+logger = structlog.get_logger()
+
 CHUNK_BYTES = 1 << 20
 MAX_STATEMENT_BYTES = 64 << 10
-UNAVAILABLE_ERRORS = (LedgerUnavailableError, LeadershipLostError, *STORAGE_ERRORS)
+UNAVAILABLE_ERRORS = (LedgerUnavailableError, LeadershipLostError, EntryLogError, *STORAGE_ERRORS)
 
 
 class RingService:
@@ -160,7 +164,8 @@ class RingService:
                 data = await self._load_servable_object(request.digest)
             view = memoryview(data)
             for offset in range(request.offset, len(view), CHUNK_BYTES):
-                await context.write(messages.Chunk(data=bytes(view[offset : offset + CHUNK_BYTES])))
+                piece = bytes(view[offset : offset + CHUNK_BYTES])
+                await context.write(messages.Chunk(data=piece, object_size=len(view)))
 
     async def _load_servable_object(self, digest: str) -> Buffer:
         """P3: banks get the window, the releases and the open candidate, and nothing else."""
@@ -208,6 +213,14 @@ def get_statement_bytes(request: messages.Json) -> bytes:
 
 async def run_replica(config: ReplicaConfig) -> None:
     """Serve until cancelled."""
+    while True:
+        try:
+            await serve_replica(config)
+        except LedgerRewoundError as error:
+            logger.error("ledger_rewound", error=str(error))
+
+
+async def serve_replica(config: ReplicaConfig) -> None:
     replica = Replica(config)
     log, server = replica.log, create_server(config.bind_address, replica.credentials)
     async with open_ledger(

@@ -1,11 +1,9 @@
-"""A replica's checkpoints: deltas and keyframes on its disk, repaired from its peers."""
+"""A replica's checkpoints: deltas and keyframes on its disk, or failing that from its peers."""
 
 import asyncio
 from contextlib import suppress
 
-import structlog
-
-from ringvet.concurrency import ChangeNotifier
+from ringvet.concurrency import AsyncCache, ChangeNotifier
 from ringvet.model.config import ModelConfig
 from ringvet.model.weights import count_parameters, create_initial_weights, serialize_weights
 from ringvet.protocol.document import compute_digest
@@ -18,14 +16,10 @@ from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 from ringvet.transport.checkpoints import CheckpointCache, Derivation
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 
-logger = structlog.get_logger()
-
 KEYFRAME_INTERVAL = 64
 CACHED_PARAMETER_COUNT = 16_000_000
 MINIMUM_CACHE_CAPACITY = 3
 MAXIMUM_CACHE_CAPACITY = 32
-REPAIR_INTERVAL_SECONDS = 1.0
-SCRUB_INTERVAL_SECONDS = 2.0
 STORAGE_ERRORS = (
     OSError,
     DiskFullError,
@@ -43,11 +37,14 @@ class CheckpointStore:
     ) -> None:
         self._log, self._objects, self._peers, self._model = log, objects, peers, model
         self._derivations: dict[str, Derivation | None] = {}
-        self._required: dict[str, None] = {}
+        self.required: dict[str, None] = {}
         """Digests of the objects that belong on this disk, in ledger order."""
-        self._missing: dict[str, None] = {}
-        self._garbage: set[str] = set()
-        self._changes = ChangeNotifier()
+        self.missing: dict[str, None] = {}
+        self.garbage: set[str] = set()
+        self.changes = ChangeNotifier()
+        self.write_error: str | None = None
+        """Why the last write failed, until one succeeds."""
+        self._writes = AsyncCache[None](capacity=0)
         parameter_count = count_parameters(model)
         capacity = max(MINIMUM_CACHE_CAPACITY, CACHED_PARAMETER_COUNT // parameter_count)
         self.cache = CheckpointCache(
@@ -57,10 +54,6 @@ class CheckpointStore:
             self._find_derivation,
         )
         log.observers.append(self._observe)
-
-    @property
-    def missing_object_count(self) -> int:
-        return len(self._missing)
 
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
         record, state = entry.record, self._log.state
@@ -77,13 +70,13 @@ class CheckpointStore:
             if attempt.opening.bank and state.tip.height % KEYFRAME_INTERVAL == 0:
                 self._require(candidate.digest)
         else:
-            self._garbage.add(candidate.delta_digest)
-        self._changes.notify()
+            self.garbage.add(candidate.delta_digest)
+        self.changes.notify()
 
     def _require(self, digest: str) -> None:
-        self._required[digest] = None
+        self.required[digest] = None
         if not self._objects.contains(digest):
-            self._missing[digest] = None
+            self.missing[digest] = None
 
     def _find_derivation(self, digest: str) -> Derivation | None:
         if self._objects.contains(digest):
@@ -101,20 +94,21 @@ class CheckpointStore:
             return delta.payload
         if (weights := self.cache.weights.peek(digest)) is not None:
             return serialize_weights(weights)
-        return await self._read_disk(digest)
+        return await self.read_from_disk(digest)
 
-    async def _read_disk(self, digest: str) -> Buffer:
+    async def read_from_disk(self, digest: str) -> Buffer:
+        """Return a verified object. One that is required but unreadable is queued for repair."""
         try:
             return await asyncio.to_thread(self._objects.get, digest)
         except ObjectUnavailableError:
-            if digest in self._required:
-                self._missing[digest] = None
-                self._changes.notify()
+            if digest in self.required and digest not in self.missing:
+                self.missing[digest] = None
+                self.changes.notify()
             raise
 
     async def _load_object(self, digest: str) -> Buffer:
         with suppress(ObjectUnavailableError):
-            return await self._read_disk(digest)
+            return await self.read_from_disk(digest)
         if digest == next(iter(self._derivations)):
             weights = await asyncio.to_thread(
                 create_initial_weights, self._model, self._log.charter.seed
@@ -127,51 +121,50 @@ class CheckpointStore:
         raise ObjectUnavailableError(f"neither this replica nor a peer can read {digest[:16]}")
 
     async def store_object(self, digest: str) -> None:
-        """Make a delta or keyframe durable on this disk."""
-        if not self._objects.contains(digest):
-            if digest in self._derivations:
-                data: Buffer = serialize_weights(await self.cache.get_weights(digest))
-            else:
-                data = (await self.cache.get_delta(digest)).payload
-            await asyncio.to_thread(self._objects.put, data, digest)
-        self._missing.pop(digest, None)
+        """Make a delta or keyframe durable on this disk. An existing file is verified first."""
+        await self._writes.get(digest, self._write_object)
+
+    async def _write_object(self, digest: str) -> None:
+        try:
+            await self.read_from_disk(digest)
+        except ObjectUnavailableError:
+            data = await self._obtain_object(digest)
+            try:
+                await asyncio.to_thread(self._objects.put, data, digest)
+            except (OSError, DiskFullError) as error:
+                self.write_error = str(error)
+                raise
+        self.missing.pop(digest, None)
+        self.write_error = None
+
+    async def _obtain_object(self, digest: str) -> Buffer:
+        if digest not in self._derivations:
+            return (await self.cache.get_delta(digest)).payload
+        derivation = self._derivations[digest]
+        # A download is cheaper than a rebuild from the keyframe before.
+        if derivation and not any(item in self.cache.weights for item in (digest, derivation[0])):
+            with suppress(ClusterUnavailableError):
+                return await self._peers.fetch_object(digest)
+        return serialize_weights(await self.cache.get_weights(digest))
+
+    def list_ancestry(self, digest: str) -> list[str]:
+        """Return the keyframe and the deltas that a rebuild of an accepted checkpoint reads."""
+        digests: list[str] = []
+        while digest not in self.required and (derivation := self._derivations[digest]):
+            digest, delta_digest = derivation
+            digests.append(delta_digest)
+        return [digest, *reversed(digests)]
 
     async def store_ancestry(self, digest: str) -> None:
-        """Make every object durable that a rebuild of the accepted checkpoint digest reads."""
-        while self._missing and not self._objects.contains(digest):
-            derivation = self._derivations[digest]
-            await self.store_object(derivation[1] if derivation else digest)
-            digest = derivation[0] if derivation else digest
+        """Store each object that a rebuild of the accepted checkpoint digest reads and lacks."""
+        for item in self.list_ancestry(digest):
+            if item in self.missing or not self._objects.contains(item):
+                await self.store_object(item)
 
-    async def repair_missing_objects(self) -> None:
-        """Try once to store each object that this disk lacks."""
-        for digest in list(self._missing):
-            try:
-                await self.store_object(digest)
-            except STORAGE_ERRORS as error:
-                logger.warning("object_repair_failed", digest=digest, error=str(error))
-
-    async def repair_continuously(self) -> None:
-        while True:
-            await self._changes.wait_until(lambda: self._missing or self._garbage)
-            await self._collect_garbage()
-            await self.repair_missing_objects()
-            if self._missing:
-                await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
-
-    async def _collect_garbage(self) -> None:
+    def delete_garbage(self) -> None:
         """Delete the deltas of refused candidates."""
-        while self._garbage:
-            digest, attempt = self._garbage.pop(), self._log.state.attempt
+        while self.garbage:
+            digest, attempt = self.garbage.pop(), self._log.state.attempt
             is_open = attempt and attempt.candidate and attempt.candidate.delta_digest == digest
-            if not is_open and digest not in self._required:
+            if not is_open and digest not in self.required:
                 self._objects.delete(digest)
-
-    async def scrub_continuously(self) -> None:
-        """Read every required object in turn, so that corruption is found while peers have it."""
-        while True:
-            for digest in list(self._required):
-                with suppress(ObjectUnavailableError):
-                    await self._read_disk(digest)
-                await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
-            await self._changes.wait_until(lambda: self._required)

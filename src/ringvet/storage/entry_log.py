@@ -87,6 +87,12 @@ def archive_database(path: Path, label: str) -> Path:
     return archive_path
 
 
+def _is_corruption(error: sqlite3.Error | CorruptEntryError) -> bool:
+    return not isinstance(error, sqlite3.Error) or (
+        getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES
+    )
+
+
 def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
     with suppress(EntryLogError, CorruptEntryError):
         yield from iterate_entries(path)
@@ -98,7 +104,7 @@ def _count_entries(path: Path) -> int:
         with closing(connect_database(path)) as connection:
             return sum(1 for _ in select_entries(connection, 0))
     except (sqlite3.DatabaseError, CorruptEntryError) as error:
-        if isinstance(error, sqlite3.Error) and error.sqlite_errorcode not in _CORRUPTION_CODES:
+        if not _is_corruption(error):
             raise
         archive_path = archive_database(path, "corrupt")
         logger.error("ledger_file_corrupt", error=str(error), archive_path=str(archive_path))
@@ -113,6 +119,8 @@ class EntryLog:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.length = 0
+        self.corruption_found = asyncio.Event()
+        """Once it is set, open the log again, which keeps the intact prefix."""
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="entry-log")
         self._connection: sqlite3.Connection
         self._changes = ChangeNotifier()
@@ -150,7 +158,9 @@ class EntryLog:
     async def _run(self, operation: Callable[[], Result]) -> Result:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, CorruptEntryError) as error:
+            if _is_corruption(error):
+                self.corruption_found.set()
             raise EntryLogError(f"{self.path}: {error}") from error
 
     def _connect(self) -> None:

@@ -75,9 +75,10 @@ class ObjectStore:
         names = (path.name for path in self.directory.iterdir())
         return sorted(filter(DIGEST_PATTERN.fullmatch, names))
 
-    def remove_partial_objects(self) -> None:
-        """Delete what interrupted writes left behind. Call before the first put."""
+    def finish_interrupted_writes(self) -> None:
+        """Delete partial files and make the last renames durable. Call before the first put."""
         remove_temporary_files(self.directory)
+        sync_directory(self.directory)
 
     def _quarantine(self, path: Path) -> None:
         try:

@@ -14,7 +14,7 @@ from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import ReplicaLedger
 from ringvet.replica.recovery.replicated import ReplicatedLedger
 from ringvet.replica.recovery.witnesses import StateGetter, Witnesses
-from ringvet.storage.entry_log import archive_database, open_entry_log
+from ringvet.storage.entry_log import EntryLogError, archive_database, open_entry_log
 from ringvet.storage.etcd_binary import require_etcd
 from ringvet.storage.etcd_client import CHANNEL_OPTIONS, EtcdClient
 from ringvet.storage.etcd_ledger import LedgerDivergedError
@@ -112,4 +112,6 @@ async def open_ledger(
             if isinstance(error, LedgerDivergedError):
                 archive_path = archive_database(layout.ledger_path, "abandoned")
                 raise LedgerRewoundError(f"{error}; it was renamed to {archive_path}") from error
+            if isinstance(error, EntryLogError) and log.corruption_found.is_set():
+                raise LedgerRewoundError(str(error)) from error
             raise error from error.__cause__

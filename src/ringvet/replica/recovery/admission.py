@@ -62,7 +62,7 @@ def describe_missing_entries(
 ) -> str:
     source = format_names(absent_replicas) or "a restored backup"
     return (
-        f"waiting for {source}: {holder} has seen {required_length} ledger entries, but the "
+        f"{source}: {holder} has seen {required_length} ledger entries, but the "
         f"replicas present hold {length}, so a disk is old or empty. If the entries are lost for "
         f"good, run {RECOVERY_HINT} to continue without them"
     )
@@ -70,7 +70,7 @@ def describe_missing_entries(
 
 def describe_conflict(sighting: Sighting) -> str:
     return (
-        f"waiting for an operator: {sighting.bank} holds a signed entry {sighting.entry_index} "
+        f"an operator: {sighting.bank} holds a signed entry {sighting.entry_index} "
         f"that differs from this ledger's. Restore the ledger that contains it, or run "
         f"{RECOVERY_HINT} to continue with this one"
     )
@@ -85,7 +85,7 @@ def find_missing_proof(
     absent = [name for name in replica_names if name not in present_names]
     if len(present) < quorum:
         return (
-            f"waiting for {quorum - len(present)} of {format_names(absent)}: "
+            f"{quorum - len(present)} of {format_names(absent)}: "
             f"{len(present)} of {len(replica_names)} replicas are up, and {quorum} are required"
         )
     positions = [status.position or LogPosition() for status in present]
@@ -106,7 +106,7 @@ def find_missing_proof(
     purpose = "no ledger entry is missing" if length else "this run is new"
     alternative = f", or for {format_names(absent)}" if absent and length else ""
     return (
-        f"waiting for a majority of the banks to confirm that {purpose}{alternative}: "
+        f"a majority of the banks to confirm that {purpose}{alternative}: "
         f"{witnesses.bank_count - silent_count} of {witnesses.bank_count} have connected, not "
         f"{format_names(witnesses.silent_banks)}. To continue without them, run {RECOVERY_HINT}"
     )
@@ -127,7 +127,7 @@ def decide_start(
     present = [own, *(peer for peer in peers if not peer.is_member_failing)]
     positions = {status.name: status.position for status in present if status.position}
     if unread := [status.name for status in present if status.name not in positions]:
-        return f"waiting for {format_names(unread)} to read its etcd log"
+        return f"{format_names(unread)} to read its etcd log"
     if reason := find_missing_proof(present, replica_names, witnesses):
         return reason
     best = max(position[:2] for position in positions.values())
@@ -142,4 +142,4 @@ def decide_start(
     if (True, own.name) not in behind[len(replica_names) // 2 :]:
         return Start.RESUME
     holders = [name for name, position in positions.items() if position[:2] == best]
-    return f"waiting for {format_names(holders)}, whose etcd log is newer, to form a quorum"
+    return f"{format_names(holders)}, whose etcd log is newer, to form a quorum"

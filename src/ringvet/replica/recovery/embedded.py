@@ -36,7 +36,7 @@ class EmbeddedLedger(ReplicaLedger):
         is_proven = False
         while True:
             if epoch := self._find_requested_epoch():
-                self._close("waiting for the recovery that an operator requested")
+                self._close("the recovery that an operator requested")
                 await self._enter_epoch(epoch)
             reason = await self._find_conflict() or self._find_missing_entries()
             if not (reason or is_proven):

@@ -6,13 +6,13 @@ from collections.abc import AsyncIterator
 
 import structlog
 
-from ringvet.concurrency import ChangeNotifier
+from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.protocol.identity import Identity
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.replica.recovery.admission import describe_conflict
 from ringvet.replica.recovery.layout import Epoch, StateLayout
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.entry_log import EntryLog
+from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.ledger import Leadership, Ledger, LedgerUnavailableError
 
 CHECK_INTERVAL_SECONDS = 0.2
@@ -31,7 +31,7 @@ class ReplicaLedger(ABC):
     ) -> None:
         self._identity, self._layout, self._log, self._witnesses = identity, layout, log, witnesses
         self._epoch = layout.load_epoch()
-        self._wait_reason: str | None = "waiting for this replica to start"
+        self._wait_reason: str | None = "this replica to start"
         self._changes = ChangeNotifier()
 
     @property
@@ -53,7 +53,7 @@ class ReplicaLedger(ABC):
 
     async def get_length(self) -> int:
         if self._wait_reason:
-            raise LedgerUnavailableError(self._wait_reason)
+            raise LedgerUnavailableError(f"awaiting {self._wait_reason}")
         return await self._backend.get_length()
 
     async def read(self, start: int, limit: int) -> list[bytes]:
@@ -78,7 +78,10 @@ class ReplicaLedger(ABC):
         for data in await self._log.read(max(0, self._log.length - 1), 1):
             if (number := LedgerEntry.from_bytes(data).epoch) > self.epoch:
                 self._epoch = Epoch(number=number)
-        await self._supervise_backend()
+        await run_until_first_completes(
+            self._supervise_backend(), self._log.corruption_found.wait()
+        )
+        raise EntryLogError(f"{self._log.path} is corrupt")
 
     @abstractmethod
     async def _supervise_backend(self) -> None: ...
@@ -121,7 +124,7 @@ class ReplicaLedger(ABC):
             self._changes.notify()
 
     def _close(self, reason: str) -> None:
-        self._end_term(reason)
+        self._end_term(f"awaiting {reason}")
         if reason != self._wait_reason:
-            logger.info("ledger_waiting", reason=reason)
+            logger.info("ledger_closed", awaiting=reason)
             self._wait_reason = reason

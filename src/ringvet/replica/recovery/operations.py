@@ -13,6 +13,7 @@ from ringvet.consortium.kits import load_charter
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
+from ringvet.protocol.records import CandidateSealed, CheckpointAccepted, RunStarted
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.storage.entry_log import connect_database, insert_entries, iterate_entries
 from ringvet.storage.files import (
@@ -50,6 +51,21 @@ def _copy_objects(source: ObjectStore, target: ObjectStore, digests: list[str]) 
             target.put(source.get(digest), digest)
 
 
+def _list_accepted_objects(entries: list[bytes], source: ObjectStore) -> list[str]:
+    """Return every accepted delta, and the keyframes that source has."""
+    deltas, checkpoints, candidate = set(), set(), None
+    for data in entries:
+        match record := LedgerEntry.from_bytes(data).record:
+            case RunStarted():
+                checkpoints.add(record.initial_digest)
+            case CandidateSealed():
+                candidate = record
+            case CheckpointAccepted() if candidate and candidate.delta_digest:
+                deltas.add(candidate.delta_digest)
+                checkpoints.add(candidate.digest)
+    return sorted(deltas.union(filter(source.contains, checkpoints)))
+
+
 def _iterate_lines(path: Path) -> Iterator[bytes]:
     with path.open("rb") as file:
         yield from (line.rstrip(b"\n") for line in file)
@@ -72,13 +88,7 @@ def create_backup(config: ReplicaConfig, output_directory: Path) -> BackupManife
                 "Choose another directory."
             )
     source = ObjectStore(layout.objects_directory)
-    checkpoints = state.checkpoints.values()
-    keyframes = [item.digest for item in checkpoints if source.contains(item.digest)]
-    deltas = [item.delta_digest for item in checkpoints if item.delta_digest]
-    candidate = state.attempt.candidate if state.attempt else None
-    if candidate and candidate.delta_digest and source.contains(candidate.delta_digest):
-        deltas.append(candidate.delta_digest)
-    digests = sorted({*keyframes, *deltas})
+    digests = _list_accepted_objects(entries, source)
     try:
         _copy_objects(source, ObjectStore(output_directory / "objects"), digests)
     except ObjectUnavailableError as error:

@@ -114,7 +114,7 @@ class ReplicatedLedger(ReplicaLedger):
                 except (OSError, DiskFullError) as error:
                     self._member.failure = str(error)
                 if self._member.failure:
-                    self._close(f"waiting for an operator: {self._member.failure}")
+                    self._close(f"an operator: {self._member.failure}")
                     await asyncio.sleep(FAILURE_RETRY_SECONDS)
 
     async def _wait_for_admission(self) -> Start:
@@ -137,7 +137,7 @@ class ReplicatedLedger(ReplicaLedger):
                 try:
                     await self._member.prepare_join(names)
                 except LedgerUnavailableError as error:
-                    decision = f"waiting for {format_names(names)} to commit a write ({error})"
+                    decision = f"{format_names(names)} to commit a write ({error})"
             if isinstance(decision, Start):
                 return decision
             self._close(decision)
@@ -145,7 +145,7 @@ class ReplicatedLedger(ReplicaLedger):
 
     async def _run_member(self, start: Start) -> None:
         if not self._member.failure:
-            self._close("waiting for this replica's etcd member to catch up")
+            self._close("this replica's etcd member to catch up")
         try:
             async with self._member.run(start, f"{self._run_id}/{self.epoch}"):
                 try:
@@ -153,7 +153,7 @@ class ReplicatedLedger(ReplicaLedger):
                 finally:
                     self._has_quorum = False
                     self._backend.forget_member()
-                    self._close("waiting for this replica's etcd member to restart")
+                    self._close("this replica's etcd member to restart")
         except CorruptEntryError as error:
             logger.error("etcd_data_corrupt", error=str(error))
             await self._member.remove_data("corrupt")
@@ -202,7 +202,7 @@ class ReplicatedLedger(ReplicaLedger):
 
     async def _handle_failure(self, error: Exception, duration_seconds: float) -> None:
         if isinstance(error, EntryLogError):
-            self._close(f"waiting for an operator: {error}")
+            self._close(f"an operator: {error}")
             return
         self._has_quorum = False
         await self._member.read_position()
@@ -214,4 +214,4 @@ class ReplicatedLedger(ReplicaLedger):
         factor = CLUSTER_STALL_FACTOR if is_cluster_stalled else 0.5
         if duration_seconds >= factor * self._timeout_seconds and not self._member.failure:
             awaited = format_names(absent) or "the other etcd members"
-            self._close(f"waiting for {awaited}: this replica's etcd member has no quorum")
+            self._close(f"{awaited}: this replica's etcd member has no quorum")

@@ -1,0 +1,117 @@
+"""The server tier's recovery on a training ring, with the real banks as witnesses."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from ringvet.replica.recovery.operations import (
+    BackupError,
+    create_backup,
+    discard_replica_state,
+    request_recovery,
+    restore_backup,
+)
+from ringvet.simulation.faults.scenarios import run_scenario, run_session
+from ringvet.simulation.faults.session import FaultSession
+from ringvet.simulation.faults.workload import create_workload_spec
+from ringvet.storage.objects import ObjectStore, hash_object
+
+BANK_COUNT = 4
+
+
+def create_spec(directory, replica_count):
+    return create_workload_spec(directory, BANK_COUNT, replica_count, attack_name="no_attack")
+
+
+def stop_replicas(session: FaultSession, names):
+    for name in names:
+        session.cluster.kill(name, restart=False)
+
+
+async def wait_for_activity(session: FaultSession, name: str, text: str) -> None:
+    statuses = session.observer.statuses
+    await session.observer.wait_until(
+        f"status {text!r}", lambda: name in statuses and text in statuses[name].activity.awaiting
+    )
+
+
+def test_banks_expose_an_empty_disk_next_to_a_lagging_peer(tmp_path):
+    async def lose_one_disk(session: FaultSession) -> None:
+        cluster, observer = session.cluster, session.observer
+        holder, amnesiac, laggard = cluster.spec.replica_names
+        await observer.wait_for_replicas([laggard])
+        stop_replicas(session, [laggard])
+        await observer.wait_for_turns(3)
+        stop_replicas(session, [holder, amnesiac])
+        shutil.rmtree(cluster.get_state_directory(amnesiac))
+        session.writer.record("disk_damaged", kind="disk_empty", target=amnesiac, files=["all"])
+
+        cluster.start(amnesiac)
+        cluster.start(laggard)
+        await wait_for_activity(session, laggard, f"{holder}: ")
+        await wait_for_activity(session, amnesiac, "so a disk is old or empty")
+        cluster.start(holder)
+        await observer.wait_for_turns(3)
+
+    assert run_scenario(tmp_path, create_spec(tmp_path, 3), lose_one_disk).violations == []
+
+
+def test_running_follower_repairs_deleted_and_corrupt_files(tmp_path):
+    async def damage_files(session: FaultSession) -> None:
+        cluster, observer = session.cluster, session.observer
+        await observer.wait_for_turns(4)
+        await session.operator.pause_when_settled()
+        await observer.wait_for_replicas(cluster.spec.replica_names)
+        follower = next(name for name in observer.statuses if name != observer.get_leader())
+        objects = ObjectStore(cluster.get_state_directory(follower) / "objects")
+        digests = [observer.state.checkpoints[0].digest]
+        digests += [item.delta_digest for item in observer.state.checkpoints.values()][1:]
+        paths = [objects.get_path(digest) for digest in digests]
+        for path in paths[::2]:
+            path.write_bytes(b"corrupt")
+        for path in paths[1::2]:
+            path.unlink()
+
+        await observer.wait_until(
+            "repair",
+            lambda: all(p.exists() and hash_object(p.read_bytes()) == p.name for p in paths),
+        )
+
+    run_session(tmp_path, create_spec(tmp_path, 3), damage_files)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_ring_continues_from_a_backup_after_every_disk_is_lost(tmp_path, replica_count):
+    async def restore_and_recover(session: FaultSession) -> None:
+        cluster, observer = session.cluster, session.observer
+        names, backup = cluster.spec.replica_names, tmp_path / "backup"
+        config = cluster.replica_configs[names[-1]]
+        await observer.wait_for_turns(3)
+        await observer.wait_for_replicas(names)
+        manifest = await asyncio.to_thread(create_backup, config, backup)
+        await observer.wait_for_turns(3)
+        stop_replicas(session, names)
+        with pytest.raises(BackupError, match="already holds a ledger"):
+            restore_backup(config, backup)
+        for name in names:
+            discard_replica_state(cluster.replica_configs[name])
+
+        restore_backup(config, backup)
+        for name in names:
+            cluster.start(name)
+        await wait_for_activity(session, names[0], f"present hold {manifest.ledger_length},")
+        observer.latest_state = None
+        request_recovery(config)
+
+        await observer.wait_for_turns(2 * BANK_COUNT)
+        await observer.wait_for_replicas(names)
+        async with cluster.create_operator_client() as client:
+            entries = await client.read_entries(manifest.ledger_length - 1, 2)
+        assert entries[0].compute_hash() == manifest.head_hash
+        assert (entries[1].record.type, entries[1].epoch) == ("ledger_recovered", 1)
+        assert {
+            item.bank for item in observer.state.checkpoints.values() if item.id > entries[1].index
+        } >= set(cluster.bank_configs)
+
+    run_session(tmp_path, create_spec(tmp_path, replica_count), restore_and_recover)

@@ -1,0 +1,61 @@
+import asyncio
+import errno
+import os
+
+import pytest
+
+from ringvet.storage.entry_log import EntryLogError, open_entry_log
+from ringvet.storage.failpoints import set_failpoint_hook
+from ringvet.storage.files import DiskFullError, write_atomically
+from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
+
+
+@pytest.mark.parametrize("step", ["file.before_write", "file.before_fsync", "file.before_rename"])
+def test_full_disk_keeps_the_old_content(tmp_path, step):
+    def fail_at_step(name):
+        if name == step:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    write_atomically(tmp_path / "file", b"old")
+    set_failpoint_hook(fail_at_step)
+    try:
+        with pytest.raises(DiskFullError, match="Free space"):
+            write_atomically(tmp_path / "file", b"new")
+    finally:
+        set_failpoint_hook(None)
+
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"old"}
+
+
+def test_corrupt_object_is_set_aside_and_can_be_stored_again(tmp_path):
+    store = ObjectStore(tmp_path)
+    digest = store.put(b"content")
+    store.get_path(digest).write_bytes(b"contend")
+
+    with pytest.raises(ObjectUnavailableError, match="does not match"):
+        store.get(digest)
+    assert store.list_digests() == []
+    assert bytes(store.get(store.put(b"content"))) == b"content"
+
+
+def test_object_name_must_be_a_digest(tmp_path):
+    (tmp_path / "other").write_bytes(b"not an object")
+
+    with pytest.raises(ObjectUnavailableError, match="not a BLAKE3 digest"):
+        ObjectStore(tmp_path / "objects").get("../other")
+
+
+def test_corrupt_entry_log_keeps_its_intact_prefix(tmp_path):
+    path, entries = tmp_path / "ledger.sqlite", [b"entry-%d" % index for index in range(10)]
+
+    async def corrupt_and_reopen():
+        async with open_entry_log(path) as log:
+            await log.append(0, entries)
+            with pytest.raises(EntryLogError, match="the length is 10"):
+                await log.append(9, [b"overwrite"])
+        path.write_bytes(path.read_bytes().replace(b"entry-7", b"entry-x"))
+        async with open_entry_log(path) as log:
+            return log.length, await log.read(0, 10)
+
+    assert asyncio.run(corrupt_and_reopen()) == (7, entries[:7])
+    assert (tmp_path / "ledger.sqlite.corrupt-1").exists()
