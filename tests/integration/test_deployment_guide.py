@@ -71,6 +71,6 @@ def test_walkthrough_trains_changes_membership_and_scores_a_file(tmp_path):
     assert pr_auc > 10 * labels.float().mean()
     assert f"PR-AUC  {pr_auc:.3f}" in output
 
-    for name in ("replica-2", "replica-3", "bank-000", "bank-007", "bank-008"):
+    for name in ("replica-1", "replica-2", "replica-3", "bank-000", "bank-007", "bank-008"):
         last_line = (tmp_path / name / "log.jsonl").read_text().splitlines()[-1]
         assert json.loads(last_line)["event"] == "stopped"

@@ -109,7 +109,7 @@ async def load_release(config: BankConfig, release_id: int | None = None) -> Rel
 async def _fetch_weights(client: RingClient, cache_directory: Path, digest: str) -> Buffer:
     cache = ObjectStore(cache_directory)
     with suppress(ObjectUnavailableError):
-        return cache.get(digest)
+        return bytearray(cache.get(digest))  # PyTorch warns about read-only buffers.
     data = await client.fetch_object(digest)
     for stale_digest in cache.list_digests():
         cache.delete(stale_digest)

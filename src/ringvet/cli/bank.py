@@ -7,11 +7,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from ringvet.cli import input_options
 from ringvet.cli.member_options import ConfigOption, JsonOption, silence_logs
 
 if TYPE_CHECKING:
     from ringvet.bank.serving import Release
     from ringvet.consortium.config import BankConfig
+    from ringvet.data.options import InputOptions
+    from ringvet.model.export import ScoringModel
 
 app = typer.Typer(help="Run a bank, and score with the current release.", no_args_is_help=True)
 
@@ -40,12 +43,17 @@ def warn_about_missing_end_layers(release: "Release") -> None:
         )
 
 
-def load_release(config: "BankConfig", release_id: int | None) -> "Release":
-    from ringvet.bank import serving
+def load_model(
+    config_path: Path | None, release_id: int | None, flags: "InputOptions"
+) -> "tuple[ScoringModel, InputOptions]":
+    """Return the release's model, and the bank's input options with flags applied."""
+    config = load_config(config_path)
+    from ringvet.bank.serving import load_release
 
-    release = asyncio.run(serving.load_release(config, release_id))
+    release = asyncio.run(load_release(config, release_id))
     warn_about_missing_end_layers(release)
-    return release
+    options = config.input.model_copy(update=flags.model_dump(exclude_unset=True))
+    return release.build_model(config.device), options
 
 
 @app.command("run")
@@ -64,15 +72,21 @@ def predict_scores(
     output: Annotated[Path, typer.Option(help="CSV file with one fraud_score for each row.")],
     release_id: ReleaseOption = None,
     config: ConfigOption = None,
+    separator: input_options.Separator = None,
+    decimal_separator: input_options.DecimalSeparator = None,
+    encoding: input_options.Encoding = None,
+    timestamp_format: input_options.TimestampFormat = None,
+    missing_values: input_options.MissingValues = None,
 ) -> None:
     """Score a file, after the cluster has confirmed that the release is not flagged."""
     from ringvet.model.predict import write_scores
 
-    bank_config = load_config(config)
-    release = load_release(bank_config, release_id)
-    model = release.build_model(bank_config.device)
-    row_count = write_scores(model, input_path, output, bank_config.input)
-    print(f"Wrote {row_count:,} scores from release {release.id} to {output}.")
+    flags = input_options.create_input_options(
+        separator, decimal_separator, encoding, timestamp_format, missing_values
+    )
+    model, options = load_model(config, release_id, flags)
+    row_count = write_scores(model, input_path, output, options)
+    print(f"Wrote {row_count:,} scores from release {model.release['checkpoint_id']} to {output}.")
 
 
 @app.command("evaluate")
@@ -84,19 +98,26 @@ def evaluate_release(
     release_id: ReleaseOption = None,
     as_json: JsonOption = False,
     config: ConfigOption = None,
+    separator: input_options.Separator = None,
+    decimal_separator: input_options.DecimalSeparator = None,
+    encoding: input_options.Encoding = None,
+    timestamp_format: input_options.TimestampFormat = None,
+    missing_values: input_options.MissingValues = None,
 ) -> None:
     """Measure PR-AUC and recall on a labelled file that the bank did not train on."""
     from ringvet.bank.evaluation import evaluate_model
 
-    bank_config = load_config(config)
-    release = load_release(bank_config, release_id)
-    model = release.build_model(bank_config.device)
-    result = evaluate_model(model, input_path, bank_config.input, false_positive_rate)
+    flags = input_options.create_input_options(
+        separator, decimal_separator, encoding, timestamp_format, missing_values
+    )
+    model, options = load_model(config, release_id, flags)
+    result = evaluate_model(model, input_path, options, false_positive_rate)
     if as_json:
         print(result.model_dump_json(indent=2))
         return
     print(
-        f"Release {release.id} on {result.row_count:,} rows, {result.fraud_count:,} of them fraud"
+        f"Release {model.release['checkpoint_id']} on {result.row_count:,} rows, "
+        f"{result.fraud_count:,} of them fraud"
     )
     print(f"PR-AUC  {result.pr_auc:.3f}")
     print(
@@ -128,7 +149,7 @@ def back_up_end_layers(
     from ringvet.bank import backup
 
     manifest = backup.back_up_end_layers(load_config(config), output_directory)
-    print(f"Copied {len(manifest.digests)} versions of the end layers to {output_directory}.")
+    print(f"Versions of the end layers copied to {output_directory}: {len(manifest.digests)}")
 
 
 @app.command("restore")
@@ -137,4 +158,4 @@ def restore_end_layers(backup_directory: Path, config: ConfigOption = None) -> N
     from ringvet.bank import backup
 
     version_count = backup.restore_end_layers(load_config(config), backup_directory)
-    print(f"Restored {version_count} versions of the end layers.")
+    print(f"Versions of the end layers restored: {version_count}")

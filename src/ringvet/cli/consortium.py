@@ -41,14 +41,16 @@ def initialize_consortium(
     from ringvet.consortium import membership
     from ringvet.consortium.documents import SigningRequest, load_document
     from ringvet.consortium.founding import validate_founders
-    from ringvet.consortium.settings import build_settings
+    from ringvet.consortium.settings import choose_default_settings, override_settings
     from ringvet.data.schema import load_schema
     from ringvet.protocol.identity import Role, compute_fingerprint
 
     requests = [load_document(SigningRequest, path) for path in request_paths]
     validate_founders(requests)
     row_counts = [rows_per_bank for request in requests if request.role is Role.BANK]
-    rules, learning = build_settings(load_schema(schema), model, row_counts, laps, settings)
+    learning, rules = choose_default_settings(load_schema(schema), model, row_counts, laps)
+    if settings:
+        learning, rules = override_settings(learning, rules, settings)
     charter = membership.initialize_consortium(
         Path(), operator, requests, rules, learning, timedelta(valid_days)
     )

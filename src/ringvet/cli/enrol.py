@@ -2,11 +2,9 @@
 
 import shlex
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
-
-from ringvet.protocol.identity import Role
 
 app = typer.Typer(help="Join a consortium, or renew this member's keys.", no_args_is_help=True)
 
@@ -17,7 +15,7 @@ DirectoryOption = Annotated[
 
 @app.command("request")
 def create_request(
-    role: Role,
+    role: Annotated[Literal["bank", "replica", "operator", "auditor"], typer.Argument()],
     name: Annotated[str, typer.Argument(help="The member's name in the ledger.")],
     address: Annotated[
         str | None, typer.Option(metavar="HOST:PORT", help="Where others reach this replica.")
@@ -26,8 +24,9 @@ def create_request(
 ) -> None:
     """Generate private keys, and a signing request to send to the operator."""
     from ringvet.consortium.enrolment import write_request
+    from ringvet.protocol.identity import Role
 
-    request, path = write_request(directory, name, role, address)
+    request, path = write_request(directory, name, Role(role), address)
     print(f"Send {shlex.quote(str(path))} to the operator. It holds public keys only.")
     print(f"Request fingerprint: {request.compute_fingerprint()}")
 
@@ -46,7 +45,7 @@ def install_grant(
 ) -> None:
     """Install the operator's grant, and write this member's configuration file."""
     from ringvet.consortium import documents, enrolment
-    from ringvet.protocol.identity import compute_fingerprint
+    from ringvet.protocol.identity import Role, compute_fingerprint
 
     grant = documents.load_document(documents.Grant, grant_path)
     installation = enrolment.install_grant(directory, grant, data, root_fingerprint)

@@ -65,8 +65,8 @@ def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
 
 def show_status(
     wait: Annotated[
-        Literal["running", "paused", "complete"] | None,
-        typer.Option(help="First wait until the ring is in this phase."),
+        Literal["running", "paused", "complete", "healthy"] | None,
+        typer.Option(help="First wait for this phase. healthy: every replica is ready."),
     ] = None,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for --wait.")] = 3600,
     as_json: JsonOption = False,
@@ -77,10 +77,10 @@ def show_status(
     Exits with 1 if the ring is unavailable, or if --wait times out.
     """
     from ringvet.consortium.connection import call_ring
-    from ringvet.consortium.status import wait_for_phase
+    from ringvet.consortium.status import wait_for_status
 
     status = call_ring(
-        load_member_config(config), lambda client: wait_for_phase(client, wait, timeout)
+        load_member_config(config), lambda client: wait_for_status(client, wait, timeout)
     )
     if as_json:
         print(status.model_dump_json(indent=2))

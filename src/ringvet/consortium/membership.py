@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 
@@ -24,10 +25,11 @@ from ringvet.consortium.kits import (
 )
 from ringvet.protocol.commands import AdmitMember, RotateKey
 from ringvet.protocol.document import Document
-from ringvet.protocol.identity import Role, parse_certificate
+from ringvet.protocol.identity import Identity, Role, verify_certificate
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
 from ringvet.storage.files import write_atomically
+from ringvet.transport.client import RequestRefusedError
 from ringvet.transport.credentials import ROOT_FILE
 
 GRANT_DIRECTORY = Path("grants")
@@ -77,7 +79,7 @@ def enrol_member(
     action_type: type[AdmitMember | RotateKey],
     validity: timedelta,
 ) -> Path:
-    """Put a certificate for request in the ledger, and only then write the grant.
+    """Put a certificate for request in the ledger, and write the grant unless that is refused.
 
     A repeated call reuses the certificate, so it is safe after a timeout or for a lost grant.
     """
@@ -89,8 +91,8 @@ def enrol_member(
     if not certificate_path.exists():
         write_atomically(certificate_path, authority.issue_certificate(request, validity).encode())
     certificate = certificate_path.read_text()
-    if not fetch_state(config).is_member(parse_certificate(certificate)):
-        submit_command(config, action_type(certificate=certificate))
+    state = fetch_state(config)
+    identity = verify_certificate(certificate, state.root_certificate)
     replicas = [
         ReplicaAddress(name=request.name, address=request.address)
         if request.address and replica.name == request.name
@@ -99,7 +101,19 @@ def enrol_member(
     ]
     charter = load_charter(authority_directory)
     grant = authority.create_grant(request, certificate, replicas, charter)
+    caller = config.load_credentials().identity
+    if action_type is RotateKey and _is_same_operator(caller, identity):
+        # The command locks its own sender out, possibly before the reply arrives.
+        _save_grant(directory, request, grant)
+        with suppress(RequestRefusedError):
+            submit_command(config, RotateKey(certificate=certificate))
+    elif not state.is_member(identity):
+        submit_command(config, action_type(certificate=certificate))
     return _save_grant(directory, request, grant)
+
+
+def _is_same_operator(first: Identity, second: Identity) -> bool:
+    return first.name == second.name and first.role is second.role is Role.OPERATOR
 
 
 def _get_certificate_path(authority_directory: Path, request: SigningRequest) -> Path:

@@ -1,5 +1,6 @@
 """The rules and learning settings that a deployed consortium may agree to."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -48,31 +49,25 @@ def _merge_tables(defaults: dict[str, Any], overrides: dict[str, Any]) -> dict[s
     }
 
 
-def build_settings(
-    schema: Schema,
-    preset: str,
-    row_counts: list[int],
-    lap_count: int | None,
-    overrides_path: Path | None,
-) -> tuple[RingRules, LearningSettings]:
-    """Return defaults that suit banks with row_counts, with the keys in overrides_path replaced."""
+def choose_default_settings(
+    schema: Schema, preset: str, row_counts: Sequence[int], lap_count: int | None
+) -> tuple[LearningSettings, RingRules]:
+    """Return the defaults for banks with row_counts, in simulations and deployments alike."""
     if preset not in MODEL_PRESETS:
         raise ConfigError(f'--model "{preset}" is not one of {", ".join(MODEL_PRESETS)}')
     training, lap_count = choose_training_config(row_counts, lap_count)
-    chosen = CharterSettings(
-        rules=RingRules(lap_count=lap_count),
-        model=MODEL_PRESETS[preset],
-        training=training,
-        vetting=VettingConfig(),
-    )
-    if overrides_path:
-        fields = _merge_tables(chosen.model_dump(), read_toml(overrides_path))
-        chosen = parse_config(CharterSettings, fields, overrides_path)
-    validate_deployed_rules(chosen.rules)
-    return chosen.rules, LearningSettings(
-        policy=DEPLOYED_POLICY,
-        data_schema=schema,
-        model=chosen.model,
-        training=chosen.training,
-        vetting=chosen.vetting,
-    )
+    settings = LearningSettings(data_schema=schema, model=MODEL_PRESETS[preset], training=training)
+    return settings, RingRules(lap_count=lap_count)
+
+
+def override_settings(
+    settings: LearningSettings, rules: RingRules, path: Path
+) -> tuple[LearningSettings, RingRules]:
+    """Return settings and rules with the keys in the TOML file at path replaced."""
+    defaults = settings.model_dump(exclude={"policy", "data_schema"}) | {
+        "rules": rules.model_dump()
+    }
+    tables = dict(parse_config(CharterSettings, _merge_tables(defaults, read_toml(path)), path))
+    rules = tables.pop("rules")
+    validate_deployed_rules(rules)
+    return settings.model_copy(update=tables), rules

@@ -1,6 +1,7 @@
 """A summary of the ring for operators, from the ring state and every replica's own report."""
 
 import asyncio
+import time
 from datetime import UTC, datetime, timedelta
 from typing import Literal
 
@@ -15,6 +16,7 @@ _STATE_TIMEOUT_SECONDS = 2.0
 _POLL_INTERVAL_SECONDS = 0.5
 
 Phase = Literal["unavailable", "running", "paused", "complete"]
+Condition = Literal["running", "paused", "complete", "healthy"]
 CheckpointStatus = Literal[
     "flagged", "current release", "previous release", "tip", "in window", "pruned"
 ]
@@ -53,9 +55,12 @@ class ClusterStatus(Document):
     replicas: dict[str, ReplicaStatus | None]
     """None for a replica that does not answer."""
 
-    def has_reached(self, phase: Phase) -> bool:
-        """Return whether the ring is in phase. Completion ends every wait."""
-        return self.phase in (phase, "complete")
+    def has_reached(self, condition: Condition) -> bool:
+        """Return whether condition holds. A complete ring also counts as running and as paused."""
+        if condition == "healthy":
+            are_ready = all(replica and replica.is_ready for replica in self.replicas.values())
+            return are_ready and self.leader is not None and self.progress is not None
+        return self.phase in (condition, "complete")
 
 
 def get_checkpoint_status(state: RingState, checkpoint_id: int) -> CheckpointStatus:
@@ -135,13 +140,13 @@ def _describe_leaderless_wait(replicas: dict[str, ReplicaStatus | None]) -> Acti
     return Activity(awaiting="the election of a leader")
 
 
-async def wait_for_phase(
-    client: RingClient, phase: Phase | None, timeout_seconds: float
+async def wait_for_status(
+    client: RingClient, condition: Condition | None, timeout_seconds: float
 ) -> ClusterStatus:
-    """Return the first status that has reached phase, or the last one within timeout_seconds."""
-    deadline = asyncio.get_running_loop().time() + timeout_seconds
+    """Return the first status that meets condition, or the last one within timeout_seconds."""
+    deadline = time.monotonic() + timeout_seconds
     while True:
         status = await fetch_status(client)
-        if not phase or status.has_reached(phase) or asyncio.get_running_loop().time() >= deadline:
+        if not condition or status.has_reached(condition) or time.monotonic() >= deadline:
             return status
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -118,9 +118,9 @@ def verify_certificate(pem: str, root_pem: str) -> Identity:
     subject = f"the certificate of {identity.role} {identity.name!r}"
     chain = [*load_certificates(pem), load_certificates(root_pem)[0]]
     expected_length = 3 if identity.role is Role.REPLICA else 2
-    if len(chain) != expected_length:
+    if not len(chain) == len(set(chain)) == expected_length:
         raise InvalidCertificateError(
-            f"{subject} has a chain of {len(chain)} certificates, expected {expected_length}"
+            f"{subject} needs a chain of {expected_length} distinct certificates, root included"
         )
     try:
         for certificate, issuer in pairwise(chain):

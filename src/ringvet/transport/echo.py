@@ -1,5 +1,6 @@
 """A service that returns what it receives, so that a member can measure its link to a replica."""
 
+import asyncio
 import os
 import time
 from collections.abc import AsyncIterator
@@ -10,7 +11,7 @@ import grpc
 from ringvet.protocol.identity import Role
 from ringvet.transport.access import AccessControl, Context
 
-_SERVICE, _METHOD = "ringvet.v1.Link", "Echo"
+_SERVICE = "ringvet.v1.Link"
 _CHUNK_BYTES = 2**18
 _MAX_CHUNK_COUNT = 128
 _PING_COUNT = 5
@@ -26,34 +27,54 @@ class LinkMeasurement:
 
 
 def create_echo_handler(access: AccessControl) -> grpc.GenericRpcHandler:
+    async def ping(_request: bytes, context: Context) -> bytes:
+        async with access.authorize(context, *Role):
+            return b""
+
     async def echo(requests: AsyncIterator[bytes], context: Context) -> AsyncIterator[bytes]:
         async with access.authorize(context, *Role) as identity:
             async for data in requests:
                 await access.count_request(context, identity)
                 yield data
 
-    handler: grpc.RpcMethodHandler[bytes, bytes] = grpc.stream_stream_rpc_method_handler(echo)
-    return grpc.method_handlers_generic_handler(_SERVICE, {_METHOD: handler})
+    handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
+        "Ping": grpc.unary_unary_rpc_method_handler(ping),
+        "Echo": grpc.stream_stream_rpc_method_handler(echo),
+    }
+    return grpc.method_handlers_generic_handler(_SERVICE, handlers)
 
 
 async def measure_link(channel: grpc.aio.Channel) -> LinkMeasurement:
     """Exchange up to 32 MiB with a replica. Raises grpc.aio.AioRpcError if it does not answer."""
-    echo: grpc.aio.StreamStreamMultiCallable[bytes, bytes]
-    echo = channel.stream_stream(f"/{_SERVICE}/{_METHOD}")
-    ping_call, round_trips = echo(timeout=_TIMEOUT_SECONDS), []
+    ping: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(f"/{_SERVICE}/Ping")
+    round_trips = []
     for _ in range(_PING_COUNT):
         start_time = time.monotonic()
-        await ping_call.write(b"ping")
-        await ping_call.read()
+        await ping(b"", timeout=_TIMEOUT_SECONDS)
         round_trips.append(time.monotonic() - start_time)
-    ping_call.cancel()
+    return LinkMeasurement(min(round_trips), await _measure_bit_rate(channel))
 
-    chunks = [os.urandom(_CHUNK_BYTES)] * _MAX_CHUNK_COUNT
-    bulk_call, arrival_times = echo(iter(chunks), timeout=_TIMEOUT_SECONDS), []
-    async for _ in bulk_call:
-        arrival_times.append(time.monotonic())
-        if arrival_times[-1] - arrival_times[0] > _SAMPLE_SECONDS:
-            break
-    bulk_call.cancel()
-    bit_count = 8 * _CHUNK_BYTES * (len(arrival_times) - 1)
-    return LinkMeasurement(min(round_trips), bit_count / (arrival_times[-1] - arrival_times[0]))
+
+async def _measure_bit_rate(channel: grpc.aio.Channel) -> float:
+    echo: grpc.aio.StreamStreamMultiCallable[bytes, bytes]
+    echo = channel.stream_stream(f"/{_SERVICE}/Echo")
+    call = echo(timeout=_TIMEOUT_SECONDS)
+
+    # With a request iterator, grpc.aio reports a failed call as a cancellation of the reader.
+    async def write_chunks() -> None:
+        chunk = os.urandom(_CHUNK_BYTES)
+        for _ in range(_MAX_CHUNK_COUNT):
+            await call.write(chunk)
+        await call.done_writing()
+
+    writer, arrival_times = asyncio.create_task(write_chunks()), []
+    try:
+        async for _ in call:
+            arrival_times.append(time.monotonic())
+            if arrival_times[-1] - arrival_times[0] > _SAMPLE_SECONDS:
+                break
+    finally:
+        call.cancel()
+        writer.cancel()
+        await asyncio.gather(writer, return_exceptions=True)
+    return 8 * _CHUNK_BYTES * (len(arrival_times) - 1) / (arrival_times[-1] - arrival_times[0])

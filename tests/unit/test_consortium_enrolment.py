@@ -1,0 +1,214 @@
+"""Requests, grants and kits, through the commands that members and operators run."""
+
+import json
+import stat
+from contextlib import chdir
+from pathlib import Path
+
+import pytest
+from typer.testing import CliRunner
+
+from ringvet.cli.main import app
+from ringvet.consortium.authority import Authority
+from ringvet.consortium.config import ConfigError, load_bank_config, load_replica_config
+from ringvet.consortium.documents import EnrolmentError
+from ringvet.consortium.kits import PrivateKeys, load_charter, load_end_layer_seed, load_settings
+from ringvet.consortium.local import provision_local_consortium
+from ringvet.consortium.service import lock_kit
+from ringvet.data.schema import save_schema
+from ringvet.protocol.identity import InvalidCertificateError, Role, verify_certificate
+from ringvet.protocol.rules import RingRules
+from ringvet.simulation.generators import GENERATORS
+from ringvet.transport.credentials import Credentials, KitError
+
+BANK_NAMES = ("Crédit de l'Est & Cie", "三菱" * 30)
+
+
+def run_command(*arguments: object) -> str:
+    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def initialize_consortium(*options: object, directory: str = "operator") -> None:
+    requests = [path.absolute() for path in sorted(Path().glob("*/*.request.json"))]
+    Path(directory).mkdir(exist_ok=True)
+    with chdir(directory):
+        run_command("consortium", "init", *requests, "--schema", "../schema.toml", *options)
+
+
+def install_bank(index: int, *options: object, operator: str = "operator") -> None:
+    grant = f"{operator}/grants/{BANK_NAMES[index]}.grant.json"
+    run_command("enrol", "install", grant, "-C", f"bank-{index}", "--data", "rows.csv", *options)
+
+
+@pytest.fixture(autouse=True)
+def make_requests(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    save_schema(GENERATORS["transactions"](0).schema, Path("schema.toml"))
+    Path("rows.csv").touch()
+    run_command("enrol", "request", "replica", "r1", "--address", "r1.test:7400", "-C", "replica")
+    for index, name in enumerate(BANK_NAMES):
+        run_command("enrol", "request", "bank", name, "-C", f"bank-{index}")
+
+
+def test_enrolment_gives_each_member_a_private_kit_and_a_valid_configuration():
+    initialize_consortium()
+    install_bank(0), install_bank(1)
+    run_command("enrol", "install", "operator/grants/r1.grant.json", "-C", "replica")
+
+    replica = load_replica_config(Path("replica/replica.toml"))
+    assert replica.bind_address == "0.0.0.0:7400"
+    assert replica.replicas[0].etcd_peer_address == "r1.test:7401"
+    assert len(load_charter(replica.kit_directory).certificates) == 4
+    for index, name in enumerate(BANK_NAMES):
+        bank = load_bank_config(Path(f"bank-{index}/bank.toml"))
+        assert bank.load_credentials().identity.name == name
+        assert bank.data_path.samefile("rows.csv")
+    files = [path for path in Path().rglob("*") if path.is_file()]
+    secrets = [p for p in files if p.suffix == ".seed" or b"PRIVATE KEY" in p.read_bytes()]
+    assert {path.parent.name for path in secrets} == {"kit", "authority"}
+    assert {stat.S_IMODE(path.stat().st_mode) for path in secrets} == {0o600}
+
+
+def test_seed_reaches_banks_only_and_never_in_the_clear():
+    initialize_consortium()
+    install_bank(0), install_bank(1)
+    run_command("enrol", "install", "operator/grants/r1.grant.json", "-C", "replica")
+
+    seed = load_end_layer_seed(Path("bank-0/kit"))
+    assert seed == load_end_layer_seed(Path("bank-1/kit"))
+    holders = {p.parent for p in Path().rglob("*") if p.is_file() and seed in p.read_bytes()}
+    assert holders == {Path("bank-0/kit"), Path("bank-1/kit"), Path("operator/authority")}
+    grants = [json.loads(path.read_text()) for path in Path("operator/grants").iterdir()]
+    assert all((grant["encrypted_seed"] is None) == bool(grant["charter"]) for grant in grants)
+    assert len({grant["encrypted_seed"] for grant in grants}) == 3
+
+
+def test_grant_is_useless_without_the_keys_of_its_request():
+    initialize_consortium()
+    grant = f"operator/grants/{BANK_NAMES[0]}.grant.json"
+    with pytest.raises(EnrolmentError, match="answers another request"):
+        run_command("enrol", "install", grant, "-C", "bank-1", "--data", "rows.csv")
+    install_bank(1)
+
+
+def test_repeated_request_keeps_the_pending_keys():
+    initialize_consortium()
+    run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")
+    install_bank(0)
+
+
+def test_changed_request_is_refused():
+    path = Path("replica/r1.request.json")
+    path.write_text(path.read_text().replace("r1.test", "other.test"))
+    with pytest.raises(EnrolmentError, match="changed after it was signed"):
+        initialize_consortium()
+    assert list(Path("operator").iterdir()) == []
+
+
+def test_changed_grant_is_refused():
+    initialize_consortium()
+    path = Path(f"operator/grants/{BANK_NAMES[0]}.grant.json")
+    path.write_text(path.read_text().replace("r1.test", "other.test"))
+    with pytest.raises(EnrolmentError, match="changed after it was signed"):
+        install_bank(0)
+
+
+def test_grant_from_another_root_is_refused():
+    initialize_consortium()
+    with pytest.raises(EnrolmentError, match="another consortium"):
+        install_bank(0, "--root-fingerprint", "0" * 64)
+    install_bank(0)
+    run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")
+    initialize_consortium(directory="other")
+    with pytest.raises(EnrolmentError, match="another consortium"):
+        install_bank(0, operator="other")
+
+
+def test_init_never_overwrites_an_authority():
+    initialize_consortium()
+    with pytest.raises(EnrolmentError, match="already exists"):
+        initialize_consortium()
+
+
+def test_founders_need_distinct_names():
+    run_command("enrol", "request", "auditor", BANK_NAMES[0], "-C", "auditor")
+    with pytest.raises(EnrolmentError, match="2 members have the name"):
+        initialize_consortium()
+
+
+@pytest.mark.parametrize("name", ["", "..", "a/b", "a\\b", "a\nb", " a", "a\u202eb", "a" * 201])
+def test_unsafe_name_is_refused(name):
+    with pytest.raises(EnrolmentError, match="the bank name"):
+        run_command("enrol", "request", "bank", name, "-C", "new")
+    assert not Path("new").exists()
+
+
+def test_settings_file_overrides_single_keys():
+    Path("settings.toml").write_text("[rules]\ncommittee_size = 5\n[model]\nblock_count = 2\n")
+    initialize_consortium("--settings", "../settings.toml", "--laps", 7)
+
+    rules = load_charter(Path("operator/authority")).rules
+    assert (rules.committee_size, rules.lap_count) == (5, 7)
+    assert load_settings(Path("operator/kit")).model.block_count == 2
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ('policy = "none"', "policy: unknown key"),
+        ('[rules]\nbase_selection = "policy"', "simulate` only"),
+        ("[rules]\norder_seed = 1", "simulate` only"),
+    ],
+)
+def test_init_refuses_settings_that_exist_for_simulations(text, expected):
+    Path("settings.toml").write_text(text)
+    with pytest.raises(ConfigError, match=expected):
+        initialize_consortium("--settings", "../settings.toml")
+
+
+@pytest.mark.parametrize("policy", ["none", "safesplit", "zorro"])
+@pytest.mark.parametrize("role", ["bank", "replica"])
+def test_run_refuses_the_kit_of_a_comparison_policy(role, policy):
+    initialize_consortium()
+    settings = load_settings(Path("operator/kit")).model_copy(update={"policy": policy})
+    provision_local_consortium(Path("run"), ["a", "b"], ["r1"], RingRules(), settings, seed=0)
+    own_keys = {
+        "bank": 'kit_directory = "run/banks/a/kit"\ndata_path = "rows.csv"',
+        "replica": 'kit_directory = "run/replicas/r1/kit"\nbind_address = "127.0.0.1:7400"',
+    }
+    replicas = '[[replicas]]\nname = "r1"\naddress = "127.0.0.1:7400"'
+    Path(f"{role}.toml").write_text(f'state_directory = "state"\n{own_keys[role]}\n{replicas}')
+    with pytest.raises(ConfigError, match=f'policy "{policy}"'):
+        run_command(role, "run")
+
+
+def test_key_file_that_others_can_read_is_refused():
+    initialize_consortium()
+    Path("operator/kit/identity.pem").chmod(0o640)
+    with pytest.raises(KitError, match="chmod 600"):
+        Credentials.load(Path("operator/kit"))
+
+
+def test_second_process_cannot_use_the_same_kit():
+    kit = Path("bank-0/kit")
+    with lock_kit(kit), pytest.raises(KitError, match="another process"), lock_kit(kit):
+        pass
+
+
+def test_certificate_must_come_from_the_right_authority():
+    authority, other = Authority.create(), Authority.create()
+    root = authority.root.certificate_pem
+    bank = PrivateKeys().create_request("a", Role.BANK)
+    replica = PrivateKeys().create_request("r1", Role.REPLICA, "r1.test:1")
+    swapped = Authority(authority.replica_issuer, authority.root, authority.end_layer_seed)
+
+    for request in (bank, replica):
+        assert verify_certificate(authority.issue_certificate(request), root).role is request.role
+        for issuer in (other, swapped):
+            with pytest.raises(InvalidCertificateError):
+                verify_certificate(issuer.issue_certificate(request), root)
+    for text in ("", root, root.replace("M", "A")):
+        with pytest.raises(InvalidCertificateError):
+            verify_certificate(text, root)
