@@ -168,6 +168,18 @@ def test_later_rows_decide_the_decimal_separator_of_earlier_rows(read_text):
     np.testing.assert_allclose(rows[:, 0], [1.234, 0.005, 0.0005], rtol=1e-6)
 
 
+def test_leading_two_digit_year_is_not_read_as_a_day(read_text):
+    text = format_csv(time=["26-01-05 18:00", "26-01-18 00:00", "26-02-03 13:30"])
+    with pytest.raises(DataError, match="the year may be first or last"):
+        read_text(text)
+    np.testing.assert_allclose(read_text(text, timestamp_format="%y-%m-%d %H:%M"), EXPECTED, 1e-6)
+
+
+def test_timestamp_format_without_a_time_is_rejected_if_the_hour_is_a_feature(read_text):
+    with pytest.raises(DataError, match="has no time of day"):
+        read_text(format_csv(time=["05/01/2026"] * 3), timestamp_format="%d/%m/%Y")
+
+
 @pytest.mark.parametrize(("decimal_separator", "expected"), [(".", 0.001234), (",", 1.234)])
 def test_decimal_separator_option_resolves_ambiguous_numbers(
     read_text, decimal_separator, expected

@@ -93,6 +93,7 @@ class TimestampParser:
             strip_text(values).is_not_null() & timestamps.is_null(),
             f'does not match timestamp_format "{timestamp_format}".',
         )
+        self._require_time(batch, timestamps.is_not_null(), timestamps.dt.hour() > 0)
         return timestamps
 
     def _parse_text(self, batch: RawBatch, text: pl.Series) -> pl.Series:
@@ -102,6 +103,7 @@ class TimestampParser:
             cause = "has no date, and the schema uses the weekday. Export the date as well."
             batch.reject_values(self._name, has_time & ~has_date, cause)
         self._require_time(batch, has_date, has_time)
+        self._reject_leading_short_years(batch, fields["date"])
         dates = _parse_dates(fields["date"], self._get_date_order(batch, fields["date"]))
         hour = pl.col("hour").cast(pl.Int32)
         afternoon_hours = (pl.col("period") == "pm").cast(pl.Int32) * 12
@@ -116,6 +118,14 @@ class TimestampParser:
         if "hour" in self._parts and not self._has_seen_time:
             cause = "has no time of day, and the schema uses the hour. Export the time as well."
             batch.reject_values(self._name, has_date, cause)
+
+    def _reject_leading_short_years(self, batch: RawBatch, dates: pl.Series) -> None:
+        """Reject YY-MM-DD, which parses as DD-MM-YY: its "year" varies more than its "day"."""
+        is_short = dates.str.contains("^[0-9]{2}-[0-9]{2}-[0-9]{2}$")
+        short_dates = dates.filter(is_short)
+        if short_dates.str.tail(2).n_unique() > max(2, short_dates.str.head(2).n_unique()):
+            cause = f"is ambiguous: the year may be first or last. Set {_FORMAT_HINT}."
+            raise batch.create_error(self._name, is_short, cause)
 
     def _get_date_order(self, batch: RawBatch, dates: pl.Series) -> str:
         """Return the order of day and month, reading ahead in the table if dates allow both."""
