@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 from ringvet.simulation.history.events import EventWriter
@@ -17,6 +18,8 @@ class FailpointBoard:
 
     def arm_step(self, step: str, signal_number: signal.Signals = signal.SIGKILL) -> None:
         """Make the next process that reaches step send signal_number to itself, once."""
+        self.disarm_step(step)
+        self.pop_victim(step)
         (self._directory / f"{step}.armed").symlink_to(signal_number.name)
 
     def disarm_step(self, step: str) -> None:
@@ -30,7 +33,8 @@ class FailpointBoard:
         except FileNotFoundError:
             return None
         signal_number = signal.Signals[claimed_path.readlink().name]
-        (self._directory / f"{step}.victim").symlink_to(process_name)
+        with suppress(FileExistsError):
+            (self._directory / f"{step}.victim").symlink_to(process_name)
         return signal_number
 
     def pop_victim(self, step: str) -> str | None:

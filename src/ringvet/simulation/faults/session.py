@@ -92,8 +92,12 @@ class FaultSession:
 
     async def _trigger_step(self, step: str) -> None:
         """Repeat what leads to a step that ordinary turns and releases do not reach."""
-        action: Callable[[], Awaitable[None]]
-        if step in steps.REPLAY_STEPS:
+        action: Callable[[], Awaitable[object]]
+        if step in steps.REFUSAL_STEPS:
+            action = partial(self.fail_at_step, "bank.training_step")
+        elif step in steps.SKIP_STEPS:
+            action = self._cut_off_bank_for_a_lap
+        elif step in steps.REPLAY_STEPS:
             action = partial(self.operator.flag_turn, 2)
         elif step in steps.RESTORE_STEPS:
             action = partial(self.operator.flag_turn, self.cluster.spec.rules.window_size)
@@ -107,6 +111,11 @@ class FaultSession:
             )
             await action()
             await self.observer.wait_for_turns(TRIGGER_INTERVAL_TURNS)
+
+    async def _cut_off_bank_for_a_lap(self) -> None:
+        bank = self.observer.state.slots[TRIGGER_INTERVAL_TURNS].bank
+        async with self.injector.hold_fault(FaultKind.PARTITION, bank):
+            await self.observer.wait_for_turns(len(self.cluster.bank_configs))
 
 
 @asynccontextmanager

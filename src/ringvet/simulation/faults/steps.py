@@ -13,9 +13,13 @@ def list_attempt_steps(kind: str) -> tuple[str, ...]:
     return list_append_steps(*(f"{record}.{kind}" for record in DECISION_PATH))
 
 
+REFUSAL_STEPS = list_append_steps("attempt_refused.train")
+SKIP_STEPS = list_append_steps("turn_skipped")
 LEADER_STEPS = (
     *list_attempt_steps("train"),
-    *list_append_steps("attempt_refused.train", "lap_planned", "turn_skipped"),
+    *REFUSAL_STEPS,
+    *SKIP_STEPS,
+    *list_append_steps("lap_planned"),
     "leader.training_step",
 )
 REPLICA_STEPS = (
