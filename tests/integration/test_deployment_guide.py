@@ -57,10 +57,10 @@ def test_walkthrough_trains_changes_membership_and_scores_a_file(tmp_path):
         if record["type"] == "checkpoint_accepted"
     ]
     turn_counts = Counter(opening["lap"] for opening in accepted if opening["kind"] == "train")
-    third_lap_banks = {opening["bank"] for opening in accepted if opening["lap"] == 3}
-    assert all(turn_counts[lap] >= 7 for lap in (1, 2, 3))
-    assert "bank-008" in third_lap_banks
-    assert "bank-007" not in third_lap_banks
+    last_lap_banks = {opening["bank"] for opening in accepted if opening["lap"] == 5}
+    assert all(turn_counts[lap] >= 7 for lap in range(1, 6))
+    assert "bank-008" in last_lap_banks
+    assert "bank-007" not in last_lap_banks
     assert re.search(r"replica-1 +no answer", output)
 
     labels = pl.read_csv(tmp_path / "data" / "test.csv")["is_fraud"].to_torch()

@@ -6,8 +6,6 @@ The tests share one cluster of three replicas and five banks, and each leaves it
 import asyncio
 import json
 import shutil
-import time
-from collections.abc import Callable
 from pathlib import Path
 
 import grpc
@@ -64,13 +62,6 @@ def run_as_bank(cluster: LocalCluster, name: str, *arguments: object) -> str:
 def wait_for(cluster: LocalCluster, condition: str) -> dict:
     arguments = ("status", "--json", "--wait", condition, "--timeout", TIMEOUT_SECONDS)
     return json.loads(run_as_operator(cluster, *arguments))
-
-
-def wait_until(predicate: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not predicate():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 def get_state(cluster: LocalCluster) -> RingState:
@@ -192,7 +183,7 @@ def test_suspension_ends_open_streams_on_every_replica_until_it_is_lifted(cluste
     assert "bank-001" not in train_lap(cluster)
 
     run_as_operator(cluster, "member", "resume", "bank-001")
-    wait_until(lambda: not wait_for(cluster, "healthy")["disconnected_banks"])
+    wait_for(cluster, "connected")
     assert "bank-001" in train_lap(cluster)
 
 
@@ -206,13 +197,14 @@ def test_ring_continues_after_every_role_rotates_its_key(cluster, tmp_path):
     address = cluster.replica_configs[leader].bind_address
     rotate_key(cluster, cluster.kits.replicas[leader], "--address", address)
     cluster.kill(leader)
-    wait_until(lambda: not wait_for(cluster, "healthy")["disconnected_banks"])
+    wait_for(cluster, "healthy")
 
     with pytest.raises(RequestRefusedError, match="not an active member"):
         fetch_state(ClientConfig(kit_directory=old_kit, replicas=cluster.addresses))
     # Without another replica, every accept needs a receipt signed with the new key.
     other = next(name for name in cluster.replica_configs if name != leader)
     cluster.kill(other, restart=False)
+    wait_for(cluster, "connected")
     assert "bank-002" in train_lap(cluster)
     cluster.start(other)
     wait_for(cluster, "healthy")

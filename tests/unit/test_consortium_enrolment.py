@@ -34,7 +34,8 @@ def initialize_consortium(*options: object, directory: str = "operator") -> None
     requests = [path.absolute() for path in sorted(Path().glob("*/*.request.json"))]
     Path(directory).mkdir(exist_ok=True)
     with chdir(directory):
-        run_command("consortium", "init", *requests, "--schema", "../schema.toml", *options)
+        required_options = ("--schema", "../schema.toml", "--rows-per-bank", 5000)
+        run_command("consortium", "init", *requests, *required_options, *options)
 
 
 def install_bank(index: int, *options: object, operator: str = "operator") -> None:

@@ -20,6 +20,7 @@ from ringvet.protocol.records import Charter
 from ringvet.simulation.cluster import find_free_address
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.links import LinkConditions, LinkEmulator
+from ringvet.storage.ledger import LedgerUnavailableError
 from ringvet.transport.access import AccessControl, PeerLimits
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, BindError, create_channel, create_server
 from ringvet.transport.credentials import Credentials
@@ -210,6 +211,25 @@ def test_removal_ends_the_handler_even_if_the_peer_has_stopped_reading(replica, 
             with pytest.raises(grpc.aio.AioRpcError):
                 while await call.read():
                     pass
+
+    asyncio.run(run())
+
+
+def test_replica_that_is_behind_catches_up_before_it_denies(replica, bank):
+    async def run():
+        async with serve(replica) as server:
+
+            async def fail():
+                raise LedgerUnavailableError("no quorum")
+
+            async def read_admission():
+                server.removed_names.clear()
+
+            server.removed_names.add(bank.identity.name)
+            server.access.catch_up = fail
+            assert await call_ping(server.address, bank) is grpc.StatusCode.UNAVAILABLE
+            server.access.catch_up = read_admission
+            assert await call_ping(server.address, bank) is grpc.StatusCode.OK
 
     asyncio.run(run())
 

@@ -24,13 +24,13 @@ def initialize_consortium(
         list[Path], typer.Argument(metavar="REQUEST...", help="The founding members' requests.")
     ],
     schema: Annotated[Path, typer.Option(help="The columns that every bank's file has.")],
+    rows_per_bank: Annotated[
+        int, typer.Option(min=1, help="The mean row count of a bank, which sizes the turns.")
+    ],
     laps: Annotated[
-        int | None, typer.Option(min=1, help="Laps to train. Default: chosen from the ring's size.")
+        int | None, typer.Option(min=1, help="Laps to train. Default: from the ring's size.")
     ] = None,
     model: Annotated[str, typer.Option(help="Model preset: tiny, small or full.")] = "small",
-    rows_per_bank: Annotated[
-        int, typer.Option(min=1, help="A typical bank's row count, which sizes the turns.")
-    ] = 100_000,
     settings: Annotated[
         Path | None, typer.Option(help="TOML file that overrides rules and learning settings.")
     ] = None,

@@ -65,8 +65,8 @@ def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
 
 def show_status(
     wait: Annotated[
-        Literal["running", "paused", "complete", "healthy"] | None,
-        typer.Option(help="First wait for this phase. healthy: every replica is ready."),
+        Literal["running", "paused", "complete", "healthy", "connected"] | None,
+        typer.Option(help="Wait for a phase, for all replicas (healthy) or all banks (connected)."),
     ] = None,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for --wait.")] = 3600,
     as_json: JsonOption = False,

@@ -6,7 +6,7 @@ from typing import Any
 
 from ringvet.consortium.config import ConfigError, parse_config, read_toml
 from ringvet.data.schema import Schema
-from ringvet.model.config import MODEL_PRESETS, ModelConfig
+from ringvet.model.config import MODEL_PRESETS, ModelConfig, choose_model_config
 from ringvet.model.schedule import TrainingConfig, choose_training_config
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
@@ -52,11 +52,12 @@ def _merge_tables(defaults: dict[str, Any], overrides: dict[str, Any]) -> dict[s
 def choose_default_settings(
     schema: Schema, preset: str, row_counts: Sequence[int], lap_count: int | None
 ) -> tuple[LearningSettings, RingRules]:
-    """Return the defaults for banks with row_counts, in simulations and deployments alike."""
+    """Return the defaults for banks with row_counts, without the row budget of a simulation."""
     if preset not in MODEL_PRESETS:
         raise ConfigError(f'--model "{preset}" is not one of {", ".join(MODEL_PRESETS)}')
-    training, lap_count = choose_training_config(row_counts, lap_count)
-    settings = LearningSettings(data_schema=schema, model=MODEL_PRESETS[preset], training=training)
+    training, lap_count = choose_training_config(row_counts, lap_count, row_budget=None)
+    model = choose_model_config(preset, schema.level_counts)
+    settings = LearningSettings(data_schema=schema, model=model, training=training)
     return settings, RingRules(lap_count=lap_count)
 
 

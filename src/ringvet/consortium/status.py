@@ -16,7 +16,7 @@ _STATE_TIMEOUT_SECONDS = 2.0
 _POLL_INTERVAL_SECONDS = 0.5
 
 Phase = Literal["unavailable", "running", "paused", "complete"]
-Condition = Literal["running", "paused", "complete", "healthy"]
+Condition = Literal["running", "paused", "complete", "healthy", "connected"]
 CheckpointStatus = Literal[
     "flagged", "current release", "previous release", "tip", "in window", "pruned"
 ]
@@ -57,9 +57,11 @@ class ClusterStatus(Document):
 
     def has_reached(self, condition: Condition) -> bool:
         """Return whether condition holds. A complete ring also counts as running and as paused."""
+        is_led = self.leader is not None and self.progress is not None
         if condition == "healthy":
-            are_ready = all(replica and replica.is_ready for replica in self.replicas.values())
-            return are_ready and self.leader is not None and self.progress is not None
+            return is_led and all(item and item.is_ready for item in self.replicas.values())
+        if condition == "connected":
+            return is_led and not self.disconnected_banks
         return self.phase in (condition, "complete")
 
 

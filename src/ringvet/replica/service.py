@@ -47,6 +47,7 @@ class RingService:
 
     def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
         self._replica, self._ledger, self._log = replica, ledger, replica.log
+        replica.access.catch_up = self._catch_up
 
     @asynccontextmanager
     async def _serve(self, context: Context, *roles: Role) -> AsyncIterator[Identity]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -13,6 +13,7 @@ from pydantic import PositiveFloat, PositiveInt
 
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Identity, Role, parse_certificate
+from ringvet.storage.ledger import LedgerUnavailableError
 
 Context: TypeAlias = "grpc.aio.ServicerContext[Any, Any]"
 
@@ -61,6 +62,8 @@ class AccessControl:
     def __init__(
         self, is_member: Callable[[Identity], bool], limits: PeerLimits = _DEFAULT_LIMITS
     ) -> None:
+        self.catch_up: Callable[[], Awaitable[None]] | None = None
+        """Brings is_member up to date, or raises LedgerUnavailableError."""
         self._is_member = is_member
         self._limits = limits
         self._peers: dict[Identity, _Peer] = {}
@@ -76,15 +79,15 @@ class AccessControl:
                 f"{identity.name!r} has the role {identity.role}; "
                 f"this call requires {' or '.join(roles)}",
             )
-        if not self._is_member(identity):
-            await context.abort(grpc.StatusCode.PERMISSION_DENIED, _describe_non_member(identity))
         peer = self._peers.setdefault(identity, _Peer(self._limits.burst_request_count))
+        await self.count_request(context, identity)
+        if not self._is_member(identity):
+            await self._refuse_unless_admitted(context, identity)
         if identity.role is not Role.REPLICA and len(peer.calls) >= self._limits.max_stream_count:
             await context.abort(
                 grpc.StatusCode.RESOURCE_EXHAUSTED,
                 f"{identity.name!r} exceeds max_stream_count = {self._limits.max_stream_count}",
             )
-        await self.count_request(context, identity)
         task = asyncio.current_task()
         assert task is not None
         peer.calls[task] = context
@@ -92,6 +95,19 @@ class AccessControl:
             yield identity
         finally:
             peer.calls.pop(task, None)
+
+    async def _refuse_unless_admitted(self, context: Context, identity: Identity) -> None:
+        """Clients take a denial as final, so a replica that may be behind must not give one."""
+        try:
+            if self.catch_up:
+                await self.catch_up()
+        except LedgerUnavailableError as error:
+            await context.abort(
+                grpc.StatusCode.UNAVAILABLE,
+                f"cannot check the membership of {identity.name!r}: {error}",
+            )
+        if not self._is_member(identity):
+            await context.abort(grpc.StatusCode.PERMISSION_DENIED, _describe_non_member(identity))
 
     async def count_request(self, context: Context, identity: Identity) -> None:
         """Abort the call if identity exceeds its rate. Call for each unsolicited stream message."""

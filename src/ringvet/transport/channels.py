@@ -12,10 +12,9 @@ REPLICA_DOMAIN = "replica.ringvet.invalid"
 """Every replica's certificate holds this DNS name, and its own name as a subdomain of it."""
 
 _KEEPALIVE_INTERVAL_MS = 5_000
+# Flow control is left to gRPC's bandwidth probe; see journal/identity-and-enrolment.md.
 _COMMON_OPTIONS = {
     "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
-    # The initial stream window covers 1 Gbit/s at 60 ms, before the bandwidth probe converges.
-    "grpc.http2.lookahead_bytes": 8 * 2**20,
     "grpc.keepalive_time_ms": _KEEPALIVE_INTERVAL_MS,
     "grpc.keepalive_timeout_ms": 20_000,
     "grpc.http2.ping_timeout_ms": 20_000,
