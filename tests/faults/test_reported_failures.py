@@ -1,12 +1,15 @@
 """Failures that users of other federated and split learning systems report."""
 
 import asyncio
+import re
 import signal
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 import polars as pl
 import pytest
+from blake3 import blake3
 
 from ringvet.protocol.commands import PauseRing, ResumeRing, SetLapCount
 from ringvet.protocol.status import Activity
@@ -20,7 +23,7 @@ from ringvet.simulation.history.ledger_checks import check_ledger
 from ringvet.simulation.history.ledger_model import AttemptModel
 from ringvet.simulation.processes import ProcessFailedError
 from ringvet.simulation.run import RunMonitor
-from ringvet.transport.client import CALL_TIMEOUT_SECONDS
+from ringvet.transport.client import CALL_TIMEOUT_SECONDS, RingClient
 from tests.faults import patches
 
 
@@ -245,3 +248,30 @@ def test_bank_whose_file_lacks_a_column_is_told_which(tmp_path):
 
     with LocalCluster(tmp_path, spec) as cluster, pytest.raises(ProcessFailedError, match=column):
         asyncio.run(RunMonitor(cluster, None).wait_for_completion())
+
+
+@pytest.mark.parametrize("byte_count", [240_000_000, 2**31 + 2**20])
+def test_large_object_is_transferred_with_default_settings_in_bounded_memory(tmp_path, byte_count):
+    spec = create_workload_spec(tmp_path, bank_count=2, replica_count=1, attack_name="no_attack")
+    with (sparse_path := tmp_path / "object").open("wb") as file:
+        file.truncate(byte_count)
+    digest = blake3().update_mmap(sparse_path).hexdigest()
+
+    async def fetch_as_peer(cluster: LocalCluster) -> None:
+        (replica,) = cluster.addresses
+        credentials = cluster.replica_configs[replica.name].load_credentials()
+        async with RingClient({replica.name: replica.address}, credentials) as client:
+            await client.get_state(120)
+            sparse_path.rename(cluster.get_state_directory(replica.name) / "objects" / digest)
+            status_path = Path(f"/proc/{cluster.get_pid(replica.name)}/status")
+            peak_before = read_peak_memory_bytes(status_path)
+
+            assert len(await client.fetch_object(digest)) == byte_count
+            assert read_peak_memory_bytes(status_path) - peak_before < byte_count + 200_000_000
+
+    with LocalCluster(tmp_path, spec) as cluster:
+        asyncio.run(fetch_as_peer(cluster))
+
+
+def read_peak_memory_bytes(status_path: Path) -> int:
+    return 1024 * int(re.findall(r"VmHWM:\s*(\d+)", status_path.read_text())[0])

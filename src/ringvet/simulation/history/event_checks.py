@@ -93,9 +93,16 @@ def check_bases(history: RecordedHistory, model: LedgerModel) -> Violations:
 
 
 def check_verdicts(history: RecordedHistory, model: LedgerModel) -> Violations:
-    """Every pass vote on an accepted checkpoint came from scoring those very weights."""
+    """Every pass vote on an accepted checkpoint came from scoring those very weights.
+
+    A restore needs no new score only if its weights are those of its accepted parent.
+    """
     scored = {(event["process"], event["digest"]) for event in history.events["candidate_scored"]}
     for attempt in model.attempts.values():
+        if attempt.kind == "restore" and attempt.is_accepted:
+            is_same = attempt.candidate["digest"] == model.get_parent_digest(attempt)
+            yield from expect(is_same, "P4", f"restore {attempt.id} has weights that nobody scored")
+            continue
         for verdict in attempt.decision.get("verdicts", ()) if attempt.is_accepted else ():
             is_scored = (verdict["signer"], verdict["digest"]) in scored
             description = f"{verdict['signer']} passed checkpoint {attempt.id} without scoring it"
