@@ -4,8 +4,6 @@ import csv
 import json
 import os
 import subprocess
-import sys
-import time
 from collections import Counter
 from pathlib import Path
 
@@ -15,7 +13,8 @@ import psutil
 import pytest
 from sklearn.metrics import average_precision_score
 
-RINGVET = Path(sys.executable).with_name("ringvet")
+from tests.commands import RINGVET, run_command, wait_until
+
 BANK_ROW_COUNTS = {"North Bank.csv": 9000, "süd.parquet": 2000, "east.csv": 3000, "tiny.csv": 300}
 
 pytestmark = pytest.mark.xdist_group("simulate")
@@ -39,26 +38,12 @@ def create_claims(row_count, rng):
     return frame.with_columns(fraud=(at_night | distant).cast(pl.Int8))
 
 
-def run_command(*arguments, cwd, expected_exit_code=0, env=None):
-    result = subprocess.run([RINGVET, *arguments], cwd=cwd, env=env, capture_output=True, text=True)
-    assert result.returncode == expected_exit_code, result.stdout + result.stderr
-    assert "Traceback" not in result.stderr
-    return result.stdout + result.stderr
-
-
 def get_simulate_arguments(output, *options, data="banks"):
     return ["simulate", "--data", data, "--schema", "schema.toml", "--output", output, *options]
 
 
 def read_json(path):
     return json.loads(path.read_text())
-
-
-def wait_until(predicate, timeout_seconds=300):
-    deadline = time.monotonic() + timeout_seconds
-    while not predicate():
-        assert time.monotonic() < deadline, f"{predicate} stayed false"
-        time.sleep(0.05)
 
 
 def is_running(pid):

@@ -9,6 +9,7 @@ from ringvet.cli import (
     bench,
     checkpoint,
     consortium,
+    dashboard,
     data,
     doctor,
     enrol,
@@ -47,6 +48,8 @@ app.add_typer(bank.app, name="bank", rich_help_panel=DEPLOY)
 app.add_typer(checkpoint.app, name="checkpoint", rich_help_panel=DEPLOY)
 app.command("status", rich_help_panel=WATCH)(status.show_status)
 app.command("doctor", rich_help_panel=WATCH)(doctor.run_doctor)
+app.command("dashboard", rich_help_panel=WATCH)(dashboard.run_dashboard)
+app.command("report", rich_help_panel=WATCH)(dashboard.write_html_report)
 app.add_typer(ledger.app, name="ledger", rich_help_panel=WATCH)
 ledger.app.command("export")(ledger_export.export_ledger)
 

@@ -1,13 +1,24 @@
 """One row for each attempt in a ledger, for reports and the dashboard."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Literal
+from math import ceil
+from statistics import median
+from typing import Literal, NamedTuple
 
-from ringvet.protocol import records
+from ringvet.protocol import commands, records
+from ringvet.protocol.identity import parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, fold_entry
 from ringvet.protocol.state import Attempt, RingState
 
 ROLLED_BACK = "rolled_back"
+
+
+class Vote(NamedTuple):
+    verifier: str
+    passed: bool
+    score: float
+    is_panel: bool
 
 
 @dataclass
@@ -23,6 +34,35 @@ class AttemptSummary:
     detail: str = ""
     row_count: int = 0
     phase_seconds: dict[str, float] = field(default_factory=dict)
+    server_score: float | None = None
+    verifier_score: float | None = None
+    """The median score of the verifiers that decided: the panel, or else the committee."""
+    votes: tuple[Vote, ...] = ()
+    is_flagged: bool = False
+
+
+class Intervention(NamedTuple):
+    """A rollback, a pause or an operator's command."""
+
+    index: int
+    description: str
+
+
+class PhaseTimes(NamedTuple):
+    p50_seconds: float
+    p99_seconds: float
+
+
+def summarize_phases(attempts: Iterable[AttemptSummary]) -> dict[str, PhaseTimes]:
+    """Return the median and the nearest-rank 99th percentile of each phase."""
+    samples: dict[str, list[float]] = {}
+    for attempt in attempts:
+        for phase, seconds in attempt.phase_seconds.items():
+            samples.setdefault(phase, []).append(seconds)
+    return {
+        phase: PhaseTimes(median(values), sorted(values)[ceil(0.99 * len(values)) - 1])
+        for phase, values in samples.items()
+    }
 
 
 class LedgerSummary:
@@ -31,21 +71,47 @@ class LedgerSummary:
     def __init__(self) -> None:
         self.state: RingState | None = None
         self.attempts: dict[int, AttemptSummary] = {}
+        self.interventions: list[Intervention] = []
+        self.context = b""
+        """The policy's newest calibration and watchlist."""
 
     def add_entry(self, entry: LedgerEntry) -> None:
         attempt, record = self.state.attempt if self.state else None, entry.record
         self.state = fold_entry(self.state, entry)
         if isinstance(record, records.AttemptOpened):
+            self.context = record.context
             self.attempts[entry.index] = AttemptSummary(
                 entry.index, record.kind, record.parent_id, record.bank, record.lap
             )
         elif attempt:
             self._update_attempt(self.state, attempt, entry)
+        if description := describe_intervention(record):
+            self._add_intervention(self.state, entry.index, description)
+
+    def _add_intervention(self, state: RingState, index: int, description: str) -> None:
+        flagged = [self.attempts[item.id] for item in state.checkpoints.values() if item.flagged]
+        if newly_flagged := [attempt for attempt in flagged if not attempt.is_flagged]:
+            description += (
+                f"; {len(newly_flagged)} rolled back, {len(state.replay_queue)} to replay"
+            )
+        for attempt in newly_flagged:
+            attempt.is_flagged = True
+        self.interventions.append(Intervention(index, description))
 
     def _update_attempt(self, state: RingState, attempt: Attempt, entry: LedgerEntry) -> None:
         summary = self.attempts[attempt.id]
         summary.phase_seconds |= entry.phase_seconds
-        match record := entry.record:
+        record = entry.record
+        if receipts := getattr(record, "receipts", ()):
+            summary.server_score = max(receipt.assessment.score for receipt in receipts)
+        if verdicts := getattr(record, "verdicts", ()):
+            summary.votes = tuple(
+                Vote(v.signer, v.assessment.passed, v.assessment.score, v.signer in attempt.panel)
+                for v in verdicts
+            )
+            scores = [vote.score for vote in summary.votes if vote.is_panel == bool(attempt.panel)]
+            summary.verifier_score = median(scores) if scores else None
+        match record:
             case records.CandidateSealed():
                 summary.row_count = record.row_count
             case records.CheckpointAccepted():
@@ -76,3 +142,24 @@ class LedgerSummary:
                 turn_ids.add(attempt.trained_attempt_id)
             checkpoint_id = attempt.parent_id
         return turn_ids
+
+
+def describe_intervention(record: records.Record) -> str | None:
+    match record:
+        case records.CheckpointsFlagged():
+            return f"the policy flagged {', '.join(map(str, record.checkpoint_ids))}"
+        case records.ReviewConcluded(confirmed=True):
+            return f"the panel of review {record.attempt_id} confirmed the objections"
+        case records.RingPaused():
+            return f"the ring paused itself: {record.reason}"
+        case records.LedgerRecovered():
+            return "an operator forced a recovery of the ledger"
+        case records.CommandApplied(command=command):
+            fields = command.action.model_dump(exclude={"type", "certificate"})
+            if isinstance(command.action, commands.AdmitMember | commands.RotateKey):
+                fields["name"] = parse_certificate(command.action.certificate).name
+            arguments = ", ".join(
+                f"{key} = {value}" for key, value in fields.items() if value != ""
+            )
+            return f"{command.signer}: {command.action.type} {arguments}".rstrip()
+    return None

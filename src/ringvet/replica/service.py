@@ -19,6 +19,7 @@ from ringvet.protocol.records import CommandApplied, ObjectionRaised
 from ringvet.protocol.statements import Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.coordinator import Coordinator
+from ringvet.replica.metrics import export_metrics
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
 from ringvet.replica.sessions import BankSession
@@ -236,7 +237,8 @@ async def serve_replica(config: ReplicaConfig) -> None:
         server.add_generic_rpc_handlers([create_echo_handler(replica.access)])
         await server.start()
         try:
-            await replica.run(ledger)
+            with export_metrics(config.metrics_address, log, lambda: replica.get_status(ledger)):
+                await replica.run(ledger)
         finally:
             with suppress(asyncio.CancelledError):
                 await server.stop(grace=None)

@@ -45,6 +45,7 @@ class ClusterSpec:
     seed: int = 0
     timeouts: Timeouts = field(default_factory=Timeouts)
     input_options: InputOptions = field(default_factory=InputOptions)
+    metrics_addresses: Mapping[str, str] = field(default_factory=dict)
     device: str = "cpu"
     bank_device: str = "cpu"
     replica_thread_count: int = 1
@@ -142,6 +143,7 @@ class LocalCluster(Supervisor):
             replicas=tuple(self._route_addresses(name)),
             bind_address=next(item.address for item in self.addresses if item.name == name),
             timeouts=spec.timeouts,
+            metrics_address=spec.metrics_addresses.get(name),
             device=spec.device,
             thread_count=spec.replica_thread_count,
         )

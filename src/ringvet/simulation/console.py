@@ -102,6 +102,6 @@ def print_next_steps(directory: Path, report: RunReport, input_name: str) -> Non
         ["predict", model_path, input_name, "--output", "scores.csv"],
         ["ledger", "verify", directory / "ledger.jsonl"],
     ]
-    console.print("Next:")
+    console.print(f"Report: {directory / 'report.html'}\nNext:")
     for command in commands:
         console.print(f"  ringvet {shlex.join(map(str, command))}")

@@ -2,11 +2,9 @@
 
 from typing import Literal
 
-import numpy as np
-
 from ringvet.logs import read_log_events
 from ringvet.protocol.document import Document
-from ringvet.protocol.summary import LedgerSummary
+from ringvet.protocol.summary import LedgerSummary, summarize_phases
 from ringvet.simulation.cluster import LocalCluster
 
 
@@ -55,12 +53,8 @@ def create_report(
     state, turns = summary.state, summary.list_turns()
     assert state is not None and state.release is not None
     kept_ids = summary.find_contributing_turns(state.release.id)
-    phases: dict[str, list[float]] = {}
-    for turn in turns:
-        for phase, seconds in turn.phase_seconds.items():
-            phases.setdefault(phase, []).append(seconds)
-    medians = {phase: float(np.median(values)) for phase, values in phases.items()}
-    handoffs = phases.get("handoff")
+    phases = summarize_phases(turns)
+    handoff = phases.get("handoff")
     return RunReport(
         policy=cluster.spec.settings.policy,
         replica_count=cluster.spec.replica_count,
@@ -69,9 +63,9 @@ def create_report(
         release_id=state.release.id,
         elapsed_seconds=elapsed_seconds,
         rows_per_second=sum(t.row_count for t in turns if t.id in kept_ids) / elapsed_seconds,
-        handoff_seconds_p50=medians.get("handoff"),
-        handoff_seconds_p99=float(np.percentile(handoffs, 99)) if handoffs else None,
-        phase_seconds_p50=medians,
+        handoff_seconds_p50=handoff.p50_seconds if handoff else None,
+        handoff_seconds_p99=handoff.p99_seconds if handoff else None,
+        phase_seconds_p50={phase: times.p50_seconds for phase, times in phases.items()},
         bytes_to_banks_per_turn=count_fetched_bytes(cluster) / len(turns),
         turns=tuple(
             TurnReport.model_validate(

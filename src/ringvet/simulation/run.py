@@ -11,6 +11,7 @@ from pathlib import Path
 import torch
 
 from ringvet.bank.serving import export_release
+from ringvet.dashboard.page import write_report
 from ringvet.errors import RingvetError
 from ringvet.protocol.commands import SetLapCount
 from ringvet.protocol.ledger import LedgerEntry
@@ -136,4 +137,5 @@ def run_simulation(
             monitor.write_ledger()
     report = create_report(cluster, monitor.summary, monitor.count_active_seconds(start_times))
     write_atomically(directory / "report.json", report.model_dump_json(indent=1).encode())
+    write_report(monitor.summary, directory / "report.html")
     return report

@@ -1,7 +1,6 @@
 """Verifies an exported ledger: one canonical JSON entry per line."""
 
 import json
-from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
@@ -11,8 +10,9 @@ from ringvet.protocol.validation import InvalidRecordError, require
 from ringvet.storage.ledger import MAX_ENTRY_BYTES
 
 
-def read_ledger_file(path: Path, summary: LedgerSummary) -> Iterator[LedgerEntry]:
-    """Add each entry of path to summary, which validates it, and yield it."""
+def summarize_ledger_file(path: Path, known_hash: str | None = None) -> LedgerSummary:
+    """Validate every entry of path. If known_hash is given, one of them must have it."""
+    summary = LedgerSummary()
     with path.open("rb") as file:
         lines = iter(partial(file.readline, MAX_ENTRY_BYTES + 1), b"")
         for line_number, line in enumerate(lines, start=1):
@@ -26,21 +26,21 @@ def read_ledger_file(path: Path, summary: LedgerSummary) -> Iterator[LedgerEntry
                 summary.add_entry(entry)
             except InvalidRecordError as error:
                 raise InvalidRecordError(f"{path}, line {line_number}: {error}") from error
-            yield entry
+            if summary.state and summary.state.head_hash == known_hash:
+                known_hash = None
     require(summary.state, f"{path} holds no entries")
+    require(known_hash is None, f"{path} has no entry {known_hash}")
+    return summary
 
 
 def verify_ledger_file(path: Path, root_path: Path | None, known_hash: str | None) -> str:
     """Return a description of a valid ledger, or raise InvalidRecordError."""
-    summary = LedgerSummary()
-    hashes = {entry.previous_hash for entry in read_ledger_file(path, summary)}
+    summary = summarize_ledger_file(path, known_hash)
     state = summary.state
     assert state is not None
     if root_path:
         is_trusted = root_path.read_bytes().split() == state.root_certificate.encode().split()
         require(is_trusted, f"{path} was not issued under the root certificate in {root_path}")
-    if known_hash:
-        require(known_hash in {*hashes, state.head_hash}, f"{path} has no entry {known_hash}")
     outcomes = [turn.outcome for turn in summary.list_turns()]
     trust = root_path or "the one in the ledger itself; pass --root to compare it with yours"
     return (

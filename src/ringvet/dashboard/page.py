@@ -1,0 +1,64 @@
+"""Renders a ledger as one HTML page that loads nothing from anywhere."""
+
+import secrets
+from collections import Counter
+from functools import lru_cache
+from pathlib import Path
+
+import jinja2
+
+from ringvet.consortium.status import ClusterStatus, summarize_progress
+from ringvet.dashboard import charts
+from ringvet.protocol.summary import LedgerSummary, summarize_phases
+from ringvet.storage.files import write_atomically
+from ringvet.vetting.policies import create_policy
+from ringvet.vetting.policy import Policy
+from ringvet.vetting.settings import LearningSettings
+
+PAGE_ATTEMPT_COUNT = 240
+INTERVENTION_COUNT = 50
+
+_templates = jinja2.Environment(
+    loader=jinja2.PackageLoader("ringvet.dashboard"),
+    autoescape=True,
+    undefined=jinja2.StrictUndefined,
+    trim_blocks=True,
+    lstrip_blocks=True,
+)
+
+
+@lru_cache(maxsize=1)
+def load_policy(settings_json: str) -> Policy:
+    return create_policy(LearningSettings.model_validate_json(settings_json))
+
+
+def render_page(
+    summary: LedgerSummary, status: ClusterStatus | None = None, before_id: int | None = None
+) -> str:
+    """Return the live page, with the attempts before before_id, or without status a report."""
+    state, turns = summary.state, summary.list_turns()
+    context: dict[str, object] = {"nonce": secrets.token_hex(16), "status": status, "state": state}
+    if state is None:
+        return _templates.get_template("page.html").render(context)
+    attempts = [item for item in summary.attempts.values() if item.id < (before_id or state.length)]
+    shown = attempts[-PAGE_ATTEMPT_COUNT:] if status else attempts
+    kept_ids = summary.find_contributing_turns(state.tip.id)
+    disconnected = set(status.disconnected_banks if status else ())
+    return _templates.get_template("page.html").render(
+        context,
+        charts=charts,
+        progress=summarize_progress(state),
+        attempts=shown,
+        has_older=len(shown) < len(attempts),
+        has_newer=before_id is not None,
+        refusals=Counter(turn.reason for turn in turns if turn.outcome == "refused"),
+        kept_row_count=sum(turn.row_count for turn in turns if turn.id in kept_ids),
+        ring_markers=charts.list_ring_markers(state, turns, disconnected),
+        phases=summarize_phases(turns[-PAGE_ATTEMPT_COUNT:] if status else turns),
+        watchlist=load_policy(state.settings).describe_watchlist(summary.context),
+        interventions=summary.interventions[-INTERVENTION_COUNT if status else 0 :],
+    )
+
+
+def write_report(summary: LedgerSummary, path: Path) -> None:
+    write_atomically(path, render_page(summary).encode())

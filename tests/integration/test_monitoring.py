@@ -1,0 +1,155 @@
+"""The dashboard in a real browser, the HTML report and the metrics, on a running cluster."""
+
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import replace
+
+import httpx
+import pytest
+from playwright.sync_api import expect, sync_playwright
+from prometheus_client.parser import text_string_to_metric_families
+
+from ringvet.consortium.connection import call_ring, submit_command
+from ringvet.protocol.commands import FlagCheckpoint, PauseRing, ResumeRing
+from ringvet.simulation.cluster import LocalCluster, find_free_address
+from ringvet.simulation.faults.workload import create_workload_spec
+from tests.commands import RINGVET, run_command, wait_until
+
+MARKUP = "<img src=x onerror=alert(1)>"
+TIMEOUT_MILLISECONDS = 120_000
+
+pytestmark = pytest.mark.xdist_group("monitoring")
+
+
+def fetch_state(cluster):
+    return call_ring(cluster.operator_config, lambda client: client.get_state(120))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("monitoring")
+    spec = create_workload_spec(directory, attack_name="nan_frame")
+    spec = replace(spec, metrics_addresses={"replica-0": find_free_address()})
+    with LocalCluster(directory, spec) as cluster:
+        wait_until(lambda: fetch_state(cluster).tip.height >= 12)
+        submit_command(cluster.operator_config, PauseRing(reason=MARKUP))
+        wait_until(lambda: fetch_state(cluster).attempt is None)
+        yield cluster
+
+
+@contextmanager
+def run_dashboard(cluster, *options):
+    command = [RINGVET, "dashboard", "--bind", find_free_address(), *options]
+    with subprocess.Popen(
+        command, cwd=cluster.directory / "operator", stdout=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            yield process.stdout.readline().split()[-1], process
+        finally:
+            process.terminate()
+
+
+def run_in_browser(scenario):
+    """Run scenario(page), and fail on a script error, a dialog or a request to another origin."""
+    executable = shutil.which("chromium") or shutil.which("chromium-browser")
+    if not executable and not os.environ.get("CI"):
+        pytest.skip("needs chromium on PATH")
+    problems, urls = [], set()
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=executable).new_page()
+        expect.set_options(timeout=TIMEOUT_MILLISECONDS)
+        page.on("pageerror", lambda error: problems.append(error))
+        page.on("dialog", lambda dialog: problems.append(dialog.message))
+        page.on(
+            "console", lambda item: "Security Policy" in item.text and problems.append(item.text)
+        )
+        page.on("request", lambda request: urls.add(request.url))
+        scenario(page)
+        assert urls == {page.url}
+    assert problems == []
+
+
+def run_outside_event_loop(function, *arguments):
+    """Playwright keeps an event loop running on this thread."""
+    with ThreadPoolExecutor() as executor:
+        return executor.submit(function, *arguments).result()
+
+
+def test_dashboard_follows_a_rollback_and_a_dead_replica(cluster):
+    tip_id = fetch_state(cluster).list_updates()[-1]
+
+    def watch_ring(page):
+        page.goto(url)
+        expect(page.locator("#activity")).to_contain_text(MARKUP)
+        expect(page.locator("#lineage")).to_contain_text("non_finite")
+        expect(page.locator("#phases")).to_contain_text("handoff")
+        expect(page.locator("#ring circle:not(.track)")).to_have_count(len(cluster.bank_configs))
+        page.click(f"#verdicts-{tip_id} summary")
+        for action in (FlagCheckpoint(checkpoint_id=tip_id), ResumeRing()):
+            run_outside_event_loop(submit_command, cluster.operator_config, action)
+        expect(page.locator(f"#attempt-{tip_id} .badge")).to_have_text("flagged")
+        expect(page.locator("#interventions")).to_contain_text("rolled back")
+        expect(page.locator(f"#verdicts-{tip_id} div").first).to_be_visible()
+        run_outside_event_loop(submit_command, cluster.operator_config, PauseRing())
+        cluster.kill("replica-2", restart=False)
+        expect(page.locator("#replicas tr", has_text="replica-2")).to_contain_text("no answer")
+        cluster.start("replica-2")
+        process.terminate()
+        expect(page.locator("#stale")).to_be_visible()
+
+    with run_dashboard(cluster) as (url, process):
+        run_in_browser(watch_ring)
+
+
+def test_report_of_an_exported_ledger_needs_no_server(cluster):
+    directory = cluster.directory / "operator"
+    run_command("ledger", "export", cwd=directory)
+    run_command("report", "ledger.jsonl", cwd=directory)
+
+    def read_report(page):
+        page.goto((directory / "report.html").as_uri())
+        expect(page.locator("#refusals")).to_contain_text("non_finite")
+        expect(page.locator("#interventions")).to_contain_text(MARKUP)
+
+    run_in_browser(read_report)
+
+
+def test_dashboard_without_a_password_answers_only_loopback_names_and_only_reads(cluster):
+    with run_dashboard(cluster) as (url, _), httpx.Client(trust_env=False, timeout=60) as client:
+        assert client.get(url).status_code == 200
+        assert client.get(url, headers={"Host": "rebound.example"}).status_code == 400
+        assert client.post(url).status_code == 405
+    arguments = ("dashboard", "--bind", "0.0.0.0:8420")
+    message = run_command(*arguments, cwd=cluster.directory / "operator", expected_exit_code=1)
+    assert "--password-file and --tls-file are required" in message
+
+
+def test_dashboard_with_a_password_requires_it(cluster, tmp_path):
+    (path := tmp_path / "password").write_text("a long enough password\r\n")
+    path.chmod(0o600)
+    with (
+        run_dashboard(cluster, "--password-file", path) as (url, _),
+        httpx.Client(trust_env=False, timeout=60) as client,
+    ):
+        assert client.get(url).status_code == 401
+        assert client.get(url, auth=("any", "another password")).status_code == 401
+        assert client.get(url, auth=("any", "a long enough password")).status_code == 200
+
+
+def test_metrics_agree_with_the_ledger(cluster):
+    def read_samples():
+        url = f"http://{cluster.spec.metrics_addresses['replica-0']}/metrics"
+        families = text_string_to_metric_families(httpx.get(url, trust_env=False).text)
+        return {(s.name, *s.labels.values()): s.value for item in families for s in item.samples}
+
+    wait_until(lambda: fetch_state(cluster).attempt is None)
+    state = fetch_state(cluster)
+    wait_until(lambda: read_samples()["ringvet_ledger_length",] == state.length)
+    samples = read_samples()
+    assert samples["ringvet_lineage_turns",] == state.tip.height
+    assert samples["ringvet_is_paused",] == 1
+    assert samples["ringvet_attempts_total", "train", "non_finite"] >= 1
+    assert samples["ringvet_phase_seconds_count", "train"] >= 12
