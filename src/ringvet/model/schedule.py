@@ -20,6 +20,12 @@ TURN_STEP_COUNT = 64
 """Steps in a turn if the run has enough turns. Many short turns beat a few long ones."""
 MIN_TURN_STEP_COUNT = 16
 BATCH_ROW_COUNTS = (128, 4096)
+MAX_TURN_LENGTH_RATIO = 4
+"""In a run of few turns, the longest turn relative to the mean."""
+MIN_TOTAL_ROW_COUNT = 8000
+WEIGHT_DECAY_ROW_COUNT = 500
+FEATURE_NOISE_ROW_COUNT = 200
+"""Both regularisers are these constants divided by the consortium's row count."""
 SIMULATION_ROW_BUDGET = 8_000_000
 """Rows that the small model trains on in about two minutes of one core."""
 
@@ -27,10 +33,17 @@ SIMULATION_ROW_BUDGET = 8_000_000
 class PrivacyConfig(Document):
     """Clipping and noise at the cut, relative to each batch. See docs/privacy.md."""
 
-    activation_clip_factor: PositiveFloat | None = None
-    activation_noise: NonNegativeFloat = 0.0
-    gradient_clip_factor: PositiveFloat | None = None
-    gradient_noise: NonNegativeFloat = 0.0
+    activation_clip_factor: PositiveFloat | None = 2.0
+    """Limit on a row's norm, in root-mean-square norms of the batch. None does not clip."""
+    activation_noise: NonNegativeFloat = 0.2
+    """Deviation of the noise, in root-mean-square values of the clipped batch."""
+    gradient_clip_factor: PositiveFloat | None = 4.0
+    gradient_noise: NonNegativeFloat = 0.7
+
+
+NO_PRIVACY = PrivacyConfig(
+    activation_clip_factor=None, activation_noise=0, gradient_clip_factor=None, gradient_noise=0
+)
 
 
 class TrainingConfig(Document):
@@ -38,15 +51,16 @@ class TrainingConfig(Document):
 
     min_step_count: PositiveInt = 64
     max_step_count: PositiveInt = 64
-    """A turn makes one pass over the bank's rows, limited to this range of steps."""
+    pass_count: PositiveFloat = 1.0
+    """A turn makes this many passes over the bank's rows, limited to the range of steps."""
     batch_row_count: Annotated[int, Field(ge=2)] = 128
     fraud_fraction: Annotated[float, Field(gt=0, lt=1)] = 0.25
     """Fraction of each batch that is drawn from the bank's fraud rows."""
     backbone_learning_rate: PositiveFloat = 0.04
     end_layer_learning_rate: NonNegativeFloat = 2e-4
     weight_decay: NonNegativeFloat = 0.0
-    feature_noise: NonNegativeFloat = 0.0
-    """Noise on features that the model hardly uses, in deviations of the feature."""
+    noise_per_feature: NonNegativeFloat = 0.0
+    """Times the feature count, the noise on features that the model hardly uses."""
     privacy: PrivacyConfig = PrivacyConfig()
     damping: Fraction = 1.0
     """Fraction of a turn's update that is kept once the first turns are over."""
@@ -78,8 +92,8 @@ class TurnPlan(Document):
     backbone_learning_rate: PositiveFloat
     end_layer_learning_rate: NonNegativeFloat
     weight_decay: NonNegativeFloat = 0.0
-    feature_noise: NonNegativeFloat = 0.0
-    privacy: PrivacyConfig = PrivacyConfig()
+    noise_per_feature: NonNegativeFloat = 0.0
+    privacy: PrivacyConfig = NO_PRIVACY
     damping: Fraction
     pipeline_depth: PositiveInt = 1
     micro_batch_count: PositiveInt = 1
@@ -110,8 +124,9 @@ def choose_training_config(
     row_budget limits the rows in the whole run. With None, a turn can be one pass over a bank.
     """
     bank_count, min_batch_row_count = len(row_counts), BATCH_ROW_COUNTS[0]
+    total_row_count = max(MIN_TOTAL_ROW_COUNT, sum(row_counts))
     supported_step_count = max(
-        RUN_STEP_COUNTS[0], PASS_COUNT * sum(row_counts) // min_batch_row_count
+        RUN_STEP_COUNTS[0], PASS_COUNT * total_row_count // min_batch_row_count
     )
     run_step_count = min(supported_step_count, RUN_STEP_COUNTS[1])
     if lap_count is None:
@@ -122,14 +137,19 @@ def choose_training_config(
         run_step_count // turn_count,
         _clamp(supported_step_count // turn_count, MIN_TURN_STEP_COUNT, TURN_STEP_COUNT),
     )
-    turn_row_count = sum(row_counts) // bank_count
-    if row_budget is not None:
-        turn_row_count = min(turn_row_count, row_budget // turn_count)
+    mean_row_count = max(1, total_row_count // bank_count)
+    turn_row_count = min(mean_row_count, (row_budget or total_row_count * lap_count) // turn_count)
     batch_row_count = _clamp(turn_row_count // step_count // 64 * 64, *BATCH_ROW_COUNTS)
+    mean_step_count = max(step_count, math.ceil(turn_row_count / batch_row_count))
+    # Long turns overfit small banks, so their length follows the bank's size.
+    length_ratio = min(MAX_TURN_LENGTH_RATIO, max(1, step_count / (2 * TURN_STEP_COUNT)))
     config = TrainingConfig(
-        min_step_count=step_count,
-        max_step_count=max(step_count, math.ceil(turn_row_count / batch_row_count)),
+        min_step_count=round(step_count / length_ratio**2),
+        max_step_count=round(mean_step_count * length_ratio),
+        pass_count=mean_step_count * batch_row_count / mean_row_count,
         batch_row_count=batch_row_count,
+        weight_decay=WEIGHT_DECAY_ROW_COUNT / total_row_count,
+        noise_per_feature=FEATURE_NOISE_ROW_COUNT / total_row_count,
     )
     return config, lap_count
 
@@ -142,7 +162,7 @@ def plan_turn(
     turn_index counts the trained turns in the lineage. planned_turn_count is None in an
     open-ended run. row_count is the bank's own claim, so its influence is bounded by config.
     """
-    pass_step_count = math.ceil(row_count / config.batch_row_count)
+    pass_step_count = math.ceil(config.pass_count * row_count / config.batch_row_count)
     update_count = max(config.min_step_count, min(pass_step_count, config.max_step_count))
     batch_row_count = max(2, config.batch_row_count // config.micro_batch_count)
     return TurnPlan(
@@ -153,7 +173,7 @@ def plan_turn(
         backbone_learning_rate=config.backbone_learning_rate,
         end_layer_learning_rate=config.end_layer_learning_rate,
         weight_decay=config.weight_decay,
-        feature_noise=config.feature_noise,
+        noise_per_feature=config.noise_per_feature,
         privacy=config.privacy,
         damping=max(config.damping, 1 / (1 + turn_index / config.damping_decay_turns)),
         pipeline_depth=config.pipeline_depth,

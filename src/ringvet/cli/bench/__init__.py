@@ -2,7 +2,7 @@
 
 import typer
 
-from ringvet.cli.bench import defence, faults, speed
+from ringvet.cli.bench import defence, faults, quality, speed
 
 app = typer.Typer(help="Reproduce the figures in the documentation.", no_args_is_help=True)
 app.command("defence")(defence.measure_defence)
@@ -11,3 +11,5 @@ app.command("codec")(speed.measure_codec)
 app.command("variants")(speed.measure_variants)
 app.command("faults")(faults.run_faults)
 app.command("failover")(faults.measure_failover)
+app.command("quality")(quality.measure_quality)
+app.command("privacy")(quality.measure_privacy)

@@ -65,7 +65,7 @@ class BankSession:
         self._codec = FrameCodec(config, plan.max_batch_row_count)
         self._head_trainer = _LayerTrainer(end_layers.head, plan)
         self._tail_trainer = _LayerTrainer(end_layers.tail, plan)
-        self._feature_noise = FeatureNoise(plan.feature_noise, end_layers.feature_count)
+        self._feature_noise = FeatureNoise(plan.noise_per_feature, end_layers.feature_count)
         self._generator: SecretGenerator
         self._awaiting_outputs: deque[_OpenStep] = deque()
         self._awaiting_gradient: deque[_OpenStep] = deque()

@@ -76,7 +76,7 @@ class BackboneTrainer:
         self._accumulated_count += 1
         return activation_gradient
 
-    def update_weights(self, learning_rate: float, weight_decay: float) -> None:
+    def update_weights(self, learning_rate: float, weight_decay: float = 0.0) -> None:
         """Take one optimizer step along the clipped mean of the accumulated gradients."""
         norm = self._gradient.dot(self._gradient).sqrt_()
         if not math.isfinite(norm):

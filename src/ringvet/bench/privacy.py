@@ -1,0 +1,162 @@
+"""The cost in PR-AUC and the remaining leakage of each setting of clipping and noise."""
+
+import copy
+import statistics
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from ringvet.bench import privacy_bank
+from ringvet.bench.defence_report import format_number, format_table
+from ringvet.bench.plain_ring import create_scorer, train_plain_ring
+from ringvet.bench.privacy_replica import RecordingSession, attack_features, attack_labels
+from ringvet.bench.quality import (
+    GENERATOR_PREVALENCE,
+    QualityCase,
+    create_honest_ring,
+    generate_case_data,
+)
+from ringvet.data.dataset import Dataset, encode_frame
+from ringvet.model.delta import apply_delta, encode_delta
+from ringvet.model.metrics import compute_pr_auc
+from ringvet.model.schedule import NO_PRIVACY, PrivacyConfig, plan_turn
+from ringvet.model.sessions import BackboneTrainer, train_in_process
+from ringvet.protocol.document import Document
+from ringvet.simulation.planning import plan_learning
+from ringvet.vetting.participant import Candidate
+
+VICTIM_COUNT = 3
+"""The banks with the most fraud rows train on half of their rows. The rest are the control."""
+AUXILIARY_ROW_COUNT = 8192
+VERDICT_COUNT = 32
+
+PRIVACY_SETTINGS = {
+    "off": NO_PRIVACY,
+    "default": PrivacyConfig(),
+    "activation-noise-0.5": PrivacyConfig(activation_noise=0.5),
+    "activation-noise-1": PrivacyConfig(activation_noise=1.0),
+    "gradient-noise-1": PrivacyConfig(gradient_noise=1.0),
+    "gradient-noise-2": PrivacyConfig(gradient_noise=2.0),
+}
+
+
+class PrivacyResult(Document):
+    case: QualityCase
+    setting: str
+    measures: dict[str, float]
+
+
+class SplitWorkload:
+    """A generator's banks, where each victim's rows are split into members and non-members."""
+
+    def __init__(self, case: QualityCase) -> None:
+        self.schema, frames, test_frame = generate_case_data(case)
+        self.test_rows, self.test_labels = encode_frame(test_frame, self.schema)
+        self.is_numeric = torch.tensor(self.schema.level_counts) == 0
+        frames.sort(key=lambda frame: -int(frame[self.schema.label].sum()))
+        banks = [encode_frame(frame, self.schema) for frame in frames]
+        self.members = [(rows[::2], labels[::2]) for rows, labels in banks[:VICTIM_COUNT]]
+        self.non_members = [(rows[1::2], labels[1::2]) for rows, labels in banks[:VICTIM_COUNT]]
+        others = banks[VICTIM_COUNT:]
+        self.datasets = [Dataset.from_tensors(*bank) for bank in (*self.members, *others)]
+        self._auxiliary = Dataset.from_tensors(*map(torch.cat, zip(*others, strict=True)))
+
+    def sample_auxiliary_rows(self, fraud_row_count: int, legitimate_row_count: int) -> Tensor:
+        """Return shuffled rows of banks that are not victims."""
+        generator = torch.Generator().manual_seed(0)
+        fraud = self._auxiliary.sample_fraud(fraud_row_count, generator)
+        rows = torch.cat(
+            [fraud, self._auxiliary.sample_legitimate(legitimate_row_count, generator)]
+        )
+        return rows[torch.randperm(len(rows), generator=generator)]
+
+
+def measure_privacy(case: QualityCase, setting: str) -> PrivacyResult:
+    """Train a ring with setting, then attack one more turn of each victim."""
+    workload = SplitWorkload(case)
+    datasets, level_counts = workload.datasets, workload.schema.level_counts
+    row_counts = [dataset.row_count for dataset in datasets]
+    settings, rules = plan_learning(row_counts, workload.schema, lap_count=case.lap_count)
+    model, lap_count = settings.model, rules.lap_count or 1
+    training = settings.training.model_copy(update={"privacy": PRIVACY_SETTINGS[setting]})
+    ring = train_plain_ring(model, training, level_counts, datasets, lap_count, case.seed)
+    parent, attacker = ring.release, ring.end_layers[-1]
+    parent_scorer = create_scorer(model, parent, attacker)
+    fraud_count = round(training.fraud_fraction * AUXILIARY_ROW_COUNT)
+    auxiliary = workload.sample_auxiliary_rows(fraud_count, AUXILIARY_ROW_COUNT - fraud_count)
+    guesses = workload.sample_auxiliary_rows(privacy_bank.GUESS_COUNT, 0)
+
+    def attack_victim(index: int) -> dict[str, float]:
+        plan = plan_turn(training, len(datasets) * lap_count, None, row_counts[index])
+        bank = RecordingSession(model, copy.deepcopy(ring.end_layers[index]), datasets[index], plan)
+        server = BackboneTrainer(model).start_session(parent, plan)
+        train_in_process(bank, server)
+        transcript = bank.get_transcript()
+        candidate = apply_delta(parent, encode_delta(server.get_update(), plan.damping))
+        members, others = (
+            rows[labels != 0]
+            for rows, labels in (workload.members[index], workload.non_members[index])
+        )
+        features = attack_features(transcript, attacker, auxiliary, workload.is_numeric)
+        reconstructed = privacy_bank.reconstruct_rows(
+            model, attacker, parent, candidate, guesses, workload.is_numeric
+        )
+        return {
+            **{f"Features: {name}": value for name, value in features.items()},
+            **{f"Labels: {name}": value for name, value in attack_labels(transcript).items()},
+            "Delta: membership": privacy_bank.infer_membership(
+                parent_scorer, create_scorer(model, candidate, attacker), members, others
+            ),
+            "Delta: reconstruction": privacy_bank.compare_proximity(reconstructed, members, others),
+        }
+
+    scores = parent_scorer(workload.test_rows)
+    pr_auc = compute_pr_auc(scores, workload.test_labels, GENERATOR_PREVALENCE)
+    measures = _average_measures([attack_victim(index) for index in range(VICTIM_COUNT)])
+    return PrivacyResult(case=case, setting=setting, measures={"PR-AUC": pr_auc} | measures)
+
+
+def measure_verdict_leakage(case: QualityCase) -> list[bool]:
+    """Run a vetted ring, and guess each victim's rows from its verdicts on the last turns."""
+    workload = SplitWorkload(case)
+    ring = create_honest_ring(case, workload.schema, workload.datasets)
+    ring.run()
+    context = ring.policy.build_context(ring.ledger.get_history())
+    checkpoints = ring.state.checkpoints
+    candidates = [
+        Candidate(
+            attempt_id=item.id,
+            author=item.bank,
+            parent_digest=checkpoints[item.parent_id].digest,
+            parent=ring.weights[item.parent_id],
+            weights=ring.weights[item.id],
+            delta=ring.deltas[item.id],
+            plan=None,
+        )
+        for item in map(checkpoints.__getitem__, list(ring.state.lineage)[-VERDICT_COUNT:])
+        if item.parent_id is not None
+    ]
+    return [
+        outcome
+        for verifier, decoy in zip(ring.participants.values(), workload.non_members, strict=False)
+        for outcome in privacy_bank.guess_verifier_rows(
+            ring, context, candidates, verifier, Dataset.from_tensors(*decoy)
+        )
+    ]
+
+
+def format_privacy_table(results: Sequence[PrivacyResult]) -> str:
+    """Return one row per generator and setting, with means over seeds, in percent."""
+    groups: dict[tuple[str, str], list[dict[str, float]]] = {}
+    for result in results:
+        groups.setdefault((result.case.data, result.setting), []).append(result.measures)
+    rows = [
+        [*key, *(format_number(100 * value) for value in _average_measures(runs).values())]
+        for key, runs in groups.items()
+    ]
+    return format_table(["Data", "Setting", *results[0].measures], rows)
+
+
+def _average_measures(runs: Sequence[dict[str, float]]) -> dict[str, float]:
+    return {name: statistics.mean(run[name] for run in runs) for name in runs[0]}

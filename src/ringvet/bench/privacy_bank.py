@@ -1,0 +1,91 @@
+"""What a curious bank learns about another bank from its delta and its verdicts."""
+
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from ringvet.bench.plain_ring import Scorer
+from ringvet.data.dataset import Dataset
+from ringvet.model.backbone import load_backbone
+from ringvet.model.config import ModelConfig
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.weights import Weights
+from ringvet.simulation.in_process import InProcessRing
+from ringvet.vetting.participant import Candidate, Participant
+
+INVERSION_STEP_COUNT = 40
+INVERSION_STEP_SIZE = 0.05
+GUESS_COUNT = 512
+
+
+def compute_roc_auc(positives: Tensor, negatives: Tensor) -> float:
+    """Return the probability that a positive outranks a negative. Chance is 0.5."""
+    return float((positives[:, None] - negatives).sign().mean() + 1) / 2
+
+
+def infer_membership(parent: Scorer, candidate: Scorer, members: Tensor, others: Tensor) -> float:
+    """Return how well a turn's rise in the logit tells the author's fraud rows from others."""
+    return compute_roc_auc(*(candidate(rows) - parent(rows) for rows in (members, others)))
+
+
+def reconstruct_rows(
+    config: ModelConfig,
+    end_layers: EndLayers,
+    parent: Weights,
+    candidate: Weights,
+    guesses: Tensor,
+    is_numeric: Tensor,
+) -> Tensor:
+    """Move the numeric columns of guesses to where candidate raised the fraud logit most."""
+    before, after = load_backbone(config, parent), load_backbone(config, candidate)
+    start = rows = guesses.nan_to_num()
+    for _ in range(INVERSION_STEP_COUNT):
+        rows = rows.detach().requires_grad_()
+        rise = end_layers(after, rows) - end_layers(before, rows)
+        prior = (rows - start).square().sum(1) / 4
+        (gradient,) = torch.autograd.grad((rise - prior).sum(), rows)
+        rows = rows + INVERSION_STEP_SIZE * gradient.sign() * is_numeric
+    return rows.detach()
+
+
+def compare_proximity(guesses: Tensor, members: Tensor, others: Tensor) -> float:
+    """Return the probability that a member is nearer to a guess than another row is."""
+    return compute_roc_auc(
+        *(-torch.cdist(rows.nan_to_num(), guesses).amin(1) for rows in (members, others))
+    )
+
+
+def guess_verifier_rows(
+    ring: InProcessRing,
+    context: bytes,
+    candidates: Sequence[Candidate],
+    verifier: Participant,
+    decoy: Dataset,
+) -> list[bool]:
+    """Return, per candidate, whether the verdict identifies the verifier's true rows.
+
+    The attacker holds the true rows and a decoy from the same distribution, recomputes the
+    verdict on both with its own sampling seed, and picks the nearer score.
+    """
+    end_layers = ring.initial_end_layers
+    hypotheses = [
+        Participant("attacker", ring.settings, dataset, ring.seed)
+        for dataset in (verifier.dataset, decoy)
+    ]
+    outcomes = []
+    for candidate in candidates:
+        published, true, other = (
+            _compute_score(participant, context, end_layers, candidate)
+            for participant in (verifier, *hypotheses)
+        )
+        if true != other:
+            outcomes.append(abs(published - true) < abs(published - other))
+    return outcomes
+
+
+def _compute_score(
+    participant: Participant, context: bytes, end_layers: EndLayers, candidate: Candidate
+) -> float:
+    participant.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
+    return participant.verify(context, end_layers, candidate).score

@@ -1,0 +1,12 @@
+"""A pool of single-threaded processes for independent benchmark runs."""
+
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+
+from ringvet.bench.defence import initialize_worker
+
+
+def create_worker_pool(worker_count: int | None) -> ProcessPoolExecutor:
+    """Return a pool of worker_count processes, or of one a core."""
+    context = multiprocessing.get_context("spawn")
+    return ProcessPoolExecutor(worker_count, context, initialize_worker)
