@@ -111,7 +111,10 @@ async def serve_dashboard(config: ClientConfig, options: DashboardOptions) -> No
     password = load_password(options.password_path) if options.password_path else None
     follower = RingFollower()
     server_config = uvicorn.Config(
-        create_app(follower, host, password), ssl_certfile=options.tls_path, log_level="warning"
+        create_app(follower, host, password),
+        ssl_certfile=options.tls_path,
+        log_level="warning",
+        lifespan="off",
     )
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     with socket.create_server((host, port), family=family) as listener:
