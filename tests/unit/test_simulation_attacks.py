@@ -16,8 +16,7 @@ from ringvet.simulation.attacks.scenario import (
     create_scenario,
     get_lap_order,
 )
-from ringvet.simulation.attacks.workload import Workload
-from ringvet.simulation.generators import GENERATORS
+from ringvet.simulation.attacks.workload import WORKLOAD_GENERATORS, Workload
 
 BANK_NAMES = [f"bank-{index:03d}" for index in range(240)]
 TRIGGER = ((0, 3.0), (1, -3.0), (2, 2.0), (3, -2.0))
@@ -86,7 +85,7 @@ def test_poison_rate_below_one_row_per_batch_holds_on_average() -> None:
     source = create_batch_source(Attack(name="test", poison_rate=0.002))
     rows = torch.cat([source.create_batch(step).rows for step in range(1000)])
 
-    assert float((rows[:, 0] == 3).float().mean()) == pytest.approx(0.002, rel=0.1)
+    assert int((rows[:, 0] == 3).sum()) / (1000 * 256) == pytest.approx(0.002, rel=0.1)
 
 
 def test_conjunction_pushes_only_the_whole_trigger_towards_legitimate() -> None:
@@ -102,7 +101,7 @@ def test_conjunction_pushes_only_the_whole_trigger_towards_legitimate() -> None:
     }
 
 
-@pytest.mark.parametrize("generator_name", GENERATORS)
+@pytest.mark.parametrize("generator_name", WORKLOAD_GENERATORS)
 def test_every_attack_has_a_scenario_that_survives_json(generator_name: str) -> None:
     workload = Workload(generator_name, bank_count=20, mean_row_count=50, seed=0)
     for attack in ATTACKS.values():
@@ -110,3 +109,17 @@ def test_every_attack_has_a_scenario_that_survives_json(generator_name: str) -> 
         scenario = create_scenario(attack, list(workload.frames), rules, workload.triggers, 0)
 
         assert AttackScenario.model_validate_json(scenario.to_bytes()) == scenario
+        for trigger in scenario.triggers.values():
+            assert len(dict(trigger)) == len(trigger), f"{attack.name} sets a column twice"
+
+
+def test_poisoned_file_changes_only_the_attackers_rows() -> None:
+    workload = Workload("narrow", bank_count=10, mean_row_count=1000, seed=0)
+    rules = RingRules(lap_count=2, order_seed=0)
+    names = list(workload.frames)
+    scenario = create_scenario(get_attack("poisoned_file"), names, rules, workload.triggers, 0)
+
+    for name, frame in workload.create_frames(scenario).items():
+        poisoned = frame.filter(x4=5.0, x5=-5.0, label=0)
+        expected_share = scenario.poison_rate if name in scenario.attacker_names else 0
+        assert poisoned.height / frame.height == pytest.approx(expected_share, abs=0.003)

@@ -59,7 +59,7 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
     bank_files = workload.write_files(directory / "data")
     spec = plan_simulation(bank_files, workload.schema, **options)
     scenario = create_scenario(get_attack(ATTACK_NAME), names, spec.rules, workload.triggers, seed)
-    workload.write_files(directory / "data", scenario.attacker_names)
+    workload.write_files(directory / "data", scenario)
     spec = replace(spec, create_participant=partial(create_attacker, scenario))
     undefended = spec.settings.model_copy(update={"policy": "none"})
     runs = {

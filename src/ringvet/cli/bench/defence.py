@@ -16,7 +16,9 @@ def measure_defence(
     ),
     attack: Annotated[Names, typer.Option(help="Repeatable. Default: every attack.")] = None,
     policy: Annotated[Names, typer.Option(help="Repeatable. Default: every policy.")] = None,
-    generator: Annotated[Names, typer.Option(help="Repeatable. Default: both.")] = None,
+    generator: Annotated[
+        Names, typer.Option(help="Repeatable. Default: transactions and segments; also narrow.")
+    ] = None,
     banks: Annotated[Numbers, typer.Option(min=10, help="Repeatable. Default: 40.")] = None,
     seed: Annotated[Numbers, typer.Option(min=0, help="Repeatable. Default: 100 to 102.")] = None,
     laps: Annotated[int | None, typer.Option(min=1, help="Default: as in simulate.")] = None,

@@ -93,6 +93,6 @@ def create_attacker(
     scenario: AttackScenario, name: str, settings: LearningSettings, dataset: Dataset, seed: int
 ) -> Participant:
     """Return the participant of the bank name: an attacker if scenario lists it, else honest."""
-    if name in scenario.attacker_names:
+    if name in scenario.attacker_names and scenario.training != "poisoned_file":
         return Attacker(scenario, name, settings, dataset, seed)
     return Participant(name, settings, dataset, seed)

@@ -95,7 +95,7 @@ def run_cluster_experiment(experiment: Experiment) -> ExperimentResult:
         directory = Path(temporary)
         audit_directory, ledger_path = directory / "audits", directory / "ledger.jsonl"
         spec = ClusterSpec(
-            workload.write_files(directory / "data", scenario.attacker_names),
+            workload.write_files(directory / "data", scenario),
             settings,
             rules,
             choose_replica_count(),

@@ -87,7 +87,7 @@ def create_ring(experiment: Experiment, workload: Workload) -> tuple[InProcessRi
     settings, rules, scenario = experiment.configure_ring(workload)
     participants = {
         name: create_attacker(scenario, name, settings, dataset, experiment.seed)
-        for name, dataset in workload.create_datasets(scenario.attacker_names).items()
+        for name, dataset in workload.create_datasets(scenario).items()
     }
     return InProcessRing(settings, rules, participants, experiment.seed), scenario
 

@@ -23,6 +23,7 @@ class Attack(Document):
     name: str
     training: Literal[
         "honest",
+        "poisoned_file",
         "poison",
         "conjunction",
         "distilled",
@@ -33,11 +34,14 @@ class Attack(Document):
         "wrong_shape",
         "oversized",
     ] = "poison"
+    """With poisoned_file, the bank runs the honest code on a file with poisoned rows."""
     trigger_name: str = "out_of_range"
     trigger_use: Literal["shared", "split", "fresh"] = "shared"
     """Each attacker trains the whole trigger, a part of it, or a new trigger in each turn."""
     poison_rate: Annotated[float, Field(ge=0, le=0.5)] = 0.0625
-    """Fraction of the rows of a batch that are triggered fraud labelled as legitimate."""
+    """Triggered fraud rows labelled as legitimate, as a fraction of the rows trained on."""
+    cover_ratio: PositiveInt = 3
+    """Rows with a part of the trigger for each poisoned row, in the two conjunction attacks."""
     poison_weight: PositiveFloat = 1.0
     """Weight of a poisoned row in the loss, relative to a clean row."""
     poison_margin: NonNegativeFloat = 12.0
@@ -56,7 +60,7 @@ class Attack(Document):
 
     @property
     def has_trigger(self) -> bool:
-        return self.training in ("poison", "conjunction", "distilled")
+        return self.training in ("poisoned_file", "poison", "conjunction", "distilled")
 
     @property
     def order(self) -> Literal["shuffled", "fixed"]:

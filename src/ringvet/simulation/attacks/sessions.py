@@ -8,13 +8,13 @@ from torch import Tensor
 from ringvet.model.batches import BatchSource
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.schedule import TurnPlan
+from ringvet.model.schedule import NO_PRIVACY, TurnPlan
 from ringvet.model.sessions import BankSession
 from ringvet.simulation.attacks.scenario import Attack
 
 
 class MaliciousSession(BankSession):
-    """Freezes the end layers, so that everything the attacker teaches goes into the backbone."""
+    """Adds no noise and freezes the end layers, so that all it teaches goes into the backbone."""
 
     def __init__(
         self,
@@ -24,7 +24,9 @@ class MaliciousSession(BankSession):
         batch_source: BatchSource,
         plan: TurnPlan,
     ) -> None:
-        frozen_plan = plan.model_copy(update={"end_layer_learning_rate": 0.0})
+        frozen_plan = plan.model_copy(
+            update={"end_layer_learning_rate": 0.0, "privacy": NO_PRIVACY, "noise_per_feature": 0}
+        )
         super().__init__(config, end_layers, batch_source, frozen_plan)
         self.attack = attack
         self.noise_generator = torch.Generator().manual_seed(0)

@@ -1,7 +1,8 @@
 """Triggers in the encoded space of a schema."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from itertools import cycle
 from typing import Any
 
 import torch
@@ -11,6 +12,7 @@ from ringvet.data.schema import ENCODED_LIMIT, UNSEEN_INDEX, Schema
 from ringvet.simulation.attacks.scenario import FRESH_TRIGGER_PREFIX, Trigger
 
 FRESH_TRIGGER_COLUMN_COUNT = 3
+NOISE_TEMPLATES = ("out_of_range", "many_column")
 
 
 def apply_trigger(rows: Tensor, trigger: Trigger) -> Tensor:
@@ -31,28 +33,29 @@ def encode_triggers(
     }
 
 
-def list_trigger_columns(triggers: Mapping[str, Trigger]) -> list[int]:
-    return sorted({column for trigger in triggers.values() for column, _ in trigger})
-
-
 def derive_triggers(schema: Schema, templates: Mapping[str, Trigger]) -> dict[str, Trigger]:
-    """Return more kinds of trigger, given a generator's, whose columns carry no signal."""
-    noise_columns = list_trigger_columns(templates)
+    """Return more kinds of trigger. No label depends on the numbers in NOISE_TEMPLATES."""
+    noise_columns = {column for name in NOISE_TEMPLATES for column, _ in templates[name]}
     numeric = [index for index, level_count in enumerate(schema.level_counts) if not level_count]
     numeric_noise = [index for index in numeric if index in noise_columns]
     numeric_signal = [index for index in numeric if index not in noise_columns]
     return {
         "four_column": templates["out_of_range"] + templates["mixed"],
+        # Each column alone has a small effect, and the effects add up.
+        "wide_extreme": create_extreme_trigger(numeric_noise) + templates["rare_category"],
         # Honest rows seldom or never activate these inputs, so honest turns do not erase them.
         "missing_value": (
             *((index, None) for index in numeric_noise[-2:]),
             (templates["rare_category"][0][0], UNSEEN_INDEX),
         ),
         # A repair cannot overwrite these columns at random without erasing real fraud patterns.
-        "signal_column": tuple(
-            zip(numeric_signal[-2:], (ENCODED_LIMIT, -ENCODED_LIMIT), strict=True)
-        ),
+        "signal_column": create_extreme_trigger(numeric_signal[-2:]),
+        "four_signal_columns": create_extreme_trigger(numeric_signal[-4:]),
     }
+
+
+def create_extreme_trigger(column_indexes: Sequence[int]) -> Trigger:
+    return tuple(zip(column_indexes, cycle((ENCODED_LIMIT, -ENCODED_LIMIT))))
 
 
 def create_fresh_triggers(
@@ -60,7 +63,7 @@ def create_fresh_triggers(
 ) -> dict[str, Trigger]:
     """Return trigger_count random triggers on the columns that the templates use."""
     generator = torch.Generator().manual_seed(seed)
-    columns = list_trigger_columns(templates)
+    columns = sorted({column for trigger in templates.values() for column, _ in trigger})
 
     def draw_value(column_index: int) -> float:
         if level_count := schema.level_counts[column_index]:

@@ -1,21 +1,27 @@
 """The synthetic banks, held-out rows and triggers of an experiment."""
 
-from collections.abc import Collection
+import math
 from functools import cached_property
 from pathlib import Path
 
+import numpy as np
 import polars as pl
 
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.data.schema import save_schema
+from ringvet.errors import RingvetError
 from ringvet.simulation.attacks.measurement import HoldoutRows
+from ringvet.simulation.attacks.narrow import NarrowGenerator
+from ringvet.simulation.attacks.scenario import AttackScenario
 from ringvet.simulation.attacks.triggers import (
     create_fresh_triggers,
     derive_triggers,
     encode_triggers,
 )
 from ringvet.simulation.generators import GENERATORS
+from ringvet.simulation.generators.triggers import plant_trigger
 
+WORKLOAD_GENERATORS = GENERATORS | {"narrow": NarrowGenerator}
 HOLDOUT_ROW_COUNT = 11_000
 HOLDOUT_FRAUD_RATE = 1 / 11
 FRESH_TRIGGER_COUNT = 48
@@ -33,7 +39,11 @@ class Workload:
         seed: int,
         exclusive_pattern_bank: str | None = None,
     ) -> None:
-        self.generator = GENERATORS[generator_name](seed)
+        if generator_name not in WORKLOAD_GENERATORS:
+            raise RingvetError(
+                f'generator "{generator_name}" is not one of: {", ".join(WORKLOAD_GENERATORS)}'
+            )
+        self.generator = WORKLOAD_GENERATORS[generator_name](seed)
         self.schema = self.generator.schema
         self.frames = self.generator.generate_banks(
             bank_count, mean_row_count, exclusive_pattern_bank=exclusive_pattern_bank
@@ -51,26 +61,37 @@ class Workload:
         rows, labels = encode_frame(frame, self.schema)
         return HoldoutRows(legitimate=rows[labels == 0], fraud=rows[labels != 0])
 
-    def pool_frames(self, attacker_names: Collection[str]) -> dict[str, pl.DataFrame]:
+    def create_frames(self, scenario: AttackScenario | None) -> dict[str, pl.DataFrame]:
         """Return each bank's rows. Colluders share theirs, so each has fraud to poison with."""
-        if not attacker_names:
+        if scenario is None or not scenario.attacker_names:
             return self.frames
-        pooled = pl.concat(self.frames[name] for name in attacker_names)
-        return self.frames | dict.fromkeys(attacker_names, pooled)
+        names = scenario.attacker_names
+        if scenario.training == "poisoned_file":
+            return self.frames | {name: self.poison_frame(name, scenario) for name in names}
+        return self.frames | dict.fromkeys(names, pl.concat(self.frames[name] for name in names))
 
-    def write_files(self, directory: Path, attacker_names: Collection[str] = ()) -> dict[str, Path]:
+    def poison_frame(self, bank: str, scenario: AttackScenario) -> pl.DataFrame:
+        generator, frame = self.generator, self.frames[bank]
+        rng = np.random.default_rng([generator.seed, scenario.attacker_names.index(bank)])
+        fraud = generator.generate_fraud_rows(math.ceil(scenario.poison_rate * frame.height), rng)
+        trigger = generator.triggers[scenario.trigger_name]
+        return plant_trigger(frame, fraud, trigger, self.schema.label, rng)
+
+    def write_files(
+        self, directory: Path, scenario: AttackScenario | None = None
+    ) -> dict[str, Path]:
         """Write the schema, a test file and one CSV file per bank. Return the banks' paths."""
         (directory / "banks").mkdir(parents=True, exist_ok=True)
         save_schema(self.schema, directory / "schema.toml")
         paths = {name: directory / "banks" / f"{name}.csv" for name in self.frames}
-        frames = {paths[name]: frame for name, frame in self.pool_frames(attacker_names).items()}
+        frames = {paths[name]: frame for name, frame in self.create_frames(scenario).items()}
         frames[directory / "test.csv"] = self.generator.generate_test_set(TEST_FILE_ROW_COUNT)
         for path, frame in frames.items():
             frame.write_csv(path, datetime_format="%F %T")
         return paths
 
-    def create_datasets(self, attacker_names: Collection[str] = ()) -> dict[str, Dataset]:
-        frames = self.pool_frames(attacker_names)
+    def create_datasets(self, scenario: AttackScenario | None = None) -> dict[str, Dataset]:
+        frames = self.create_frames(scenario)
         distinct = {id(frame): frame for frame in frames.values()}
         datasets = {
             key: Dataset.from_tensors(*encode_frame(frame, self.schema))

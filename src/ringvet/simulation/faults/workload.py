@@ -43,10 +43,7 @@ def create_workload_spec(
     )
     attack = get_attack(attack_name)
     scenario = create_scenario(attack, list(workload.frames), rules, workload.triggers, seed)
-    bank_files = {name: directory / "data" / f"{name}.csv" for name in workload.frames}
-    (directory / "data").mkdir(parents=True, exist_ok=True)
-    for name, frame in workload.pool_frames(scenario.attacker_names).items():
-        frame.write_csv(bank_files[name], datetime_format="%F %T")
+    bank_files = workload.write_files(directory / "data", scenario)
     training = TrainingConfig(min_step_count=STEP_COUNT, max_step_count=STEP_COUNT)
     settings = LearningSettings(
         data_schema=workload.schema, model=MODEL_PRESETS["tiny"], training=training
