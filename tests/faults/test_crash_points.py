@@ -7,14 +7,16 @@ from functools import partial
 import pytest
 
 from ringvet.simulation.faults import steps
-from ringvet.simulation.faults.plan import FaultKind
+from ringvet.simulation.faults.failpoints import FailpointBoard
 from ringvet.simulation.faults.scenarios import run_scenario
 from ringvet.simulation.faults.session import FaultSession
 from ringvet.simulation.faults.workload import create_workload_spec
+from ringvet.simulation.history.events import load_history
 from tests.faults import patches
 
 STEP_GROUPS = {
     "leader": steps.LEADER_STEPS,
+    "refusal": tuple(steps.REFUSAL_CAUSES),
     "replica": steps.REPLICA_STEPS,
     "bank": steps.BANK_STEPS,
     "release": steps.RELEASE_STEPS,
@@ -40,7 +42,8 @@ def test_crash_at_each_step_breaks_no_promise(tmp_path, group):
     report = run_scenario(tmp_path, create_workload_spec(tmp_path), crash_at_each_step)
 
     assert report.violations == []
-    assert report.fault_counts[FaultKind.CRASH_STEP] == len(STEP_GROUPS[group])
+    crashed_steps = {event["step"] for event in load_history(tmp_path).events["step_failed"]}
+    assert crashed_steps >= set(STEP_GROUPS[group])
 
 
 def test_crash_around_an_automatic_rollback_breaks_no_promise(tmp_path):
@@ -63,3 +66,16 @@ def test_crash_around_an_automatic_rollback_breaks_no_promise(tmp_path):
 
     assert report.violations == []
     assert report.record_counts["checkpoints_flagged"] >= 1
+
+
+def test_crash_around_the_first_entry_breaks_no_promise(tmp_path):
+    async def train_a_few_turns(session: FaultSession) -> None:
+        await session.observer.wait_for_turns(3)
+
+    for step in steps.START_STEPS:
+        FailpointBoard(tmp_path).arm_step(step)
+
+    assert (
+        run_scenario(tmp_path, create_workload_spec(tmp_path), train_a_few_turns).violations == []
+    )
+    assert len(load_history(tmp_path).events["step_failed"]) == len(steps.START_STEPS)

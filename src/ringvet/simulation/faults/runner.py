@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack
 from ringvet.simulation.faults.injector import DATA_LOSS_KINDS
 from ringvet.simulation.faults.plan import Fault, FaultKind, FaultPlan, Target
 from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.steps import ALL_STEPS
+from ringvet.simulation.faults.steps import RECURRING_STEPS
 
 MAX_FLAG_AGE = 12
 STEP_TIMEOUT_SECONDS = 10.0
@@ -48,7 +48,7 @@ class FaultRunner:
             await session.operator.flag_turn(generator.randint(0, MAX_FLAG_AGE))
             return
         if fault.kind is FaultKind.CRASH_STEP:
-            names = [generator.choice(ALL_STEPS)]
+            names = [generator.choice(RECURRING_STEPS)]
         elif fault.kind is FaultKind.BLACKOUT:
             names = [name for name in self._replica_names if name not in self._busy_names]
         else:

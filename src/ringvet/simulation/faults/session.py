@@ -93,8 +93,8 @@ class FaultSession:
     async def _trigger_step(self, step: str) -> None:
         """Repeat what leads to a step that ordinary turns and releases do not reach."""
         action: Callable[[], Awaitable[object]]
-        if step in steps.REFUSAL_STEPS:
-            action = partial(self.fail_at_step, "bank.training_step")
+        if step in steps.REFUSAL_CAUSES:
+            action = partial(self.fail_at_step, steps.REFUSAL_CAUSES[step])
         elif step in steps.SKIP_STEPS:
             action = self._cut_off_bank_for_a_lap
         elif step in steps.REPLAY_STEPS:

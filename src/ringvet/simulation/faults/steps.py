@@ -13,11 +13,16 @@ def list_attempt_steps(kind: str) -> tuple[str, ...]:
     return list_append_steps(*(f"{record}.{kind}" for record in DECISION_PATH))
 
 
-REFUSAL_STEPS = list_append_steps("attempt_refused.train")
+# A refusal is reached through an earlier crash, which leaves its attempt unsealed.
+REFUSAL_CAUSES = {
+    step: "bank.training_step" if kind == "train" else f"leader.after_attempt_opened.{kind}"
+    for kind in ("train", "release", "replay", "restore", "review")
+    for step in list_append_steps(f"attempt_refused.{kind}")
+}
+START_STEPS = list_append_steps("run_started")
 SKIP_STEPS = list_append_steps("turn_skipped")
 LEADER_STEPS = (
     *list_attempt_steps("train"),
-    *REFUSAL_STEPS,
     *SKIP_STEPS,
     *list_append_steps("lap_planned"),
     "leader.training_step",
@@ -46,7 +51,8 @@ REVIEW_STEPS = list_append_steps(
     "objection_raised.train",
     *(f"{record}.review" for record in (*DECISION_PATH[:-1], "review_concluded")),
 )
-ALL_STEPS = (
+RECURRING_STEPS = (
+    *REFUSAL_CAUSES,
     *LEADER_STEPS,
     *REPLICA_STEPS,
     *BANK_STEPS,
