@@ -24,6 +24,7 @@ MODEL_FILE_NAME = "model.safetensors"
 _BACKBONE_KEY, _MANIFEST_KEY = "backbone", "ringvet"
 # Large enough for efficient matrix products, small enough to bound the activations' memory.
 _BATCH_ROW_COUNT = 4096
+_LINEAR_LOGIT_LIMIT = 12.0
 
 
 class InvalidModelError(RingvetError):
@@ -57,8 +58,13 @@ class ScoringModel:
         return torch.cat([self.end_layers(self.backbone, batch) for batch in batches])
 
     def compute_scores(self, rows: Tensor) -> Tensor:
-        """Return scores in [0, 1], in float64 so that confident rows keep their order."""
-        return self.compute_logits(rows).double().sigmoid()
+        """Return scores in [0, 1] that are in the order of the logits, without new ties.
+
+        A float64 sigmoid rounds to 1 above a logit of 37, so large logits are compressed first.
+        """
+        logits = self.compute_logits(rows).double()
+        limited = logits.clamp(-_LINEAR_LOGIT_LIMIT, _LINEAR_LOGIT_LIMIT)
+        return (limited + (logits - limited).asinh()).sigmoid()
 
 
 def export_model(

@@ -66,7 +66,8 @@ class DetectorLayer(nn.Module):
 
     def forward(self, inputs: Tensor) -> Tensor:
         logits: Tensor = self.detectors(inputs) * DETECTOR_GAIN
-        return logits.unflatten(-1, (DETECTORS_PER_OUTPUT, -1)).logsumexp(-2) - DETECTOR_OFFSET
+        groups = torch.unflatten(logits, -1, (DETECTORS_PER_OUTPUT, -1))
+        return groups.logsumexp(-2) - DETECTOR_OFFSET
 
 
 class PoolingTail(nn.Module):
