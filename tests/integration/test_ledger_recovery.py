@@ -12,9 +12,10 @@ from ringvet.protocol.ledger import LedgerEntry
 from ringvet.replica.recovery import create_etcd_settings
 from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
 from ringvet.simulation.cluster import find_free_address
+from ringvet.storage import etcd_ledger
 from ringvet.storage.etcd_client import EtcdClient, Term
 from ringvet.storage.etcd_process import EtcdProcess
-from ringvet.storage.ledger import LedgerRewoundError, LedgerUnavailableError
+from ringvet.storage.ledger import CorruptEntryError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
 from tests.ledger_cluster import BANK_NAMES, LedgerCluster, run_in_event_loop, run_ledger_cluster
@@ -170,6 +171,44 @@ async def test_corrupt_member_and_one_intact_peer_resume(tmp_path, pattern):
 
         await cluster.append("b")
         await cluster.check_entries("bc")
+
+
+@run_in_event_loop
+async def test_empty_replica_reads_trimmed_entries_from_a_peer(tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_ledger, "RETAINED_ENTRY_COUNT", 8)
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 150)
+        leadership = await cluster.ledgers["a"].acquire_leadership()
+        async with connect_etcd(cluster, "a") as channel:
+            with pytest.raises(CorruptEntryError, match="entry 0 is missing"):
+                while await EtcdClient(channel).read_entries(0, 1):
+                    await asyncio.sleep(0.1)
+        await leadership.resign()
+        await cluster.kill(cluster.names)
+        cluster.replace_disk("c", "empty")
+
+        await cluster.start("bc")
+
+        await cluster.append("c")
+        await cluster.check_entries("bc")
+
+
+@run_in_event_loop
+async def test_entry_that_is_corrupt_in_every_member_comes_from_a_peers_log(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 10)
+        await cluster.check_entries(cluster.names)
+        await asyncio.sleep(0.5)
+        await cluster.kill(cluster.names)
+        for config in cluster.configs.values():
+            flip_bytes(config.state_directory, "etcd/member/snap/db")
+        for path in cluster.configs["c"].state_directory.glob("ledger.sqlite*"):
+            path.unlink()
+
+        await cluster.start(cluster.names)
+
+        await cluster.append("c")
+        await cluster.check_entries(cluster.names)
 
 
 @run_in_event_loop

@@ -66,7 +66,7 @@ async def _call(method: Any, request: Any, timeout_seconds: float = REQUEST_TIME
     try:
         return await method(request, timeout=timeout_seconds)
     except grpc.aio.AioRpcError as error:
-        raise LedgerUnavailableError(f"etcd: {error.details()}") from error
+        raise LedgerUnavailableError(f"etcd: {error.code().name}") from error
 
 
 class EtcdClient:
@@ -122,6 +122,11 @@ class EtcdClient:
         if response.succeeded:
             return True
         return [item.value for item in response.responses[0].response_range.kvs] == values[-1:]
+
+    async def delete_entries(self, stop: int) -> None:
+        """Delete the entries before index stop. The length is unchanged."""
+        request = rpc.DeleteRangeRequest(key=ENTRY_KEY_PREFIX, range_end=_format_entry_key(stop))
+        await _call(self._kv.DeleteRange, request)
 
     async def replace_term(self, expected: Term | None, term: Term) -> bool:
         condition = _compare_value(TERM_KEY, expected.to_bytes() if expected else None)

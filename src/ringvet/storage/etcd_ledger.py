@@ -1,9 +1,9 @@
-"""The replicated ledger: etcd orders the entries, and a local log holds the committed ones."""
+"""The replicated ledger: etcd orders the entries and keeps the newest; local logs keep them all."""
 
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 
 import structlog
@@ -20,12 +20,16 @@ from ringvet.storage.ledger import (
 )
 
 BATCH_ENTRY_COUNT = 64
+RETAINED_ENTRY_COUNT = 512
 RETRY_INTERVAL_SECONDS = 0.05
 FIRST_APPEND_TIMEOUT_SECONDS = 0.5
 MAX_APPEND_TIMEOUT_SECONDS = 4.0
 
 TakeoverRule = Callable[[Term | None, float], bool]
 """Whether this replica may replace a term that it first saw at the given monotonic time."""
+
+PeerReader = Callable[[int, int], Awaitable[list[bytes]]]
+"""Returns one or more entries of a range from a peer's log, or raises LedgerUnavailableError."""
 
 logger = structlog.get_logger()
 
@@ -42,13 +46,19 @@ class EtcdLedger:
     """
 
     def __init__(
-        self, client: EtcdClient, log: EntryLog, replica_name: str, may_take_over: TakeoverRule
+        self,
+        client: EtcdClient,
+        log: EntryLog,
+        replica_name: str,
+        may_take_over: TakeoverRule,
+        read_from_peer: PeerReader,
     ) -> None:
         self.client, self.log = client, log
         self.leadership: EtcdLeadership | None = None
         """The term that this replica holds or is about to claim."""
         self._replica_name = replica_name
-        self._may_take_over = may_take_over
+        self._may_take_over, self._read_from_peer = may_take_over, read_from_peer
+        self._deleted_count = 0
         self._term: Term | None = None
         self._term_time = 0.0
         self._compared_length = 0
@@ -86,7 +96,7 @@ class EtcdLedger:
     def forget_member(self) -> None:
         """Call when the etcd member has stopped. Its successor may hold other data."""
         self.end_term("this replica's etcd member stopped")
-        self._term, self._compared_length = None, 0
+        self._term, self._compared_length, self._deleted_count = None, 0, 0
 
     async def synchronize(self) -> int:
         """Copy entries in whichever direction they are missing, and return the length."""
@@ -94,6 +104,14 @@ class EtcdLedger:
         while (head := await self._read_head()).length < local_length:
             await self._publish_entries(head.length)
         return head.length
+
+    async def trim_entries(self, copied_length: int) -> None:
+        """Bound etcd's size. copied_length is the length of the shortest log of all replicas."""
+        stop = copied_length - RETAINED_ENTRY_COUNT
+        if self.leadership and stop >= self._deleted_count + BATCH_ENTRY_COUNT:
+            with suppress(LedgerUnavailableError):
+                await self.client.delete_entries(stop)
+                self._deleted_count = stop
 
     async def copy_continuously(self) -> None:
         """Copy each entry as soon as it commits. synchronize reports whatever fails here."""
@@ -152,12 +170,20 @@ class EtcdLedger:
                     self._compared_length = shared_length
                 elif start < length:
                     stop = min(length, start + BATCH_ENTRY_COUNT)
-                    await self.log.append(start, await self.client.read_entries(start, stop))
-                    self._compared_length = stop
+                    await self.log.append(start, await self._read_entries(start, stop))
+                    self._compared_length = self.log.length
+
+    async def _read_entries(self, start: int, stop: int) -> list[bytes]:
+        try:
+            return await self.client.read_entries(start, stop)
+        except CorruptEntryError:
+            # The entry was trimmed, or is corrupt. Restarting the member would not help, because
+            # etcd copies its database between members without verifying it.
+            return await self._read_from_peer(start, stop)
 
     async def _compare_entry(self, index: int) -> None:
         """Entries are hash-chained, so one equal entry proves that all before it are equal."""
-        if await self.client.read_entries(index, index + 1) != await self.log.read(index, 1):
+        if await self._read_entries(index, index + 1) != await self.log.read(index, 1):
             raise LedgerDivergedError(f"entry {index} in {self.log.path} differs from etcd's")
 
     async def _publish_entries(self, start: int) -> None:

@@ -83,7 +83,7 @@ class EtcdSettings:
             "max-snapshots": 2,
             "quota-backend-bytes": QUOTA_BYTES,
             "max-request-bytes": 2 * MAX_ENTRY_BYTES,
-            # Entries have one revision each, so this drops only old lengths and terms.
+            # Every five minutes, this frees trimmed entries and old lengths and terms.
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 1000,
             "enable-grpc-gateway": "false",

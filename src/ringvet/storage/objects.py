@@ -1,5 +1,6 @@
 """Immutable files named by the BLAKE3 digest of their content."""
 
+import os
 import re
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import structlog
 from blake3 import blake3
 
 from ringvet.errors import RingvetError
+from ringvet.storage.buffers import allocate_buffer
 from ringvet.storage.files import (
     Buffer,
     create_directory,
@@ -51,15 +53,17 @@ class ObjectStore:
         write_atomically(self.get_path(digest), data)
         return digest
 
-    def get(self, digest: str) -> bytes:
+    def get(self, digest: str) -> memoryview:
         """Return the verified content. A corrupt file is renamed to DIGEST.corrupt."""
         path = self.get_path(digest)
         try:
-            data = path.read_bytes()
+            with path.open("rb") as file:
+                data = allocate_buffer(os.fstat(file.fileno()).st_size)
+                data = data[: file.readinto(data)]
         except OSError as error:
             raise ObjectUnavailableError(f"cannot read {path}: {error.strerror}") from error
         if hash_object(data) != digest:
-            logger.error("object is corrupt", path=str(path))
+            logger.error("object_corrupt", path=str(path))
             self._quarantine(path)
             raise ObjectUnavailableError(f"the content of {path} does not match its digest")
         return data

@@ -61,6 +61,18 @@ async def _connect_members(
     return clients
 
 
+async def _connect_peers(
+    stack: AsyncExitStack, config: ReplicaConfig, credentials: Credentials
+) -> dict[str, grpc.aio.Channel]:
+    return {
+        peer.name: await stack.enter_async_context(
+            create_channel(peer.address, credentials, peer.name)
+        )
+        for peer in config.replicas
+        if peer.name != credentials.identity.name
+    }
+
+
 def _check_replica_names(config: ReplicaConfig, charter: Charter, name: str) -> None:
     """A replica that counted a quorum among too few replicas would fork the ledger."""
     identities = map(parse_certificate, charter.certificates)
@@ -98,8 +110,16 @@ async def open_ledger(
                 else:
                     settings = create_etcd_settings(config, credentials)
                     clients = await _connect_members(stack, config, credentials)
+                    channels = await _connect_peers(stack, config, credentials)
                     ledger = ReplicatedLedger(
-                        config, credentials, charter.run_id, log, witnesses, settings, clients
+                        config,
+                        credentials.identity,
+                        charter.run_id,
+                        log,
+                        witnesses,
+                        settings,
+                        clients,
+                        channels,
                     )
                     ledger.peers.add_to_server(server, access)
                 tasks = await stack.enter_async_context(asyncio.TaskGroup())

@@ -1,30 +1,45 @@
-"""The exchange of statuses between replicas, which is also their failure detector."""
+"""What replicas exchange outside etcd: statuses, which also detect failures, and old entries."""
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 
 import grpc
+from pydantic import NonNegativeInt
 
-from ringvet.consortium.config import ReplicaAddress
+from ringvet.concurrency import run_until_first_completes
+from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Role
 from ringvet.replica.recovery.admission import PeerStatus
+from ringvet.storage.entry_log import EntryLog
 from ringvet.storage.etcd_client import Term
+from ringvet.storage.ledger import LedgerUnavailableError
 from ringvet.transport.access import AccessControl, Context
-from ringvet.transport.channels import create_channel
-from ringvet.transport.credentials import Credentials
 
 SERVICE_NAME = "ringvet.Recovery"
-METHOD_NAME = "ExchangeStatus"
+READ_TIMEOUT_SECONDS = 10.0
+MAX_PAGE_BYTES = 4 << 20
 POLL_INTERVAL_SECONDS = 0.2
 # Counting failed calls instead of seconds keeps a pause of this process from accusing its peers.
 # A refused connection fails at once, so a crash is detected sooner than silence.
 MAX_FAILURE_COUNT = 3
 
 
+class EntryRange(Document):
+    start: NonNegativeInt
+    stop: NonNegativeInt
+
+
+class EntryPage(Document):
+    epoch: int
+    entries: list[bytes]
+
+
 @dataclass
 class _Peer:
+    channel: grpc.aio.Channel
     status: PeerStatus | None = None
     request_time: float = 0.0
     """The status was produced after this monotonic time."""
@@ -32,19 +47,25 @@ class _Peer:
     """The status in the peer's last request, which is of unknown age."""
     failure_count: int = 0
 
+    async def call(self, method_name: str, request: Document, timeout_seconds: float) -> bytes:
+        method: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
+            f"/{SERVICE_NAME}/{method_name}"
+        )
+        return await method(request.to_bytes(), timeout=timeout_seconds)
+
 
 class Peers:
     def __init__(
         self,
-        addresses: list[ReplicaAddress],
-        credentials: Credentials,
+        channels: Mapping[str, grpc.aio.Channel],
+        log: EntryLog,
         get_own_status: Callable[[], PeerStatus],
         timeout_seconds: float,
     ) -> None:
-        self._addresses, self._credentials = addresses, credentials
+        self._log = log
         self._get_own_status = get_own_status
         self._call_timeout_seconds = timeout_seconds / MAX_FAILURE_COUNT
-        self._peers = {address.name: _Peer() for address in addresses}
+        self._peers = {name: _Peer(channel) for name, channel in channels.items()}
 
     def list_reachable_names(self) -> tuple[str, ...]:
         peers = self._peers.items()
@@ -80,32 +101,46 @@ class Peers:
                     peer.failure_count = 0
                 return self._get_own_status()
 
-        handler: grpc.RpcMethodHandler[bytes, PeerStatus] = grpc.unary_unary_rpc_method_handler(
-            exchange_status, response_serializer=PeerStatus.to_bytes
-        )
-        service = grpc.method_handlers_generic_handler(SERVICE_NAME, {METHOD_NAME: handler})
+        async def read_entries(request: bytes, context: Context) -> EntryPage:
+            async with access.authorize(context, Role.REPLICA):
+                span = EntryRange.model_validate_json(request)
+                entries = await self._log.read(span.start, max(0, span.stop - span.start))
+                while sum(map(len, entries)) > MAX_PAGE_BYTES:
+                    entries.pop()
+                return EntryPage(epoch=self._get_own_status().epoch.number, entries=entries)
+
+        handlers: dict[str, grpc.RpcMethodHandler[bytes, Document]] = {
+            name: grpc.unary_unary_rpc_method_handler(method, response_serializer=Document.to_bytes)
+            for name, method in (("ExchangeStatus", exchange_status), ("ReadEntries", read_entries))
+        }
+        service = grpc.method_handlers_generic_handler(SERVICE_NAME, handlers)
         server.add_generic_rpc_handlers([service])
 
-    async def poll_continuously(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for address in self._addresses:
-                tasks.create_task(self._poll_peer(address))
+    async def read_entries(self, start: int, stop: int) -> list[bytes]:
+        """Return at least one entry of the range, from a peer with a quorum if there is one."""
+        epoch = self._get_own_status().epoch.number
+        for status in sorted(self.list_statuses(), key=lambda item: not item.has_quorum):
+            request = EntryRange(start=start, stop=stop)
+            with suppress(grpc.aio.AioRpcError):
+                reply = await self._peers[status.name].call(
+                    "ReadEntries", request, READ_TIMEOUT_SECONDS
+                )
+                if (page := EntryPage.model_validate_json(reply)).entries and page.epoch == epoch:
+                    return page.entries
+        raise LedgerUnavailableError(f"no reachable replica holds ledger entry {start}")
 
-    async def _poll_peer(self, address: ReplicaAddress) -> None:
-        peer = self._peers[address.name]
-        async with create_channel(address.address, self._credentials, address.name) as channel:
-            exchange_status = channel.unary_unary(
-                f"/{SERVICE_NAME}/{METHOD_NAME}",
-                PeerStatus.to_bytes,
-                PeerStatus.model_validate_json,
-            )
-            while True:
-                request_time = time.monotonic()
-                try:
-                    peer.status = await exchange_status(
-                        self._get_own_status(), timeout=self._call_timeout_seconds
-                    )
-                    peer.request_time, peer.failure_count = request_time, 0
-                except grpc.aio.AioRpcError:
-                    peer.failure_count += 1
-                await asyncio.sleep(max(0, request_time + POLL_INTERVAL_SECONDS - time.monotonic()))
+    async def poll_continuously(self) -> None:
+        await run_until_first_completes(*map(self._poll_peer, self._peers.values()))
+
+    async def _poll_peer(self, peer: _Peer) -> None:
+        while True:
+            request_time = time.monotonic()
+            try:
+                reply = await peer.call(
+                    "ExchangeStatus", self._get_own_status(), self._call_timeout_seconds
+                )
+                peer.status = PeerStatus.model_validate_json(reply)
+                peer.request_time, peer.failure_count = request_time, 0
+            except grpc.aio.AioRpcError:
+                peer.failure_count += 1
+            await asyncio.sleep(max(0, request_time + POLL_INTERVAL_SECONDS - time.monotonic()))

@@ -4,9 +4,11 @@ import asyncio
 import time
 from collections.abc import Mapping
 
+import grpc
 import structlog
 
 from ringvet.consortium.config import ReplicaConfig
+from ringvet.protocol.identity import Identity
 from ringvet.replica.recovery.admission import (
     PeerStatus,
     Start,
@@ -29,7 +31,6 @@ from ringvet.storage.etcd_ledger import EtcdLedger
 from ringvet.storage.etcd_process import EtcdSettings
 from ringvet.storage.files import DiskFullError
 from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
-from ringvet.transport.credentials import Credentials
 
 FAILURE_RETRY_SECONDS = 1.0
 FIRST_CATCH_UP_TIMEOUT_SECONDS = 15.0
@@ -45,21 +46,23 @@ class ReplicatedLedger(ReplicaLedger):
     def __init__(
         self,
         config: ReplicaConfig,
-        credentials: Credentials,
+        identity: Identity,
         run_id: str,
         log: EntryLog,
         witnesses: Witnesses,
         settings: EtcdSettings,
         clients: Mapping[str, EtcdClient],
+        peer_channels: Mapping[str, grpc.aio.Channel],
     ) -> None:
-        super().__init__(credentials.identity, StateLayout(config.state_directory), log, witnesses)
+        super().__init__(identity, StateLayout(config.state_directory), log, witnesses)
         self._run_id = run_id
         self._replica_names = [replica.name for replica in config.replicas]
         self._timeout_seconds = config.timeouts.heartbeat_timeout_seconds
         self._member = Member(settings, clients)
-        self._backend = EtcdLedger(clients[settings.name], log, settings.name, self._may_take_over)
-        addresses = [replica for replica in config.replicas if replica.name != settings.name]
-        self.peers = Peers(addresses, credentials, self._get_status, self._timeout_seconds)
+        self.peers = Peers(peer_channels, log, self._get_status, self._timeout_seconds)
+        self._backend = EtcdLedger(
+            clients[identity.name], log, identity.name, self._may_take_over, self.peers.read_entries
+        )
         self._has_quorum = False
         self._catch_up_timeout_seconds = FIRST_CATCH_UP_TIMEOUT_SECONDS
 
@@ -160,9 +163,10 @@ class ReplicatedLedger(ReplicaLedger):
 
     async def _monitor_member(self) -> None:
         """Return when the member has exited or must be admitted again."""
-        start_time = peers_ahead_time = time.monotonic()
+        start_time = progress_time = time.monotonic()
         failure_time: float | None = None
         while self._member.is_running and not self._find_next_epoch():
+            previous_length = self._log.length
             try:
                 await self._check_ledger()
                 failure_time = None
@@ -171,14 +175,21 @@ class ReplicatedLedger(ReplicaLedger):
                 await self._handle_failure(error, time.monotonic() - failure_time)
             now = time.monotonic()
             self._member.record_uptime(now - start_time)
-            if self._has_quorum or not any(peer.has_quorum for peer in self._list_peer_statuses()):
-                peers_ahead_time = now
-            elif now - peers_ahead_time > self._catch_up_timeout_seconds:
+            if self._log.length > previous_length or not self._is_behind_quorum():
+                progress_time = now
+            elif now - progress_time > self._catch_up_timeout_seconds:
                 logger.warning("etcd_member_stuck", seconds=self._catch_up_timeout_seconds)
                 self._catch_up_timeout_seconds *= 2  # Copying a large ledger may take this long.
                 return
             is_open = self._has_quorum and not self._wait_reason
             await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_open else START_CHECK_INTERVAL_SECONDS)
+
+    def _is_behind_quorum(self) -> bool:
+        """Return whether a working peer has something that this member lacks."""
+        return any(
+            peer.has_quorum and (not self._has_quorum or peer.ledger_length > self._log.length)
+            for peer in self._list_peer_statuses()
+        )
 
     async def _check_ledger(self) -> None:
         # Whatever was seen before a linearizable read must be in its result.
@@ -199,6 +210,9 @@ class ReplicatedLedger(ReplicaLedger):
         else:
             self._catch_up_timeout_seconds = FIRST_CATCH_UP_TIMEOUT_SECONDS
             await self._open()
+            peers = self._list_peer_statuses()
+            if sum(peer.has_quorum for peer in peers) == len(self._replica_names) - 1:
+                await self._backend.trim_entries(min(length, *(p.ledger_length for p in peers)))
 
     async def _handle_failure(self, error: Exception, duration_seconds: float) -> None:
         if isinstance(error, EntryLogError):
@@ -214,4 +228,4 @@ class ReplicatedLedger(ReplicaLedger):
         factor = CLUSTER_STALL_FACTOR if is_cluster_stalled else 0.5
         if duration_seconds >= factor * self._timeout_seconds and not self._member.failure:
             awaited = format_names(absent) or "the other etcd members"
-            self._close(f"{awaited}: this replica's etcd member has no quorum")
+            self._close(f"{awaited}: this replica has no quorum ({error})")
