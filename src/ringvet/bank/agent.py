@@ -155,7 +155,10 @@ async def run_bank(
         store = EndLayerStore(config.state_directory, settings, seed)
         view.announce_readiness(participant.dataset.row_count)
         await view.changes.wait_until(lambda: view.state)
-        await BankAgent(Workspace(credentials, client, view, settings, participant, store)).run()
+        while True:
+            # A forced recovery reuses attempt ids, so nothing that is keyed by them may survive it.
+            agent = BankAgent(Workspace(credentials, client, view, settings, participant, store))
+            await run_until_first_completes(agent.run(), view.wait_for_next_epoch())
 
     async with create_client(config, credentials) as client:
         view = RingView(client, config.state_directory)

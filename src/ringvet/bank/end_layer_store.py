@@ -36,6 +36,8 @@ class EndLayerStore:
         return [int(path.name.partition(".")[0]) for path in self._list_paths("[0-9]*", PENDING)]
 
     def store_pending(self, attempt_id: int, end_layers: EndLayers) -> None:
+        for path in self._list_paths(attempt_id):
+            path.unlink()  # It belongs to entries that a forced recovery abandoned.
         data = end_layers.to_bytes()
         name = f"{attempt_id}.{compute_checksum(data)}.{PENDING}.safetensors"
         write_atomically(self.directory / name, data, 0o600)

@@ -63,6 +63,12 @@ class RingView:
         self._witness_lock = asyncio.Lock()
         self._has_new_decision = asyncio.Event()
 
+    async def wait_for_next_epoch(self) -> None:
+        """Return once an operator has forced a recovery. Call only once state is set."""
+        assert self._witness is not None
+        epoch = self._witness.epoch
+        await self.changes.wait_until(lambda: self._witness and self._witness.epoch > epoch)
+
     def announce_readiness(self, row_count: int) -> None:
         """Until this call, the bank is a witness only."""
         self._row_count.set_result(row_count)

@@ -80,10 +80,11 @@ class Replica:
             self.peers.prefer_replica(entry.signer)
 
     def get_status(self, ledger: ReplicaLedger) -> ReplicaStatus:
-        if reason := ledger.get_wait_reason():
+        reason = ledger.get_wait_reason()
+        if self.store.missing and self.store.write_error:
+            reason = reason or f"an operator: {self.store.write_error}"
+        if reason:
             activity = Activity(awaiting=reason)
-        elif self.store.write_error:
-            activity = Activity(awaiting=f"an operator: {self.store.write_error}")
         elif self.coordinator:
             activity = self.coordinator.term.get_activity()
         elif self.is_ready:

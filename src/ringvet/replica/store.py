@@ -134,8 +134,8 @@ class CheckpointStore:
             except (OSError, DiskFullError) as error:
                 self.write_error = str(error)
                 raise
+            self.write_error = None
         self.missing.pop(digest, None)
-        self.write_error = None
 
     async def _obtain_object(self, digest: str) -> Buffer:
         if digest not in self._derivations:
