@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from ringvet.cli import input_options
-from ringvet.cli.member_options import ConfigOption, JsonOption, silence_logs
+from ringvet.cli.member_options import ConfigOption, JsonOption
 
 if TYPE_CHECKING:
     from ringvet.bank.serving import Release
@@ -30,7 +30,6 @@ def load_config(path: Path | None) -> "BankConfig":
     from ringvet.consortium.config import find_config_path, load_bank_config
     from ringvet.protocol.identity import Role
 
-    silence_logs()
     return load_bank_config(find_config_path(path, Role.BANK))
 
 

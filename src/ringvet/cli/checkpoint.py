@@ -54,8 +54,5 @@ def flag_checkpoint(
     """Take a checkpoint out of the model. Later turns are replayed without it and vetted again."""
     from ringvet.protocol.commands import FlagCheckpoint
 
-    submit_action(
-        config,
-        FlagCheckpoint(checkpoint_id=checkpoint_id, reason=reason),
-        f"Checkpoint {checkpoint_id} and its descendants, releases included, are flagged.",
-    )
+    confirmation = f"Checkpoint {checkpoint_id} is flagged, with the checkpoints built on it."
+    submit_action(config, confirmation, FlagCheckpoint, checkpoint_id=checkpoint_id, reason=reason)

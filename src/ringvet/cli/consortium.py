@@ -21,7 +21,8 @@ app = typer.Typer(help="Found a consortium, and pause or extend its ring.", no_a
 @app.command("init")
 def initialize_consortium(
     request_paths: Annotated[
-        list[Path], typer.Argument(metavar="REQUEST...", help="The founding members' requests.")
+        list[Path],
+        typer.Argument(metavar="REQUEST...", exists=True, help="The founding members' requests."),
     ],
     schema: Annotated[Path, typer.Option(help="The columns that every bank's file has.")],
     rows_per_bank: Annotated[
@@ -67,7 +68,7 @@ def pause_ring(reason: ReasonOption = "", config: ConfigOption = None) -> None:
     """Let the open attempt finish, and start no other."""
     from ringvet.protocol.commands import PauseRing
 
-    submit_action(config, PauseRing(reason=reason), "The ring pauses after the open attempt.")
+    submit_action(config, "The ring pauses after the open attempt.", PauseRing, reason=reason)
 
 
 @app.command("resume")
@@ -75,7 +76,7 @@ def resume_ring(config: ConfigOption = None) -> None:
     """End a pause, whether an operator or the circuit breaker began it."""
     from ringvet.protocol.commands import ResumeRing
 
-    submit_action(config, ResumeRing(), "The ring is resumed.")
+    submit_action(config, "The ring is resumed.", ResumeRing)
 
 
 @app.command("set-laps")
@@ -87,4 +88,4 @@ def set_lap_count(
     from ringvet.protocol.commands import SetLapCount
 
     confirmation = f"The run ends after lap {laps}." if laps else "The run has no lap limit."
-    submit_action(config, SetLapCount(lap_count=laps or None), confirmation)
+    submit_action(config, confirmation, SetLapCount, lap_count=laps or None)

@@ -33,7 +33,9 @@ def create_request(
 
 @app.command("install")
 def install_grant(
-    grant_path: Annotated[Path, typer.Argument(metavar="GRANT", help="The operator's answer.")],
+    grant_path: Annotated[
+        Path, typer.Argument(metavar="GRANT", exists=True, help="The operator's answer.")
+    ],
     data: Annotated[
         Path | None,
         typer.Option(exists=True, dir_okay=False, help="A bank's CSV or Parquet file."),

@@ -1,5 +1,6 @@
 """The ringvet entry point."""
 
+import os
 import sys
 
 import typer
@@ -56,6 +57,7 @@ ledger.app.command("export")(ledger_export.export_ledger)
 
 def main() -> None:
     """Run the command line, printing expected failures without a traceback."""
+    os.environ.setdefault("GRPC_VERBOSITY", "NONE")  # Its errors also arrive as call statuses.
     configure_logging("ringvet", minimum_level="error")
     try:
         app()

@@ -24,7 +24,9 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Admit, suspend, remove and list members.", no_args_is_help=True)
 
-RequestArgument = Annotated[Path, typer.Argument(metavar="REQUEST", help="The member's request.")]
+RequestArgument = Annotated[
+    Path, typer.Argument(metavar="REQUEST", exists=True, help="The member's request.")
+]
 AuthorityOption = Annotated[
     Path | None,
     typer.Option(help="The authority's directory. Default: authority/ beside the kit."),
@@ -51,7 +53,7 @@ def enrol_member(
 def set_status(config: Path | None, name: str, status: "MemberStatus") -> None:
     from ringvet.protocol.commands import SetMemberStatus
 
-    submit_action(config, SetMemberStatus(name=name, status=status), f"{name!r} is {status}.")
+    submit_action(config, f"{name!r} is {status}.", SetMemberStatus, name=name, status=status)
 
 
 @app.command("admit")

@@ -27,23 +27,24 @@ ReasonOption = Annotated[str, typer.Option(help="Recorded in the ledger, which a
 DEFAULT_VALIDITY_DAYS = 730
 
 
-def silence_logs() -> None:
-    """Keep log events out of the output of commands. `run` enables them again."""
-    import structlog
-
-    structlog.configure(logger_factory=structlog.ReturnLoggerFactory())
-
-
 def load_member_config(path: Path | None) -> "ClientConfig":
     from ringvet.consortium.config import find_config_path, load_config
 
-    silence_logs()
     return load_config(find_config_path(path))
 
 
-def submit_action(config_path: Path | None, action: "Action", confirmation: str) -> None:
+def submit_action(
+    config_path: Path | None, confirmation: str, action_type: "type[Action]", **fields: object
+) -> None:
+    from pydantic import ValidationError
+
+    from ringvet.consortium.config import describe_validation_error
     from ringvet.consortium.connection import submit_command
 
+    try:
+        action = action_type.model_validate(fields)
+    except ValidationError as error:
+        raise typer.BadParameter(describe_validation_error(error)) from error
     submit_command(load_member_config(config_path), action)
     print(confirmation)
 

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from ringvet.cli.member_options import ConfigOption, YesOption, silence_logs
+from ringvet.cli.member_options import ConfigOption, YesOption
 
 if TYPE_CHECKING:
     from ringvet.consortium.config import ReplicaConfig
@@ -18,7 +18,6 @@ def load_config(path: Path | None) -> "ReplicaConfig":
     from ringvet.consortium.config import find_config_path, load_replica_config
     from ringvet.protocol.identity import Role
 
-    silence_logs()
     return load_replica_config(find_config_path(path, Role.REPLICA))
 
 

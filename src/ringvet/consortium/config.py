@@ -29,7 +29,7 @@ from ringvet.transport.credentials import Credentials, KitError
 DocumentT = TypeVar("DocumentT", bound=Document)
 
 _ADDRESS_PATTERN = re.compile(r"(?:\[([0-9a-fA-F:.]+)\]|([\w.-]+)):(\d{1,5})", re.ASCII)
-_MAX_PORT = 65535
+MAX_PORT = 65535
 
 
 class ConfigError(RingvetError):
@@ -39,8 +39,8 @@ class ConfigError(RingvetError):
 def split_address(address: str) -> tuple[str, int]:
     """Return the host, without the brackets of an IPv6 address, and the port."""
     match = _ADDRESS_PATTERN.fullmatch(address)
-    if not match or not 0 < int(match[3]) <= _MAX_PORT:
-        raise ValueError(f"{address!r} is not HOST:PORT with a port from 1 to {_MAX_PORT}")
+    if not match or not 0 < int(match[3]) <= MAX_PORT:
+        raise ValueError(f"{address!r} is not HOST:PORT with a port from 1 to {MAX_PORT}")
     return match[1] or match[2], int(match[3])
 
 
@@ -162,11 +162,13 @@ def find_config_path(path: Path | None, *roles: Role) -> Path:
         return path
     candidates = [get_config_path(Path(), role) for role in roles or Role]
     existing = [candidate for candidate in candidates if candidate.exists()]
-    if len(existing) != 1:
+    if not existing:
         raise ConfigError(
-            f"expected {' or '.join(map(str, candidates))} in {Path.cwd()}, found "
-            f"{len(existing)} of them. Change to the member's directory, or pass --config FILE."
+            f"{Path.cwd()} has no {' or '.join(map(str, candidates))}. "
+            "Change to the member's directory, or pass --config FILE."
         )
+    if len(existing) > 1:
+        raise ConfigError(f"{' and '.join(map(str, existing))} exist. Choose one with --config.")
     return existing[0]
 
 

@@ -7,7 +7,7 @@ from typing import TypeVar
 from ringvet.consortium.config import ClientConfig
 from ringvet.protocol.commands import Action
 from ringvet.protocol.state import RingState
-from ringvet.transport.client import RingClient
+from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.transport.credentials import Credentials
 
 Result = TypeVar("Result")
@@ -28,7 +28,12 @@ def call_ring(config: ClientConfig, call: Callable[[RingClient], Awaitable[Resul
         async with RingClient(addresses, config.load_credentials()) as client:
             return await call(client)
 
-    return asyncio.run(run_call())
+    try:
+        return asyncio.run(run_call())
+    except ClusterUnavailableError as error:
+        raise ClusterUnavailableError(
+            f"{error}\n`ringvet status` shows what is awaited; `ringvet doctor` tests the links."
+        ) from error
 
 
 def fetch_state(config: ClientConfig) -> RingState:

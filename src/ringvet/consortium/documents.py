@@ -11,10 +11,12 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from pydantic import ValidationError, model_validator
 
 from ringvet.consortium.config import (
+    MAX_PORT,
     Address,
     DocumentT,
     ReplicaAddress,
     describe_validation_error,
+    split_address,
 )
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Document, compute_digest
@@ -57,6 +59,8 @@ class SigningRequest(SignedFile):
         self.load_tls_key()
         if (self.role is Role.REPLICA) != (self.address is not None):
             raise ValueError("replicas, and no other role, need --address HOST:PORT")
+        if self.address and split_address(self.address)[1] > MAX_PORT - 2:
+            raise ValueError(f"{self.address} leaves no room for the two etcd ports after it")
         return self
 
     def load_tls_key(self) -> ec.EllipticCurvePublicKey:
