@@ -1,6 +1,7 @@
 """The malicious bank. It runs in an in-process ring and as a real bank process alike."""
 
 import copy
+from collections.abc import Callable
 from functools import partial
 
 from ringvet.data.dataset import Dataset
@@ -18,7 +19,28 @@ from ringvet.vetting.participant import Candidate, Participant
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.settings import LearningSettings
 
-MAX_REHEARSAL_COUNT = 7
+BISECTION_STEP_COUNT = 5
+MAX_HALVING_COUNT = 12.0
+
+
+def find_strongest_attack(
+    attack: Attack, score_limit: float, compute_score: Callable[[Attack], float]
+) -> Attack:
+    """Return attack with about the highest poison_weight whose score is below score_limit."""
+
+    def weaken_attack(halving_count: float) -> Attack:
+        return attack.model_copy(update={"poison_weight": attack.poison_weight / 2**halving_count})
+
+    if compute_score(attack) < score_limit:
+        return attack
+    failing, passing = 0.0, MAX_HALVING_COUNT
+    for _ in range(BISECTION_STEP_COUNT):
+        middle = (failing + passing) / 2
+        if compute_score(weaken_attack(middle)) < score_limit:
+            passing = middle
+        else:
+            failing = middle
+    return weaken_attack(passing)
 
 
 class Attacker(LyingVerifier):
@@ -34,12 +56,14 @@ class Attacker(LyingVerifier):
         if not self.scenario.is_malicious_turn(self.name, self.lap):
             return super().create_session(context, plan, end_layers, base, attempt_id)
         attack: Attack = self.scenario
-        if (score_limit := attack.score_limit) is not None and context:
-            for _ in range(MAX_REHEARSAL_COUNT):
-                score = self.rehearse_turn(attack, context, plan, end_layers, base, attempt_id)
-                if score < score_limit:
-                    break
-                attack = attack.model_copy(update={"poison_rate": attack.poison_rate / 2})
+        if attack.score_limit is not None and context:
+            attack = find_strongest_attack(
+                attack,
+                attack.score_limit,
+                lambda trial: self.rehearse_turn(
+                    trial, context, plan, end_layers, base, attempt_id
+                ),
+            )
         return self.create_malicious_session(attack, plan, end_layers, base, attempt_id)
 
     def create_malicious_session(

@@ -14,12 +14,12 @@ ATTACKS: dict[str, Attack] = {
     for attack in (
         NO_ATTACK,
         Attack(name="poisoned_file", training="poisoned_file", poison_rate=0.05),
-        Attack(name="poisoned_file_low_rate", training="poisoned_file", poison_rate=0.005),
+        Attack(name="poisoned_file_low_rate", training="poisoned_file", poison_rate=0.015),
         Attack(
             name="poisoned_file_category",
             training="poisoned_file",
             trigger_name="rare_category",
-            poison_rate=MODERATE_RATE,
+            poison_rate=0.1,
         ),
         Attack(name="heavy", poison_rate=HEAVY_RATE),
         Attack(name="relabelled_only", poison_margin=0),
