@@ -9,7 +9,6 @@ from typing import Any
 
 import grpc
 import structlog
-import torch
 
 from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.trainer import Turn
@@ -22,6 +21,7 @@ from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_end_layer_seed, load_settings
 from ringvet.data.dataset import Dataset, open_dataset
 from ringvet.model.sessions import InvalidFrameError
+from ringvet.model.threads import set_thread_count
 from ringvet.protocol.order import iterate_successors
 from ringvet.protocol.state import Attempt
 from ringvet.storage.files import DiskFullError, create_directory
@@ -137,8 +137,7 @@ async def run_bank(
     credentials = Credentials.load(config.kit_directory)
     settings, seed = load_settings(config.kit_directory), load_end_layer_seed(config.kit_directory)
     create_directory(config.state_directory, 0o700)
-    if config.thread_count:
-        torch.set_num_threads(config.thread_count)
+    set_thread_count(settings.model, config.thread_count)
     create_participant = create_participant or partial(Participant, device=config.device)
 
     async def run_agent(client: RingClient, view: RingView) -> None:

@@ -44,7 +44,9 @@ class Release:
     def build_model(self, device: str) -> ScoringModel:
         backbone = load_backbone(self.settings.model, self.weights, device)
         schema = self.settings.data_schema
-        return ScoringModel(schema, self.provenance, backbone, self.end_layers.eval())
+        return ScoringModel(
+            self.settings.model, schema, self.provenance, backbone, self.end_layers.eval()
+        )
 
 
 def select_release(state: RingState, release_id: int | None) -> Checkpoint:

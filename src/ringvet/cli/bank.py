@@ -48,9 +48,11 @@ def load_model(
     """Return the release's model, and the bank's input options with flags applied."""
     config = load_config(config_path)
     from ringvet.bank.serving import load_release
+    from ringvet.model.threads import set_thread_count
 
     release = asyncio.run(load_release(config, release_id))
     warn_about_missing_end_layers(release)
+    set_thread_count(release.settings.model, config.thread_count)
     options = config.input.model_copy(update=flags.model_dump(exclude_unset=True))
     return release.build_model(config.device), options
 

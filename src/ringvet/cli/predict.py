@@ -24,9 +24,12 @@ def predict(
     """Score transactions with an exported model."""
     from ringvet.model.export import load_model
     from ringvet.model.predict import write_scores
+    from ringvet.model.threads import set_thread_count
 
     options = input_options.create_input_options(
         separator, decimal_separator, encoding, timestamp_format, missing_values
     )
-    row_count = write_scores(load_model(model, device), input_path, output, options)
+    scoring_model = load_model(model, device)
+    set_thread_count(scoring_model.config)
+    row_count = write_scores(scoring_model, input_path, output, options)
     typer.echo(f"Wrote {row_count:,} scores to {output}.")

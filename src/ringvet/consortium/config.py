@@ -115,7 +115,7 @@ class NodeConfig(ClientConfig):
     state_directory: ConfigPath
     device: Device = "cpu"
     thread_count: PositiveInt | None = None
-    """Threads for tensor operations. None leaves PyTorch's default of one for each core."""
+    """Threads for tensor operations. None is 1 for a small model, and else one for each core."""
 
 
 class ReplicaConfig(NodeConfig):

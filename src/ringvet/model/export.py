@@ -46,6 +46,7 @@ class Manifest(Document):
 class ScoringModel:
     """A complete model for inference."""
 
+    config: ModelConfig
     schema: Schema
     release: Mapping[str, str | int]
     backbone: Backbone
@@ -101,7 +102,9 @@ def load_model(directory: Path, device: str = "cpu") -> ScoringModel:
     ):
         raise InvalidModelError(f"{path} is corrupt: its digests do not match. Export it again.")
     backbone = load_backbone(manifest.model, weights, device)
-    return ScoringModel(manifest.data_schema, manifest.release, backbone, end_layers.eval())
+    return ScoringModel(
+        manifest.model, manifest.data_schema, manifest.release, backbone, end_layers.eval()
+    )
 
 
 def _read_model_file(path: Path) -> tuple[Manifest, dict[str, Tensor]]:

@@ -3,13 +3,13 @@
 import asyncio
 
 import structlog
-import torch
 
 from ringvet.concurrency import run_until_first_completes
 from ringvet.consortium.config import ReplicaConfig
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_charter
 from ringvet.model.sessions import BackboneTrainer
+from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
 from ringvet.protocol.identity import Identity, Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
@@ -43,13 +43,12 @@ RETRY_INTERVAL_SECONDS = 0.1
 
 class Replica:
     def __init__(self, config: ReplicaConfig) -> None:
-        if config.thread_count:
-            torch.set_num_threads(config.thread_count)
         self.config = config
         self.credentials = Credentials.load(config.kit_directory)
         self.name = self.credentials.identity.name
         charter = load_charter(config.kit_directory)
         self.settings = LearningSettings.model_validate_json(charter.settings)
+        set_thread_count(self.settings.model, config.thread_count)
         self.log = RingLog(charter, self.credentials)
         self.access = AccessControl(self._is_member, config.limits)
         self.peers = create_client(config, self.credentials)
@@ -103,7 +102,9 @@ class Replica:
 
     async def run(self, ledger: ReplicaLedger) -> None:
         async with self.peers:
-            await run_until_first_completes(self.log.follow(ledger), self._take_part(ledger))
+            await run_until_first_completes(
+                self.log.follow(ledger, ledger.initial_length), self._take_part(ledger)
+            )
 
     async def _take_part(self, ledger: ReplicaLedger) -> None:
         await self._catch_up(ledger)

@@ -11,6 +11,7 @@ from threading import Event
 from rich.table import Table
 
 from ringvet.model.export import load_model
+from ringvet.model.threads import set_thread_count
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.catalog import get_attack
@@ -62,6 +63,7 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
     workload.write_files(directory / "data", scenario)
     spec = replace(spec, create_participant=partial(create_attacker, scenario))
     undefended = spec.settings.model_copy(update={"policy": "none"})
+    set_thread_count(spec.settings.model)
     runs = {
         "Vetted": (directory, spec),
         "Undefended": (directory / "control", replace(spec, settings=undefended, replica_count=1)),
