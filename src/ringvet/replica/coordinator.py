@@ -78,7 +78,7 @@ class Coordinator:
         elif not await self._load_tip():
             await self._wait(f"the files of checkpoint {state.tip.id} from another replica")
         else:
-            await self._open_next_attempt(self._evidence.build_history(state))
+            await self._open_next_attempt()
 
     async def _load_tip(self) -> bool:
         """Return False if only an absent replica can rebuild the tip."""
@@ -107,9 +107,14 @@ class Coordinator:
             return dead_banks
         return []
 
-    async def _open_next_attempt(self, history: History) -> None:
+    async def _open_next_attempt(self) -> None:
         state = self.term.state
-        if required := find_required_attempt(state):
+        required, slot = find_required_attempt(state), state.slots[0]
+        if not required and state.is_scheduled(slot) and not self.term.sessions.is_alive(slot.bank):
+            await self._skip_turn(slot)  # Before the policy's work, which a skip does not need.
+            return
+        history = self._evidence.build_history(state)
+        if required:
             await self._run_derived_attempt(history, *required)
         elif poisoned_ids := await self._find_poisoned_checkpoints(history):
             await self._roll_back(poisoned_ids)
