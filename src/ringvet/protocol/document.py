@@ -1,12 +1,15 @@
 """The base class of every typed JSON document, and content digests."""
 
 import json
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 from blake3 import blake3
-from pydantic import BaseModel, ConfigDict, StringConstraints
+from pydantic import BaseModel, ConfigDict, FailFast, StringConstraints
 
 Digest = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]
+Item = TypeVar("Item")
+Items = Annotated[tuple[Item, ...], FailFast()]
+"""Stops at the first invalid item, since an error takes a hundred times the bytes of its input."""
 
 
 class Document(BaseModel):

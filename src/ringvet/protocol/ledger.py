@@ -20,6 +20,9 @@ from ringvet.protocol.validation import (
     validate_signature,
 )
 
+MAX_LISTED_ERROR_COUNT = 100
+"""pydantic lists errors only all at once, which takes seconds for a hostile entry."""
+
 
 class LedgerEntry(Statement):
     """One record, signed by the replica that led when it was appended."""
@@ -41,6 +44,8 @@ class LedgerEntry(Statement):
         try:
             return cls.model_validate_json(data, strict=True)
         except ValidationError as error:
+            if error.error_count() > MAX_LISTED_ERROR_COUNT:
+                raise InvalidRecordError(f"malformed entry: {error.error_count()} errors") from None
             problem = error.errors()[0]
             location = ".".join(map(str, problem["loc"])) or "entry"
             raise InvalidRecordError(f"malformed {location}: {problem['msg']}") from error

@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 from pydantic import Field, NonNegativeInt, PositiveInt
 
 from ringvet.protocol.commands import Certificate, Command, Reason
-from ringvet.protocol.document import Digest, Document
+from ringvet.protocol.document import Digest, Document, Items
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.statements import Completion, Name, Receipt, Verdict
 
@@ -69,7 +69,7 @@ class Charter(Document):
 
     run_id: Name
     root_certificate: Certificate
-    certificates: tuple[Certificate, ...]
+    certificates: Items[Certificate]
     rules: RingRules
     settings: str
     """The learning settings as JSON, which the protocol does not interpret."""
@@ -127,8 +127,8 @@ class VerifiersSelected(Document):
 
     type: Literal["verifiers_selected"] = "verifiers_selected"
     attempt_id: NonNegativeInt
-    verifiers: tuple[Name, ...]
-    unavailable: tuple[Name, ...] = ()
+    verifiers: Items[Name]
+    unavailable: Items[Name] = ()
     panel_seed: Digest | None = None
 
 
@@ -137,8 +137,8 @@ class CheckpointAccepted(Document):
     attempt_id: NonNegativeInt
     anomaly: float
     """The risk at acceptance. Each later acceptance adds 1."""
-    verdicts: tuple[Verdict, ...]
-    receipts: tuple[Receipt, ...]
+    verdicts: Items[Verdict]
+    receipts: Items[Receipt]
     base_id: NonNegativeInt
     pruned_id: NonNegativeInt | None
 
@@ -148,8 +148,8 @@ class AttemptRefused(Document):
     attempt_id: NonNegativeInt
     reason: RefusalReason
     detail: Reason = ""
-    verdicts: tuple[Verdict, ...] = ()
-    receipts: tuple[Receipt, ...] = ()
+    verdicts: Items[Verdict] = ()
+    receipts: Items[Receipt] = ()
 
 
 class ObjectionRaised(Document):
@@ -165,14 +165,14 @@ class ReviewConcluded(Document):
     type: Literal["review_concluded"] = "review_concluded"
     attempt_id: NonNegativeInt
     confirmed: bool
-    verdicts: tuple[Verdict, ...]
+    verdicts: Items[Verdict]
 
 
 class CheckpointsFlagged(Document):
     """The policy found checkpoints poisoned. Their descendants are flagged with them."""
 
     type: Literal["checkpoints_flagged"] = "checkpoints_flagged"
-    checkpoint_ids: Annotated[tuple[NonNegativeInt, ...], Field(min_length=1)]
+    checkpoint_ids: Annotated[Items[NonNegativeInt], Field(min_length=1)]
 
 
 class RingPaused(Document):

@@ -11,6 +11,8 @@ from ringvet.protocol.document import Digest, Document
 from ringvet.protocol.identity import Identity
 
 MAX_EVIDENCE_BYTES = 8192
+MAX_STATEMENT_BYTES = 64 << 10
+"""Checked before parsing, which allocates an error for every unknown key."""
 
 Name = Annotated[str, StringConstraints(min_length=1, max_length=256)]
 

@@ -50,13 +50,13 @@ class CandidateBuilder:
     async def _train_and_seal(
         self, term: Term, attempt: Attempt, stream: TrainingStream
     ) -> CandidateSealed:
-        assert attempt.opening.plan is not None
+        assert attempt.slot is not None and attempt.opening.plan is not None
         plan = TurnPlan.model_validate_json(attempt.opening.plan)
         base_digest = term.state.checkpoints[attempt.opening.parent_id].digest
         base = await self._store.cache.get_weights(base_digest)
         session = await self._thread.run(self._trainer.start_session, base, plan)
         logger.info("training_started", attempt_id=attempt.id, base_digest=base_digest)
-        trainer = TurnTrainer(term, stream, plan, self._thread)
+        trainer = TurnTrainer(term, attempt.slot, stream, plan, self._thread)
         await trainer.train(session)
         if self._last_step_at is not None:
             term.phase_seconds["handoff"] = trainer.first_step_at - self._last_step_at

@@ -16,7 +16,7 @@ from ringvet.protocol.commands import Command
 from ringvet.protocol.identity import Identity, Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied, ObjectionRaised
-from ringvet.protocol.statements import Receipt, Verdict
+from ringvet.protocol.statements import MAX_STATEMENT_BYTES, Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.coordinator import Coordinator
 from ringvet.replica.metrics import export_metrics
@@ -37,7 +37,9 @@ from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
 logger = structlog.get_logger()
 
 CHUNK_BYTES = 1 << 20
-MAX_STATEMENT_BYTES = 64 << 10
+MAX_WITNESS_BYTES = 2 << 20
+MAX_DETAIL_LENGTH = 500
+"""gRPC replaces a status that does not fit in its metadata."""
 UNAVAILABLE_ERRORS = (LedgerUnavailableError, LeadershipLostError, EntryLogError, *STORAGE_ERRORS)
 
 
@@ -57,10 +59,12 @@ class RingService:
             try:
                 yield identity
             except ValidationError as error:
-                detail = describe_validation_error(error)[:1000]
+                detail = describe_validation_error(error)[:MAX_DETAIL_LENGTH]
                 await context.abort(grpc.StatusCode.INVALID_ARGUMENT, detail)
             except InvalidRecordError as error:
-                await context.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
+                await context.abort(
+                    grpc.StatusCode.INVALID_ARGUMENT, str(error)[:MAX_DETAIL_LENGTH]
+                )
             except UNAVAILABLE_ERRORS as error:
                 await context.abort(grpc.StatusCode.UNAVAILABLE, str(error))
 
@@ -79,10 +83,11 @@ class RingService:
         async with self._serve(context, Role.BANK) as identity:
             if not isinstance(request := await context.read(), messages.FollowRequest):
                 return
-            data = request.hello.witnessed_entry
-            report_expired = self._ledger.record_witness(
-                identity.name, LedgerEntry.from_bytes(data) if data else None
-            )
+            data = limit_size(request.hello.witnessed_entry, MAX_WITNESS_BYTES)
+            with self._replica.access.count_processor_time(identity):
+                report_expired = self._ledger.record_witness(
+                    identity.name, LedgerEntry.from_bytes(data) if data else None
+                )
             # Ending the stream makes the bank reconnect, and so report its newest entry again.
             await run_until_first_completes(
                 self._run_session(context, identity), report_expired.wait()
@@ -91,7 +96,9 @@ class RingService:
     async def _run_session(self, context: Context, identity: Identity) -> None:
         if not isinstance(request := await context.read(), messages.FollowRequest):
             return
-        session = self._replica.sessions.open_session(identity.name, request.ready_row_count)
+        # Both ends of a session can make the leader serialise a snapshot.
+        with self._replica.access.count_processor_time(identity):
+            session = self._replica.sessions.open_session(identity.name, request.ready_row_count)
         try:
             await run_until_first_completes(
                 self._read_heartbeats(context, identity, session),
@@ -99,7 +106,8 @@ class RingService:
                 session.closed.wait(),
             )
         finally:
-            self._replica.sessions.close_session(session)
+            with self._replica.access.count_processor_time(identity):
+                self._replica.sessions.close_session(session)
 
     async def _read_heartbeats(
         self, context: Context, identity: Identity, session: BankSession
@@ -125,8 +133,13 @@ class RingService:
             await stream.relay(context)
 
     async def SubmitVerdict(self, request: messages.Json, context: Context) -> messages.Empty:
-        async with self._serve(context, Role.BANK):
-            verdict = Verdict.model_validate_json(get_statement_bytes(request))
+        async with self._serve(context, Role.BANK) as identity:
+            with self._replica.access.count_processor_time(identity):
+                verdict = Verdict.model_validate_json(limit_size(request.data))
+            if verdict.signer != identity.name:
+                raise InvalidRecordError(
+                    f"{identity.name!r} sent the verdict of {verdict.signer!r}"
+                )
             coordinator = self._get_coordinator()
             attempt, ballot = self._log.state.attempt, coordinator.attempts.ballot
             if attempt and attempt.id == verdict.attempt_id:
@@ -139,7 +152,7 @@ class RingService:
 
     async def SubmitReceipt(self, request: messages.Json, context: Context) -> messages.Empty:
         async with self._serve(context, Role.REPLICA):
-            receipt = Receipt.model_validate_json(get_statement_bytes(request))
+            receipt = Receipt.model_validate_json(limit_size(request.data))
             ballot = self._get_coordinator().attempts.ballot
             if ballot and ballot.attempt.id == receipt.attempt_id:
                 ballot.add(receipt)
@@ -147,7 +160,7 @@ class RingService:
 
     async def SubmitCommand(self, request: messages.Json, context: Context) -> messages.Empty:
         async with self._serve(context, Role.OPERATOR):
-            command = Command.model_validate_json(get_statement_bytes(request))
+            command = Command.model_validate_json(limit_size(request.data))
             term = self._get_coordinator().term
             try:
                 await term.append(CommandApplied(command=command))
@@ -180,9 +193,10 @@ class RingService:
         raise InvalidRecordError(f"object {digest[:16]!r} is pruned, flagged, refused or unknown")
 
     async def GetState(self, _request: messages.Empty, context: Context) -> messages.Json:
-        async with self._serve(context, *Role):
+        async with self._serve(context, *Role) as identity:
             await self._catch_up()
-        return messages.Json(data=self._log.state.model_dump_json().encode())
+        with self._replica.access.count_processor_time(identity):
+            return messages.Json(data=self._log.state.model_dump_json().encode())
 
     async def GetStatus(self, _request: messages.Empty, context: Context) -> messages.Json:
         async with self._serve(context, *Role):
@@ -205,10 +219,10 @@ class RingService:
         return reply
 
 
-def get_statement_bytes(request: messages.Json) -> bytes:
-    if len(data := request.data) > MAX_STATEMENT_BYTES:
+def limit_size(data: bytes, max_byte_count: int = MAX_STATEMENT_BYTES) -> bytes:
+    if len(data) > max_byte_count:
         raise InvalidRecordError(
-            f"the statement has {len(data):,} bytes; the limit is {MAX_STATEMENT_BYTES:,}"
+            f"the statement has {len(data):,} bytes; the limit is {max_byte_count:,}"
         )
     return data
 

@@ -12,6 +12,8 @@ from ringvet.replica.sessions import SessionRegistry
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.ledger import Leadership
 
+MAX_TIMED_TURN_COUNT = 1024
+
 
 @dataclass
 class Term:
@@ -24,6 +26,7 @@ class Term:
     """Durations measured since the last append, which carries them into the ledger."""
     _activity: Activity = field(default_factory=lambda: Activity(awaiting="the ledger"))
     _deadline: float | None = None
+    _waited_seconds: dict[tuple[int, str], float] = field(default_factory=dict)
 
     @property
     def state(self) -> RingState:
@@ -40,6 +43,15 @@ class Term:
             self.leadership, record, epoch=self.epoch, phase_seconds=phase_seconds
         )
         reach_failpoint(f"leader.after_{step}")
+
+    def get_waited_seconds(self, turn: tuple[int, str]) -> float:
+        """Return how long this leader has waited for a bank in the attempts of a (lap, bank)."""
+        return self._waited_seconds.get(turn, 0.0)
+
+    def add_waited_seconds(self, turn: tuple[int, str], seconds: float) -> None:
+        self._waited_seconds[turn] = self._waited_seconds.pop(turn, 0.0) + seconds
+        if len(self._waited_seconds) > MAX_TIMED_TURN_COUNT:
+            del self._waited_seconds[next(iter(self._waited_seconds))]
 
     def set_activity(
         self, awaiting: str, awaiting_from: list[str] | None = None, deadline: float | None = None

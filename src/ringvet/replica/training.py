@@ -11,14 +11,16 @@ from ringvet.concurrency import ComputeThread, run_until_first_completes
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import InvalidFrameError, ServerSession
 from ringvet.protocol.records import RefusalReason
-from ringvet.protocol.statements import Completion
+from ringvet.protocol.state import Slot
+from ringvet.protocol.statements import MAX_STATEMENT_BYTES, Completion
 from ringvet.replica.term import Term
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.channels import MAX_MESSAGE_BYTES
+from ringvet.transport.oversize import OversizedMessageError, read_request
 
 MAX_UNSENT_FRAME_COUNT = 64
 MAX_UNREAD_FRAME_COUNT = 4
+MAX_DETAIL_LENGTH = 500
 MAX_INLINE_MULTIPLICATION_COUNT = 400_000_000
 """About 10 ms of one core. A step this short runs on the event loop, saving two thread switches."""
 
@@ -26,9 +28,10 @@ TrainContext = grpc.aio.ServicerContext[messages.TrainRequest, messages.Frame]
 
 
 class AttemptFailedError(Exception):
-    """Ends the open attempt with a refusal."""
+    """Ends the open attempt with a refusal. detail may quote the bank, and reaches terminals."""
 
     def __init__(self, reason: RefusalReason, detail: str) -> None:
+        detail = "".join(char if char.isprintable() else "?" for char in detail[:MAX_DETAIL_LENGTH])
         super().__init__(detail)
         self.reason, self.detail = reason, detail
 
@@ -43,7 +46,7 @@ class TrainingStream:
     bank: str
     is_attached: bool = False
     closed: asyncio.Event = field(default_factory=asyncio.Event)
-    inbound: asyncio.Queue[messages.TrainRequest | None] = field(
+    inbound: asyncio.Queue[messages.TrainRequest | AttemptFailedError] = field(
         default_factory=lambda: asyncio.Queue(MAX_UNREAD_FRAME_COUNT)
     )
     outbound: asyncio.Queue[bytes] = field(default_factory=asyncio.Queue)
@@ -51,10 +54,15 @@ class TrainingStream:
     async def relay(self, context: TrainContext) -> None:
         """Carry the call's messages until the attempt's training ends."""
         self.is_attached = True
+        failure = AttemptFailedError(RefusalReason.DISCONNECTED, "the stream broke")
 
         async def read_requests() -> None:
-            while isinstance(request := await context.read(), messages.TrainRequest):
-                await self.inbound.put(request)
+            nonlocal failure
+            try:
+                while isinstance(request := await read_request(context), messages.TrainRequest):
+                    await self.inbound.put(request)
+            except OversizedMessageError as error:
+                failure = AttemptFailedError(RefusalReason.OVERSIZED, str(error))
 
         async def write_frames() -> None:
             while True:
@@ -63,24 +71,34 @@ class TrainingStream:
         try:
             await run_until_first_completes(read_requests(), write_frames(), self.closed.wait())
         finally:
-            if self.inbound.full():
+            # Dropping only some frames would turn a disconnection into a malformed sequence.
+            for _ in range(self.inbound.qsize() if self.inbound.full() else 0):
                 self.inbound.get_nowait()
-            self.inbound.put_nowait(None)
+            self.inbound.put_nowait(failure)
 
 
 class TurnTrainer:
-    """Trains the backbone with one bank, within the turn's deadlines."""
+    """Trains the backbone with one bank, within the turn's deadlines.
+
+    The retries of a turn share its timeouts, or a bank could hold the ring once for each deferral.
+    """
 
     def __init__(
-        self, term: Term, stream: TrainingStream, plan: TurnPlan, thread: ComputeThread
+        self, term: Term, slot: Slot, stream: TrainingStream, plan: TurnPlan, thread: ComputeThread
     ) -> None:
+        self._turn = slot.lap, slot.bank
         self._term, self._stream, self._plan, self._thread = term, stream, plan, thread
         self._waited_seconds = 0.0
         self.first_step_at = self.last_step_at = 0.0
 
     async def train(self, session: ServerSession) -> None:
         timeouts = self._term.timeouts
-        request = await self._receive("the first step", timeouts.first_step_timeout_seconds)
+        spent_seconds = self._term.get_waited_seconds(self._turn)
+        first_step_timeout, turn_timeout = (
+            max(seconds - spent_seconds, min(seconds, timeouts.step_timeout_seconds))
+            for seconds in (timeouts.first_step_timeout_seconds, timeouts.turn_timeout_seconds)
+        )
+        request = await self._receive("the first step", first_step_timeout)
         self.first_step_at, self._waited_seconds = monotonic(), 0.0
         while True:
             if request.WhichOneof("kind") != "frame":
@@ -97,7 +115,7 @@ class TurnTrainer:
                 return
             # The allowance grows with progress, so a trickling bank is cut off early.
             progress = session.completed_step_count / self._plan.step_count
-            allowance = timeouts.turn_timeout_seconds * progress - self._waited_seconds
+            allowance = turn_timeout * progress - self._waited_seconds
             timeout = timeouts.step_timeout_seconds + min(0.0, allowance)
             request = await self._receive("the next step", timeout)
 
@@ -116,8 +134,13 @@ class TurnTrainer:
 
     async def receive_completion(self) -> Completion:
         request = await self._receive("the completion", self._term.timeouts.step_timeout_seconds)
+        if len(data := request.completion) > MAX_STATEMENT_BYTES:
+            raise AttemptFailedError(
+                RefusalReason.OVERSIZED,
+                f"the completion has {len(data):,} bytes; the limit is {MAX_STATEMENT_BYTES:,}",
+            )
         try:
-            return Completion.model_validate_json(request.completion)
+            return Completion.model_validate_json(data)
         except ValidationError as error:
             raise AttemptFailedError(RefusalReason.MALFORMED, "invalid completion") from error
 
@@ -130,12 +153,11 @@ class TurnTrainer:
         except TimeoutError:
             detail = f"{subject} did not arrive within {timeout_seconds:.1f} s"
             raise AttemptFailedError(RefusalReason.TIMEOUT, detail) from None
-        self._waited_seconds += monotonic() - started_at
-        if request is None:
-            raise AttemptFailedError(
-                RefusalReason.DISCONNECTED,
-                f"the stream broke, or carried a message over {MAX_MESSAGE_BYTES} bytes",
-            )
+        finally:
+            self._waited_seconds += (seconds := monotonic() - started_at)
+            self._term.add_waited_seconds(self._turn, seconds)
+        if isinstance(request, AttemptFailedError):
+            raise request
         if request.HasField("decline"):
             has_no_data = request.decline.has_no_data
             reason = RefusalReason.NO_DATA if has_no_data else RefusalReason.DECLINED

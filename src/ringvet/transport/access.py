@@ -2,8 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Any, TypeAlias
@@ -18,6 +18,8 @@ from ringvet.storage.ledger import LedgerUnavailableError
 Context: TypeAlias = "grpc.aio.ServicerContext[Any, Any]"
 
 _ABORT_TIMEOUT_SECONDS = 0.1
+_REQUEST_PROCESSOR_SECONDS = 250e-6
+"""The work that counts as one request. At the default rate, a bank gets 5% of the event loop."""
 
 
 class PeerLimits(Document):
@@ -91,10 +93,20 @@ class AccessControl:
         task = asyncio.current_task()
         assert task is not None
         peer.calls[task] = context
+        # The task outlives the handler until the peer has read the reply, which stays in memory.
+        task.add_done_callback(lambda _: peer.calls.pop(task, None))
+        yield identity
+
+    @contextmanager
+    def count_processor_time(self, identity: Identity) -> Iterator[None]:
+        """Count an expensive block, which must not await, against the request rate of a bank."""
+        start_time = time.thread_time()
         try:
-            yield identity
+            yield
         finally:
-            peer.calls.pop(task, None)
+            if identity.role is Role.BANK:
+                seconds = time.thread_time() - start_time
+                self._peers[identity].token_count -= seconds / _REQUEST_PROCESSOR_SECONDS
 
     async def _refuse_unless_admitted(self, context: Context, identity: Identity) -> None:
         """Clients take a denial as final, so a replica that may be behind must not give one."""
