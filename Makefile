@@ -1,5 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# Most integration tests run a whole cluster, so a worker needs several cores.
+TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 
 .PHONY: install demo test lint proto lock
 
@@ -17,7 +19,8 @@ demo: install
 	$(BIN)/ringvet demo
 
 test: install
-	$(BIN)/pytest --numprocesses auto --dist loadgroup
+	scripts/install-chromium
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadgroup
 
 lint: install
 	$(BIN)/ruff check .
