@@ -1,17 +1,14 @@
 """Runs a matrix of attacks and policies in parallel, with one result file for each experiment."""
 
 import itertools
-import multiprocessing
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from concurrent.futures import as_completed
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-import torch
-
 from ringvet.bench.defence_exclusive import EXCLUSIVE_PATTERN, run_exclusive_pattern
+from ringvet.bench.workers import create_worker_pool
 from ringvet.errors import RingvetError
-from ringvet.logs import configure_logging
 from ringvet.protocol.document import Document, compute_digest
 from ringvet.simulation.attacks.catalog import NO_ATTACK, get_attack
 from ringvet.simulation.attacks.cluster_experiment import run_cluster_experiment
@@ -97,17 +94,11 @@ def run_jobs(jobs: Sequence[Job], directory: Path, worker_count: int) -> Iterato
     """
     directory.mkdir(parents=True, exist_ok=True)
     pending = [job for job in jobs if not (directory / job.file_name).exists()]
-    context = multiprocessing.get_context("spawn")
-    with ProcessPoolExecutor(worker_count, context, initialize_worker) as pool:
+    with create_worker_pool(worker_count) as pool:
         futures = [pool.submit(run_job, job, directory) for job in pending]
         yield from (item.result() for item in as_completed(futures) if not item.exception())
     for future in futures:
         future.result()
-
-
-def initialize_worker() -> None:
-    torch.set_num_threads(1)
-    configure_logging("bench")
 
 
 def run_job(job: Job, directory: Path) -> Path:

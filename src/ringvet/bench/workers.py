@@ -3,7 +3,14 @@
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
-from ringvet.bench.defence import initialize_worker
+import torch
+
+from ringvet.logs import configure_logging
+
+
+def initialize_worker() -> None:
+    torch.set_num_threads(1)
+    configure_logging("bench")
 
 
 def create_worker_pool(worker_count: int | None) -> ProcessPoolExecutor:
