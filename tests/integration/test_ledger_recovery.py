@@ -6,6 +6,8 @@ import signal
 from contextlib import suppress
 
 import pytest
+from aetcd.rpc.rpc_pb2 import StatusRequest
+from aetcd.rpc.rpc_pb2_grpc import MaintenanceStub
 
 from ringvet.consortium.config import ConfigError
 from ringvet.protocol.ledger import LedgerEntry
@@ -15,6 +17,7 @@ from ringvet.simulation.cluster import find_free_address
 from ringvet.storage import etcd_ledger
 from ringvet.storage.etcd_client import EtcdClient, Term
 from ringvet.storage.etcd_process import EtcdProcess
+from ringvet.storage.etcd_wal import read_log_position
 from ringvet.storage.ledger import CorruptEntryError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
@@ -209,6 +212,23 @@ async def test_entry_that_is_corrupt_in_every_member_comes_from_a_peers_log(tmp_
 
         await cluster.append("c")
         await cluster.check_entries(cluster.names)
+
+
+@run_in_event_loop
+async def test_log_position_on_disk_is_the_one_that_etcd_reports(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 7)
+        await cluster.check_entries(cluster.names)
+        await asyncio.sleep(0.5)
+        async with connect_etcd(cluster, "a") as channel:
+            status = await MaintenanceStub(channel).Status(StatusRequest())
+        await cluster.kill(cluster.names)
+
+        position = read_log_position(cluster.configs["a"].state_directory / "etcd")
+
+        assert position >= (status.raftTerm, status.raftIndex, 7)
+        assert position.raft_index - status.raftIndex <= position.term - status.raftTerm
+        assert position.ledger_length == 7
 
 
 @run_in_event_loop

@@ -41,12 +41,21 @@ class RingLog:
     def length(self) -> int:
         return self._state.length if self._state else 0
 
-    async def follow(self, ledger: Ledger) -> None:
+    async def follow(self, ledger: Ledger, stored_length: int) -> None:
+        """Apply every entry. The first stored_length come checksummed from this replica's disk.
+
+        Their signatures are not verified again, which would take most of a restart's time.
+        """
         async for data in ledger.watch(self.length):
-            entry = LedgerEntry.from_bytes(data)
-            if entry.index >= self.length:
-                self._apply(validate_entry(self._state, entry), entry)
-                await asyncio.sleep(0)
+            entry, state = LedgerEntry.from_bytes(data), self._state
+            if entry.index < self.length:
+                continue
+            if not (
+                state and entry.index < stored_length and entry.previous_hash == state.head_hash
+            ):
+                state = validate_entry(state, entry)
+            self._apply(state, entry)
+            await asyncio.sleep(0)
 
     async def catch_up(self, ledger: Ledger) -> None:
         """Return once the state includes every entry appended before this call."""

@@ -119,6 +119,8 @@ class EntryLog:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.length = 0
+        self.write_error: str | None = None
+        """Why the last append failed, until one succeeds."""
         self.corruption_found = asyncio.Event()
         """Once it is set, open the log again, which keeps the intact prefix."""
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="entry-log")
@@ -135,7 +137,12 @@ class EntryLog:
         def append_entries() -> None:
             if start != self.length:
                 raise EntryLogError(f"cannot append at index {start}: the length is {self.length}")
-            insert_entries(self._connection, start, entries)
+            try:
+                insert_entries(self._connection, start, entries)
+            except sqlite3.Error as error:
+                self.write_error = f"{self.path}: {error}"
+                raise
+            self.write_error = None
             self.length += len(entries)
             loop.call_soon_threadsafe(self._changes.notify)
 

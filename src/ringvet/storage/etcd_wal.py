@@ -1,8 +1,8 @@
 """Reading the end of an etcd member's Raft log from its files, without starting the member.
 
 A segment is a sequence of frames: a little-endian 64-bit word, whose low 56 bits are the length of
-a protobuf record and whose top byte gives its padding, then the record. The layout is that of
-etcd's wal/decoder.go, walpb/record.proto and raftpb/raft.proto.
+a protobuf record and whose top byte gives its padding, then the record. A test compares the result
+with the position that the installed etcd reports.
 """
 
 import re

@@ -30,6 +30,8 @@ class ReplicaLedger(ABC):
         self, identity: Identity, layout: StateLayout, log: EntryLog, witnesses: Witnesses
     ) -> None:
         self._identity, self._layout, self._log, self._witnesses = identity, layout, log, witnesses
+        self.initial_length = log.length
+        """The number of entries that this replica's disk held when it started."""
         self._epoch = layout.load_epoch()
         self._wait_reason: str | None = "this replica to start"
         self._changes = ChangeNotifier()
@@ -41,14 +43,15 @@ class ReplicaLedger(ABC):
 
     def get_wait_reason(self) -> str | None:
         """Return what is awaited and from whom, or None if this replica is up to date."""
-        return self._wait_reason
+        error = self._log.write_error
+        return self._wait_reason or (error and f"an operator: {error}")
 
     def record_witness(self, bank: str, entry: LedgerEntry | None) -> asyncio.Event:
         """Record the newest entry that an authenticated bank has seen.
 
         The returned event is set when the bank must report again.
         """
-        self._witnesses.record(bank, entry, self._list_replica_keys())
+        self._witnesses.record(bank, entry, self._get_replica_keys())
         return self._witnesses.reports_expired
 
     async def get_length(self) -> int:
@@ -89,8 +92,8 @@ class ReplicaLedger(ABC):
     @abstractmethod
     def _end_term(self, reason: str) -> None: ...
 
-    def _list_replica_keys(self) -> list[str]:
-        return [self._identity.public_key]
+    def _get_replica_keys(self) -> dict[str, str]:
+        return {self._identity.name: self._identity.public_key}
 
     def _get_witnessed_length(self) -> int:
         newest = self._witnesses.get_newest(self.epoch)

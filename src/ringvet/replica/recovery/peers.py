@@ -43,6 +43,8 @@ class _Peer:
     status: PeerStatus | None = None
     request_time: float = 0.0
     """The status was produced after this monotonic time."""
+    attempt_time: float = 0.0
+    """When the last call that has ended, with or without an answer, began."""
     inbound_status: PeerStatus | None = None
     """The status in the peer's last request, which is of unknown age."""
     failure_count: int = 0
@@ -75,6 +77,10 @@ class Peers:
         """Return the statuses of the reachable peers that were produced after the time since."""
         peers = [self._peers[name] for name in self.list_reachable_names()]
         return [peer.status for peer in peers if peer.status and peer.request_time >= since]
+
+    def is_poll_pending(self, since: float) -> bool:
+        """Return whether some peer has neither answered nor failed a call made after since."""
+        return any(peer.attempt_time < since for peer in self._peers.values())
 
     def get_required_length(self, epoch: int) -> int:
         """Return the most committed entries that a reachable peer or its banks have seen."""
@@ -143,4 +149,5 @@ class Peers:
                 peer.request_time, peer.failure_count = request_time, 0
             except grpc.aio.AioRpcError:
                 peer.failure_count += 1
+            peer.attempt_time = request_time
             await asyncio.sleep(max(0, request_time + POLL_INTERVAL_SECONDS - time.monotonic()))

@@ -89,8 +89,9 @@ class ReplicatedLedger(ReplicaLedger):
         running = [peer.name for peer in self._list_peer_statuses() if peer.is_member_running]
         return [name for name in self._replica_names if name not in (self._identity.name, *running)]
 
-    def _list_replica_keys(self) -> list[str]:
-        return [self._identity.public_key, *(s.public_key for s in self.peers.list_statuses())]
+    def _get_replica_keys(self) -> dict[str, str]:
+        peer_keys = {peer.name: peer.public_key for peer in self.peers.list_statuses()}
+        return peer_keys | super()._get_replica_keys()
 
     def _end_term(self, reason: str) -> None:
         self._backend.end_term(reason)
@@ -129,6 +130,11 @@ class ReplicatedLedger(ReplicaLedger):
                 await self._member.remove_data("previous-epoch")
                 await self._enter_epoch(epoch)
             peers = self._list_peer_statuses(since=start_time)
+            if not any(peer.has_quorum for peer in peers) and self.peers.is_poll_pending(
+                start_time
+            ):
+                await asyncio.sleep(START_CHECK_INTERVAL_SECONDS)
+                continue
             decision = decide_start(
                 self._get_status(),
                 peers,

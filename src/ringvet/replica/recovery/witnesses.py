@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from ringvet.protocol.identity import Role, parse_certificate
@@ -55,15 +55,18 @@ class Witnesses:
         self.reports_expired = asyncio.Event()
         self._start_time, self._majority_time = time.monotonic(), None
 
-    def record(self, bank: str, entry: LedgerEntry | None, peer_keys: Iterable[str]) -> None:
+    def record(self, bank: str, entry: LedgerEntry | None, peer_keys: Mapping[str, str]) -> None:
         """peer_keys are the replicas' current keys, which an old disk may not know."""
         state = self._get_state()
         if entry is None or entry.run_id != self._run_id:
             self._reporters.add(bank)
             return
         identities = [item.identity for item in state.members.values()] if state else self._founders
-        keys = {item.public_key for item in identities if item.role is Role.REPLICA}
-        if any(map(entry.is_signed_by, keys.union(peer_keys))):
+        known_keys = {
+            item.name: item.public_key for item in identities if item.role is Role.REPLICA
+        }
+        keys = {known_keys.get(entry.signer), peer_keys.get(entry.signer)}
+        if any(map(entry.is_signed_by, filter(None, keys))):
             sighting = Sighting(entry.epoch, entry.index, entry.compute_hash(), bank)
             self._unconfirmed[bank] = max(sighting, self._unconfirmed.get(bank, sighting))
         elif entry.index >= (state.length if state else 0):
