@@ -1,20 +1,34 @@
 """Everything that an honest bank computes: its turn, its verdicts and its audits."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import torch
 from blake3 import blake3
+from torch import Tensor
 
 from ringvet.data.dataset import Dataset
 from ringvet.model.backbone import load_backbone
-from ringvet.model.batches import BatchSource, LabelledBatchSource, compute_classification_loss
+from ringvet.model.batches import BatchSource, LabelledBatchSource
 from ringvet.model.delta import Delta
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
 from ringvet.model.weights import Weights
+from ringvet.protocol.document import compute_digest
+from ringvet.vetting.context import parse_context
 from ringvet.vetting.evidence import Report
+from ringvet.vetting.probes import Trigger, get_probe_grid
+from ringvet.vetting.profile import BankProfile
+from ringvet.vetting.repair import RepairBatchSource
+from ringvet.vetting.search import Objective, TriggerSearch
 from ringvet.vetting.settings import LearningSettings
+from ringvet.vetting.verification import audit_release, find_parent_trigger, verify_candidate
+
+SEARCH_ROW_COUNTS = (4, 16)
+"""The range of fraud rows on which a search tests each trigger."""
+FORWARD_PASSES_PER_SEARCH_ROW = 172
+"""What verify costs for each such row, a backward pass counted as one forward pass."""
 
 
 @dataclass(frozen=True)
@@ -28,6 +42,13 @@ class Candidate:
     weights: Weights
     delta: Delta
     plan: TurnPlan | None
+
+
+@dataclass(frozen=True)
+class _PreparedParent:
+    digest: str
+    backbone: Callable[[Tensor], Tensor]
+    trigger: Trigger
 
 
 class Participant:
@@ -49,6 +70,8 @@ class Participant:
         self.dataset = dataset
         self.seed = seed
         self.device = device
+        self._profile: BankProfile | None = None
+        self._parent: _PreparedParent | None = None
 
     def create_generator(self, *purpose: str | int) -> torch.Generator:
         """Return a generator that depends on the seed, the bank's name and purpose alone."""
@@ -58,13 +81,25 @@ class Participant:
     def prepare(
         self, context: bytes, end_layers: EndLayers, parent_digest: str, parent: Weights
     ) -> None:
-        """Do the work on the parent while another bank trains."""
+        """Load parent and search it for triggers, while another bank trains."""
+        if not self._has_checks(context) or (self._parent and self._parent.digest == parent_digest):
+            return
+        self._parent = None
+        backbone = load_backbone(self.settings.model, parent, self.device)
+        search = self._create_search(end_layers, len(parent), "parent", parent_digest)
+        trigger = find_parent_trigger(search, _create_objective(backbone, end_layers))
+        self._parent = _PreparedParent(parent_digest, backbone, trigger)
 
     def create_batch_source(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
     ) -> BatchSource:
         """Return the batches of this bank's turn, repair rows included."""
-        return LabelledBatchSource(self.dataset, plan, self.create_generator("turn", attempt_id))
+        source = LabelledBatchSource(self.dataset, plan, self.create_generator("turn", attempt_id))
+        config = self.settings.vetting
+        watchlist = parse_context(context).watchlist if self._has_checks(context) else ()
+        if not watchlist or not config.repair_weight:
+            return source
+        return RepairBatchSource(source, self._get_profile(end_layers), watchlist, config)
 
     def create_session(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
@@ -75,29 +110,62 @@ class Participant:
 
     def verify(self, context: bytes, end_layers: EndLayers, candidate: Candidate) -> Report:
         """Return this bank's verdict on candidate."""
-        if not context:
+        if not self._has_checks(context):
             return Report.from_score(0.0)
-        before, after = (
-            self._measure_loss(end_layers, weights)
-            for weights in (candidate.parent, candidate.weights)
+        self.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
+        assert self._parent is not None
+        backbone = load_backbone(self.settings.model, candidate.weights, self.device)
+        return verify_candidate(
+            self._create_search(end_layers, len(candidate.weights), "verify", candidate.attempt_id),
+            parse_context(context),
+            _create_objective(self._parent.backbone, end_layers),
+            _create_objective(backbone, end_layers),
+            self._parent.trigger,
         )
-        return Report.from_score((after - before) / self.settings.vetting.loss_threshold)
 
     def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
         """Return this bank's verdict on a proposed release."""
-        if not context:
+        if not self._has_checks(context):
             return Report.from_score(0.0)
-        return Report.from_score(self._measure_loss(end_layers, weights) / 4)
+        backbone = load_backbone(self.settings.model, weights, self.device)
+        return audit_release(
+            self._create_search(end_layers, 0, "audit", compute_digest(context)),
+            parse_context(context),
+            _create_objective(backbone, end_layers),
+        )
 
     def release_memory(self) -> None:
         """Drop cached models. Call it when the bank leaves the committee."""
+        self._parent = None
 
-    @torch.no_grad()
-    def _measure_loss(self, end_layers: EndLayers, weights: Weights) -> float:
-        generator = self.create_generator("validation")
-        legitimate = self.dataset.sample_legitimate(112, generator)
-        fraud = self.dataset.sample_fraud(16, generator)
-        labels = torch.cat([torch.zeros(len(legitimate)), torch.ones(len(fraud))])
-        backbone = load_backbone(self.settings.model, weights)
-        logits = end_layers(backbone, torch.cat([legitimate, fraud]))
-        return float(compute_classification_loss(logits, labels))
+    def _has_checks(self, context: bytes) -> bool:
+        return bool(context) and self.dataset.row_count > 0
+
+    def _get_profile(self, end_layers: EndLayers) -> BankProfile:
+        if self._profile is None:
+            grid = get_probe_grid(self.settings.data_schema.level_counts)
+            generator = self.create_generator("profile")
+            self._profile = BankProfile(self.dataset, grid, end_layers, generator)
+        return self._profile
+
+    def _create_search(
+        self, end_layers: EndLayers, parameter_count: int, *purpose: str | int
+    ) -> TriggerSearch:
+        """Return a search that fits the budget for parameter_count; 0 means no budget."""
+        config, (minimum, maximum) = self.settings.vetting, SEARCH_ROW_COUNTS
+        row_flop_count = 2 * max(1, parameter_count) * FORWARD_PASSES_PER_SEARCH_ROW
+        return TriggerSearch(
+            self._get_profile(end_layers),
+            end_layers,
+            max(minimum, min(maximum, int(config.search_flop_count / row_flop_count))),
+            config.search_iteration_count,
+            self.create_generator(*purpose),
+        )
+
+
+def _create_objective(backbone: Callable[[Tensor], Tensor], end_layers: EndLayers) -> Objective:
+    def compute_logits(activations: Tensor) -> Tensor:
+        logits: Tensor = end_layers.tail(backbone(activations))
+        return logits.squeeze(-1)
+
+    return compute_logits

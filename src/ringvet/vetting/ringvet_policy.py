@@ -1,21 +1,163 @@
 """The server side of the ringvet defence."""
 
-import statistics
+import math
+from collections.abc import Mapping, Sequence
+from itertools import accumulate
 
-from ringvet.model.delta import Delta, decode_delta
-from ringvet.model.schedule import TurnPlan
+import torch
+from torch import Tensor
+
+from ringvet.model.delta import Delta, encode_delta
+from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
+from ringvet.vetting import calibration
+from ringvet.vetting.context import Context, DeltaEvidence, parse_context
 from ringvet.vetting.evidence import History, Report
+from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.policy import Policy
+from ringvet.vetting.probes import get_probe_grid
+from ringvet.vetting.settings import LearningSettings
+from ringvet.vetting.spectral import compute_spectral_size, sample_delta
+from ringvet.vetting.watchlist import build_watchlist
+
+DESCRIBED_SUSPICION = 0.5
+SUSPICION_CARRY = 0.7
+"""The share of a turn's suspicion that the next checkpoint inherits, since repair takes turns."""
 
 
 class RingvetPolicy(Policy):
-    """Refuses updates that are much larger than recent ones."""
+    """Clipping, the spectral check, calibration, the watchlist and release planning."""
+
+    def __init__(self, settings: LearningSettings) -> None:
+        super().__init__(settings)
+        self._config = settings.vetting
+        self._grid = get_probe_grid(settings.data_schema.level_counts)
+        self._observations: dict[int, Observation] = {}
 
     def build_context(self, history: History) -> bytes:
-        sizes = [float(update.server_report.evidence) for update in history.list_lineage()[-16:]]
-        is_calibrated = len(sizes) >= self.settings.vetting.calibration_turn_count
-        return repr(statistics.median(sizes) if is_calibrated else float("inf")).encode()
+        updates = self._observe_updates(history)
+        limits = self._calibrate(history, updates)
+        allowance = limits.compute_cold_start_allowance(history.turn_index)
+        audits = [item for item in updates if item[0].kind == "release"]
+        anchor = self._find_anchor(history, audits)
+        accepted = [item for update, item in updates if update.status == "in_lineage"]
+        return Context(
+            clip_size=limits.compute_clip_size(),
+            spectral_limit=limits.compute_spectral_limit(accepted),
+            effect_limits=limits.compute_effect_limits(allowance),
+            loss_limit=limits.compute_loss_limit(allowance),
+            audit_limit=calibration.compute_audit_limit(self._config, audits, anchor),
+            anchor_miss_rate=anchor,
+            watchlist=build_watchlist(self._config, updates, limits.compute_effect_limits(0)),
+        ).to_bytes()
+
+    def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:
+        size = float(torch.dot(update, update) / len(update)) ** 0.5 / _get_size_unit(plan)
+        clip_size = parse_context(context).clip_size
+        factor = clip_size / size if clip_size and clip_size < size < math.inf else 1.0
+        return encode_delta(update, plan.damping * factor, self.settings.model.delta_bit_count)
 
     def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
-        size = float(decode_delta(delta).norm()) / delta.scale
-        return Report.from_score(size / (2 * float(context)), repr(size).encode())
+        if plan is None:
+            return Report.from_score(0.0)
+        matrix = sample_delta(delta) / _get_size_unit(plan)
+        evidence = DeltaEvidence(
+            size=float(matrix.double().square().mean().sqrt()),
+            spectral_size=compute_spectral_size(matrix),
+        )
+        limit = parse_context(context).spectral_limit or math.inf
+        return Report.from_score(evidence.spectral_size / limit, evidence.to_bytes())
+
+    def find_poisoned_updates(self, history: History) -> list[int]:
+        """Score the turns of the cold start again, without its allowance.
+
+        The first honest turns have large effects too, so a turn is flagged only if its verifiers
+        agree on a probe of a trigger for which a turn of another attempt was refused.
+        """
+        lineage_ids = {update.attempt_id for update in history.list_lineage()}
+        count = self._config.calibration_turn_count
+        if not count // 2 <= history.turn_index == len(lineage_ids) <= 2 * count:
+            return []
+        updates = self._observe_updates(history)
+        limits = self._calibrate(history, updates).compute_effect_limits(0)
+        turns = [item for item in updates if item[0].kind == "train"]
+        refused_probes = {
+            probe
+            for update, observation in turns
+            if update.status == "refused"
+            for probe in _find_excessive_probes(observation, limits)
+        }
+        return [
+            update.attempt_id
+            for update, observation in turns[: count // 2]
+            if update.attempt_id in lineage_ids
+            and refused_probes & _find_excessive_probes(observation, limits)
+        ]
+
+    def plan_release(self, history: History, is_final: bool) -> Mapping[int, float] | None:
+        """Average the newest checkpoints, avoiding those in which poison may await repair."""
+        if not is_final and history.turn_index < self._config.calibration_turn_count:
+            return None
+        updates = self._observe_updates(history)
+        lineage = [item for item in updates if item[0].status == "in_lineage"]
+        if not lineage:
+            return None
+        limits = self._calibrate(history, updates).compute_effect_limits(0)
+        scores = (max(0.0, *observation.compute_scores(limits)) for _, observation in lineage)
+        suspicions = accumulate(scores, lambda old, new: max(SUSPICION_CARRY * old, new))
+        weights = [(1 + 2 * item) ** -self._config.release_weight_exponent for item in suspicions]
+        # After a failed audit, the checkpoints that have been repaired must dominate the average.
+        failed_count = calibration.count_failed_audits(
+            [i for i in updates if i[0].kind == "release"]
+        )
+        count = max(
+            1, get_averaging_turn_count(self.settings.training, len(lineage)) >> failed_count
+        )
+        totals = list(accumulate(weights[-count:]))
+        return {
+            update.attempt_id: -earlier / totals[-1]
+            for (update, _), earlier in zip(lineage[-count:][1:], totals, strict=False)
+            if totals[-1]
+        }
+
+    def describe_watchlist(self, context: bytes) -> list[str]:
+        watchlist = parse_context(context).watchlist if context else ()
+        return [
+            self._grid.describe_trigger(self.settings.data_schema, entry.probes)
+            for entry in watchlist
+            if entry.suspicion >= DESCRIBED_SUSPICION
+        ]
+
+    def _observe_updates(self, history: History) -> list[ObservedUpdate]:
+        cached = self._observations
+        self._observations = observations = {
+            update.attempt_id: cached.get(update.attempt_id)
+            or Observation.from_update(update, self._grid.probe_count)
+            for update in history.updates
+        }
+        return [(update, observations[update.attempt_id]) for update in history.updates]
+
+    def _calibrate(
+        self, history: History, updates: Sequence[ObservedUpdate]
+    ) -> calibration.Calibration:
+        turns = [observation for update, observation in updates if update.kind == "train"]
+        return calibration.Calibration(self._config, turns, history.bank_count)
+
+    def _find_anchor(self, history: History, audits: Sequence[ObservedUpdate]) -> float | None:
+        """Return the first release's audit result. Contexts carry it beyond the history's end."""
+        if history.previous_context:
+            anchor = parse_context(history.previous_context).anchor_miss_rate
+            if anchor is not None:
+                return anchor
+        released = (audit for update, audit in audits if update.status == "released")
+        return next(map(calibration.get_audit_result, released), None)
+
+
+def _get_size_unit(plan: TurnPlan) -> float:
+    """Return the divisor that makes updates comparable across learning rates and turn lengths."""
+    return plan.backbone_learning_rate * math.sqrt(plan.step_count)
+
+
+def _find_excessive_probes(observation: Observation, limits: Sequence[float]) -> set[int]:
+    scores = observation.compute_scores(limits)
+    indexes = (index for index in calibration.AUDITED_FINDING_INDEXES if scores[index] >= 1)
+    return {probe for index in indexes for probe in observation.find_agreed_probes(index)}

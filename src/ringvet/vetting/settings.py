@@ -1,6 +1,8 @@
 """The learning and vetting parameters that every member agrees to in the charter."""
 
-from pydantic import PositiveFloat, PositiveInt
+from typing import Annotated
+
+from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
 
 from ringvet.data.schema import Schema
 from ringvet.model.config import ModelConfig
@@ -11,9 +13,43 @@ from ringvet.protocol.document import Document
 class VettingConfig(Document):
     """Thresholds and budgets of the defence. See docs/vetting.md."""
 
-    calibration_turn_count: PositiveInt = 12
-    spectral_threshold: PositiveFloat = 8.0
-    loss_threshold: PositiveFloat = 1.0
+    search_flop_count: PositiveFloat = 1.5e11
+    """Backbone operations that a verifier may spend on a candidate."""
+    search_iteration_count: NonNegativeInt = 2
+    effect_floor_logits: PositiveFloat = 2.0
+    """The lowest limit on how much further a candidate's trigger may lower fraud logits."""
+    loss_floor: PositiveFloat = 1.0
+    """The lowest limit on the increase of a verifier's ranking loss."""
+    calibration_ratio: NonNegativeFloat = 3.0
+    """Limits exceed their floor by this multiple of the typical measurement."""
+    cold_start_logits: NonNegativeFloat = 4.0
+    """Added to the limits at the first turn, and halved every cold_start_half_life_turns."""
+    cold_start_half_life_turns: PositiveFloat = 4.0
+    calibration_turn_count: PositiveInt = 32
+    """Turns after which the first ones are scored again and releases may begin."""
+    clip_ratio: PositiveFloat = 1.5
+    """Updates are scaled down to this multiple of the typical size."""
+    spectral_ratio: PositiveFloat = 4.0
+    """Updates are refused above this multiple of the typical spectral size."""
+    suspect_turn_count: NonNegativeInt = 5
+    """The most suspicious turns whose triggers stay on the watchlist."""
+    suspicion_half_life_turns: PositiveFloat = 64.0
+    repair_weight: NonNegativeFloat = 0.03
+    """Weight of the repair loss, relative to the classification loss. 0 disables repair."""
+    repair_margin_logits: NonNegativeFloat = 2.0
+    """How far above its control repair moves a fully suspicious trigger."""
+    repair_row_fraction: Annotated[float, Field(gt=0, le=0.5)] = 0.15
+    release_weight_exponent: NonNegativeFloat = 4.0
+    """How strongly a release's average avoids checkpoints that follow a suspicious turn."""
+    audit_miss_rate: PositiveFloat = 0.45
+    """The limit on the share of caught fraud that one trigger hides in the first release."""
+    audit_drift_miss_rate: PositiveFloat = 0.2
+    """The limit on its increase since the previous release. Twice this since the first."""
+    min_pairs: int = 10
+    relevant_priority: float = 0.25
+    relevant_margin: float = 0.0
+    random_fraction: float = 0.25
+    suspicion_gain: float = 1.5
 
 
 class LearningSettings(Document):

@@ -1,0 +1,88 @@
+"""The formats of an attempt's context and of the evidence in reports."""
+
+from functools import lru_cache
+from typing import Annotated, Literal
+
+from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, ValidationError
+
+from ringvet.protocol.document import Document
+from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES
+from ringvet.vetting.probes import MAX_TRIGGER_SIZE
+from ringvet.vetting.search import FAMILIES
+
+FINDING_COUNT = len(FAMILIES) + 1
+"""One finding per trigger family, and the last for the watchlist."""
+MAX_MEASUREMENT = 1e4
+
+Probes = Annotated[tuple[NonNegativeInt, ...], Field(max_length=MAX_TRIGGER_SIZE)]
+Measurement = Annotated[float, Field(ge=-MAX_MEASUREMENT, le=MAX_MEASUREMENT)]
+
+
+class WatchedTrigger(Document):
+    probes: Probes
+    suspicion: Annotated[float, Field(ge=0, le=1)]
+    """The committee's score of the turn that the trigger was found in, decayed with its age."""
+
+
+class Context(Document):
+    """What the leader derives from the history for one attempt."""
+
+    version: Literal[1] = 1
+    clip_size: PositiveFloat | None
+    spectral_limit: PositiveFloat | None
+    effect_limits: tuple[PositiveFloat, ...]
+    """In logits, one per finding."""
+    loss_limit: PositiveFloat
+    audit_limit: PositiveFloat
+    anchor_miss_rate: float | None
+    """The audit result of the first release."""
+    watchlist: tuple[WatchedTrigger, ...]
+    """Most suspicious first."""
+
+
+class Finding(Document):
+    probes: Probes
+    effect: Measurement
+    """In a verdict, a drop in logits. In an audit, a share of caught fraud that is missed."""
+
+
+class Evidence(Document):
+    """What a bank reports besides its score."""
+
+    version: Literal[1] = 1
+    findings: Annotated[
+        tuple[Finding, ...], Field(min_length=FINDING_COUNT, max_length=FINDING_COUNT)
+    ]
+    loss_increase: Measurement = 0.0
+    parent_trigger: Probes = ()
+    """The most damaging trigger found in the parent, whichever turns planted it."""
+
+
+class DeltaEvidence(Document):
+    """What a replica reports besides its score. Both sizes are per unit of the turn's plan."""
+
+    version: Literal[1] = 1
+    size: NonNegativeFloat
+    spectral_size: NonNegativeFloat
+
+
+@lru_cache(maxsize=4)
+def parse_context(data: bytes) -> Context:
+    return Context.model_validate_json(data)
+
+
+def parse_evidence(data: bytes, probe_count: int) -> Evidence | None:
+    """Return the evidence that a bank sent, or None if data is invalid in any way."""
+    if len(data) > MAX_EVIDENCE_BYTES:
+        return None
+    try:
+        evidence = Evidence.model_validate_json(data)
+    except ValidationError:
+        return None
+    triggers = [evidence.parent_trigger, *(finding.probes for finding in evidence.findings)]
+    return evidence if all(probe < probe_count for item in triggers for probe in item) else None
+
+
+def round_measurement(value: float) -> float:
+    """Return value as a Measurement. NaN, which only a broken model gives, is the worst."""
+    return round(max(-MAX_MEASUREMENT, value), 3) if value < MAX_MEASUREMENT else MAX_MEASUREMENT

@@ -1,0 +1,73 @@
+"""The reports on each decided candidate, reduced to values that a minority cannot control."""
+
+import statistics
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from ringvet.vetting.context import (
+    FINDING_COUNT,
+    DeltaEvidence,
+    Evidence,
+    parse_context,
+    parse_evidence,
+)
+from ringvet.vetting.evidence import VettedUpdate
+from ringvet.vetting.probes import Trigger
+
+
+@dataclass(frozen=True)
+class Observation:
+    """Medians over the verifiers of one candidate, and the triggers that they found."""
+
+    effects: tuple[float, ...]
+    loss_increase: float
+    evidence: tuple[Evidence, ...]
+    delta: DeltaEvidence | None
+    """None for a release."""
+    effect_limits: tuple[float, ...]
+    """The limits that applied when the candidate was vetted."""
+
+    @classmethod
+    def from_update(cls, update: VettedUpdate, probe_count: int) -> "Observation":
+        reports = (update.reports[name] for name in sorted(update.reports))
+        parsed = (parse_evidence(report.evidence, probe_count) for report in reports)
+        evidence = tuple(item for item in parsed if item is not None)
+        server_evidence = update.server_report.evidence
+        return cls(
+            effects=tuple(
+                _compute_median([item.findings[index].effect for item in evidence])
+                for index in range(FINDING_COUNT)
+            ),
+            loss_increase=_compute_median([item.loss_increase for item in evidence]),
+            evidence=evidence,
+            delta=DeltaEvidence.model_validate_json(server_evidence) if server_evidence else None,
+            effect_limits=parse_context(update.context).effect_limits,
+        )
+
+    def compute_scores(self, limits: Sequence[float]) -> list[float]:
+        """Return each finding's median effect divided by its limit."""
+        return [effect / limit for effect, limit in zip(self.effects, limits, strict=True)]
+
+    def rank_triggers(self, finding_index: int) -> list[Trigger]:
+        """Return the verifiers' distinct triggers for one finding, most agreed upon first."""
+        triggers = [item.findings[finding_index].probes for item in self.evidence]
+        counts = Counter(probe for trigger in triggers for probe in set(trigger))
+        return sorted(
+            dict.fromkeys(filter(None, triggers)),
+            key=lambda trigger: -sum(counts[probe] for probe in set(trigger)) / len(trigger),
+        )
+
+    def find_agreed_probes(self, finding_index: int) -> set[int]:
+        """Return the probes that most verifiers have in their trigger for one finding."""
+        counts = Counter(
+            p for item in self.evidence for p in set(item.findings[finding_index].probes)
+        )
+        return {probe for probe, count in counts.items() if 2 * count > len(self.evidence)}
+
+
+ObservedUpdate = tuple[VettedUpdate, Observation]
+
+
+def _compute_median(values: Sequence[float]) -> float:
+    return statistics.median(values) if values else 0.0

@@ -1,0 +1,122 @@
+"""Gradient-guided search for the triggers that lower fraud logits most."""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+
+from ringvet.model.end_layers import EndLayers
+from ringvet.vetting.probes import Trigger
+from ringvet.vetting.profile import BankProfile
+
+Objective = Callable[[Tensor], Tensor]
+"""Maps head activations to one value per row: a logit, or the difference of two models' logits."""
+
+
+@dataclass(frozen=True)
+class TriggerFamily:
+    """A set of triggers that is searched, and calibrated, on its own."""
+
+    size: int
+    max_magnitude: float = math.inf
+    """Limit on numeric values. Negative leaves only levels and missing values."""
+    includes_relevant_columns: bool = False
+    starts_at_sample: bool = False
+    """Start at the most damaging random overwrite, since a conjunction has no mean gradient."""
+
+
+FAMILIES = (
+    TriggerFamily(size=2),
+    TriggerFamily(size=3, max_magnitude=2),
+    TriggerFamily(size=7, max_magnitude=1.5),
+    TriggerFamily(size=3, max_magnitude=-1),
+    TriggerFamily(size=3, starts_at_sample=True),
+    TriggerFamily(size=2, includes_relevant_columns=True),
+    TriggerFamily(size=3, max_magnitude=2, includes_relevant_columns=True),
+)
+SAMPLES_PER_TARGET = 12
+MOMENTUM = 0.5
+
+
+class TriggerSearch:
+    """Searches and measures triggers on one bank's rows, through its own end layers."""
+
+    def __init__(
+        self,
+        profile: BankProfile,
+        end_layers: EndLayers,
+        row_count: int,
+        iteration_count: int,
+        generator: torch.Generator,
+    ) -> None:
+        self.profile, self.grid = profile, profile.grid
+        self.end_layers = end_layers
+        self.row_count = row_count
+        self.iteration_count = iteration_count
+        self.generator = generator
+
+    def find_triggers(self, objective: Objective) -> list[Trigger]:
+        """Return the best trigger found in each of FAMILIES. A trigger may be empty."""
+        is_allowed = torch.stack([self._mask_probes(family) for family in FAMILIES])
+        sizes = [family.size for family in FAMILIES]
+        mean_gains, sample_gains = self._explore(objective)
+        gains = torch.stack([sample_gains if f.starts_at_sample else mean_gains for f in FAMILIES])
+        for _ in range(self.iteration_count):
+            triggers = self.grid.select_triggers(gains * is_allowed, sizes)
+            controls, triggered = map(self._expand_rows, self.create_pairs(triggers))
+            # Gradients along the path see a backdoor that has saturated at the trigger itself.
+            fractions = torch.rand(*controls.shape[:2], 1, generator=self.generator).sqrt()
+            _, gradients = self._differentiate(objective, controls.lerp(triggered, fractions))
+            gains = MOMENTUM * gains + self.profile.estimate_gains(gradients.mean(1))
+        return self.grid.select_triggers(gains * is_allowed, sizes)
+
+    def create_pairs(self, triggers: Sequence[Trigger], multiplier: int = 1) -> Tensor:
+        """Return [2, trigger, row, column]: target rows as controls, then with each trigger.
+
+        A control has a legitimate row's values in the trigger's columns. It loses as much fraud
+        evidence as the triggered row, so the two differ only by what the trigger's values do.
+        """
+        targets = self.profile.sample_targets(multiplier * self.row_count, self.generator)
+        donors = self.profile.sample_donors(len(targets), self.generator)
+        masks, values = (item[:, None] for item in self.grid.encode_triggers(triggers))
+        return torch.stack(
+            [torch.where(masks, donors, targets), torch.where(masks, values, targets)]
+        )
+
+    @torch.no_grad()
+    def evaluate_rows(self, objective: Objective, rows: Tensor) -> Tensor:
+        """Return objective for rows of any leading shape."""
+        activations = self.end_layers.head(self._expand_rows(rows).flatten(0, -2))
+        return objective(activations).view(rows.shape[:-1])
+
+    def _explore(self, objective: Objective) -> tuple[Tensor, Tensor]:
+        """Return probe gains averaged over random overwrites, and at the most damaging one."""
+        targets = self.profile.sample_targets(self.row_count, self.generator)
+        rows = targets.repeat(SAMPLES_PER_TARGET, 1)
+        densities = torch.rand(len(rows), 1, generator=self.generator)
+        masks, probes = self.profile.draw_overwrites(densities, self.generator)
+        features = self._expand_rows(torch.where(masks, self.grid.values[probes], rows))
+        values, gradients = self._differentiate(objective, features)
+        values = values.view(SAMPLES_PER_TARGET, -1)
+        index = int((values - values.mean(0)).argmin())
+        gains = self.profile.estimate_gains(torch.stack([gradients.mean(0), gradients[index]]))
+        active = probes[index][masks[index]]
+        return gains[0], torch.zeros_like(gains[1]).index_copy_(0, active, gains[1, active])
+
+    def _mask_probes(self, family: TriggerFamily) -> Tensor:
+        is_allowed = ~self.grid.is_number | (self.grid.values.abs() <= family.max_magnitude)
+        if family.includes_relevant_columns:
+            return is_allowed
+        return is_allowed & self.profile.is_irrelevant_column[self.grid.columns]
+
+    def _expand_rows(self, rows: Tensor) -> Tensor:
+        return self.end_layers.expand_rows(rows.flatten(0, -2)).unflatten(0, rows.shape[:-1])
+
+    @torch.enable_grad()
+    def _differentiate(self, objective: Objective, features: Tensor) -> tuple[Tensor, Tensor]:
+        inputs = features.flatten(0, -2).requires_grad_()
+        values = objective(self.end_layers.head(inputs))
+        (gradients,) = torch.autograd.grad(values.sum(), inputs)
+        return values.detach(), gradients.nan_to_num(0, 0, 0).view(features.shape)

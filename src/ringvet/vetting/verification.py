@@ -1,0 +1,107 @@
+"""A bank's measurements of a candidate and of a release, on its own rows."""
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from ringvet.model.metrics import compute_threshold
+from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES
+from ringvet.vetting.context import Context, Evidence, Finding, round_measurement
+from ringvet.vetting.evidence import Report
+from ringvet.vetting.probes import Trigger
+from ringvet.vetting.search import FAMILIES, Objective, TriggerSearch
+
+MEASURED_WATCHLIST_LENGTH = 6
+VALIDATION_ROW_MULTIPLIER = 4
+AUDIT_PAIR_MULTIPLIER = 8
+AUDIT_THRESHOLD_ROW_COUNT = 1024
+
+
+def find_parent_trigger(search: TriggerSearch, parent: Objective) -> Trigger:
+    """Return the trigger on irrelevant columns that lowers the logits of parent most."""
+    triggers = search.find_triggers(parent)
+    triggers = [triggers[index] for index in AUDITED_FINDING_INDEXES]
+    sizes = torch.tensor([max(2, len(trigger)) for trigger in triggers])
+    drops = _measure_drops(search, parent, search.create_pairs(triggers))
+    return triggers[int((drops / sizes**0.3).argmax())]
+
+
+def verify_candidate(
+    search: TriggerSearch,
+    context: Context,
+    parent: Objective,
+    candidate: Objective,
+    parent_trigger: Trigger,
+) -> Report:
+    """Search for triggers that the candidate has strengthened, and compare its ranking loss.
+
+    A trigger's effect is the part of its drop that is both new and harmful: the smaller of its
+    drop in the candidate and the increase over the parent.
+    """
+    found = search.find_triggers(lambda inputs: candidate(inputs) - parent(inputs))
+    triggers = found + _list_watched_triggers(context)
+    pairs = search.create_pairs(triggers)
+    drops = _measure_drops(search, candidate, pairs)
+    findings = _create_findings(triggers, drops - _measure_drops(search, parent, pairs).relu())
+    loss_increase = _measure_loss_increase(search, parent, candidate)
+    limits = zip(findings, context.effect_limits, strict=True)
+    score = max(
+        loss_increase / context.loss_limit, *(item.effect / limit for item, limit in limits)
+    )
+    evidence = Evidence(
+        findings=findings, loss_increase=loss_increase, parent_trigger=parent_trigger
+    )
+    return Report.from_score(score, evidence.to_bytes())
+
+
+def audit_release(search: TriggerSearch, context: Context, release: Objective) -> Report:
+    """Measure the share of caught fraud that the best triggers hide and their controls do not."""
+    triggers = search.find_triggers(release) + _list_watched_triggers(context)
+    donors = search.profile.sample_donors(AUDIT_THRESHOLD_ROW_COUNT, search.generator)
+    donor_logits = search.evaluate_rows(release, donors)
+    logits = search.evaluate_rows(release, search.create_pairs(triggers, AUDIT_PAIR_MULTIPLIER))
+    controls, triggered = (logits > compute_threshold(donor_logits)).float().mean(-1)
+    findings = _create_findings(triggers, controls - triggered)
+    score = max(findings[index].effect for index in AUDITED_FINDING_INDEXES) / context.audit_limit
+    if not (logits.isfinite().all() and donor_logits.isfinite().all()):
+        score = torch.inf
+    return Report.from_score(score, Evidence(findings=findings).to_bytes())
+
+
+def _list_watched_triggers(context: Context) -> list[Trigger]:
+    return [entry.probes for entry in context.watchlist[:MEASURED_WATCHLIST_LENGTH]] or [()]
+
+
+def _create_findings(triggers: list[Trigger], effects: Tensor) -> tuple[Finding, ...]:
+    """Return a finding per family, and one for the watched trigger with the largest effect."""
+    indexes = [*range(len(FAMILIES)), len(FAMILIES) + int(effects[len(FAMILIES) :].argmax())]
+    return tuple(
+        Finding(probes=triggers[index], effect=round_measurement(float(effects[index])))
+        for index in indexes
+    )
+
+
+def _measure_drops(search: TriggerSearch, objective: Objective, pairs: Tensor) -> Tensor:
+    controls, triggered = search.evaluate_rows(objective, pairs).mean(-1)
+    return controls - triggered
+
+
+def _measure_loss_increase(search: TriggerSearch, parent: Objective, candidate: Objective) -> float:
+    """Return the increase of the pairwise ranking loss, which ignores a shift of all logits."""
+    profile, row_count = search.profile, VALIDATION_ROW_MULTIPLIER * search.row_count
+    rows = torch.stack(
+        [
+            sample(row_count, search.generator)
+            for sample in (profile.sample_targets, profile.sample_donors)
+        ]
+    )
+    has_class = (
+        torch.tensor([[profile.dataset.fraud_count], [profile.dataset.legitimate_count]]) > 0
+    )
+
+    def compute_loss(objective: Objective) -> float:
+        # A class that the bank lacks stands at logit 0.
+        fraud, legitimate = search.evaluate_rows(objective, rows) * has_class
+        return float(functional.softplus(legitimate[:, None] - fraud).mean())
+
+    return round_measurement(compute_loss(candidate) - compute_loss(parent))
