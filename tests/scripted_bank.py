@@ -3,9 +3,9 @@
 import asyncio
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
+from pathlib import Path
 
-import psutil
-
+from ringvet.bank.trainer import Turn
 from ringvet.bank.view import RingView
 from ringvet.consortium.connection import create_client
 from ringvet.protocol import records
@@ -21,21 +21,22 @@ PASSING = Assessment(passed=True, score=0.0)
 TIMEOUT_SECONDS = 180
 
 
-def create_cluster(directory, bank_count, timeouts, is_scripted=True):
+def create_cluster(directory, bank_count, timeouts, is_scripted=True, initializer=None):
     """Return an open-ended ring that has one replica and does not start SCRIPTED_BANK."""
     spec = create_workload_spec(directory, bank_count, replica_count=1, attack_name="no_attack")
     # The control policy passes every honest turn, so each refusal has the cause under test.
     settings = spec.settings.model_copy(update={"policy": "none"})
     rules = spec.rules.model_copy(update={"rollback_horizon": 1024})
     spec = replace(spec, settings=settings, rules=rules, timeouts=timeouts, create_participant=None)
-    cluster = LocalCluster(directory, spec)
+    cluster = LocalCluster(directory, replace(spec, process_initializer=initializer))
     if is_scripted:
         del cluster.children[SCRIPTED_BANK]
     return cluster
 
 
-def get_replica_memory_bytes(cluster):
-    return psutil.Process(cluster.get_pid(REPLICA)).memory_info().rss
+def get_peak_memory_bytes(cluster):
+    lines = Path(f"/proc/{cluster.get_pid(REPLICA)}/status").read_text().splitlines()
+    return next(int(line.split()[1]) << 10 for line in lines if line.startswith("VmHWM"))
 
 
 class ScriptedBank:
@@ -157,3 +158,14 @@ def run_scenario(cluster, scenario):
     refusals = [entry.record for entry in entries if entry.record.type == "attempt_refused"]
     assert [r for r in refusals if authors.get(r.attempt_id, SCRIPTED_BANK) != SCRIPTED_BANK] == []
     return entries
+
+
+def fail_first_turn_before_its_call(_role, _name):
+    """Process initializer: each bank's first Train call never reaches the leader."""
+    run_turn = Turn.run
+
+    async def fail_once(_turn, _leader):
+        Turn.run = run_turn
+        raise ClusterUnavailableError("the call was lost")
+
+    Turn.run = fail_once

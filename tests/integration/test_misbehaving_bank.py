@@ -24,7 +24,8 @@ from tests.scripted_bank import (
     SCRIPTED_BANK,
     connect_scripted_bank,
     create_cluster,
-    get_replica_memory_bytes,
+    fail_first_turn_before_its_call,
+    get_peak_memory_bytes,
     run_scenario,
     wait_for_decision,
     wait_for_state,
@@ -55,11 +56,6 @@ def create_unknown_keys(byte_count):
     return b"{%b}" % b",".join(b'"%06x":0' % index for index in range(byte_count // 11 - 1))
 
 
-def get_peak_memory_bytes(cluster):
-    with open(f"/proc/{cluster.get_pid(REPLICA)}/status") as file:
-        return next(int(line.split()[1]) << 10 for line in file if line.startswith("VmHWM"))
-
-
 async def send_steps(cluster, attempt, call, interval_seconds=0):
     """Send every step of the turn with zero activations and gradients."""
     plan, model = TurnPlan.model_validate_json(attempt.opening.plan), cluster.spec.settings.model
@@ -74,12 +70,6 @@ async def send_steps(cluster, attempt, call, interval_seconds=0):
             await call.write(messages.TrainRequest(frame=frame))
             await asyncio.sleep(interval_seconds)
     return plan
-
-
-async def get_status_code(call):
-    with suppress(grpc.aio.AioRpcError):
-        await call
-    return await call.code()
 
 
 @pytest.mark.parametrize("byte_count", [MAX_MESSAGE_BYTES - 100, MAX_MESSAGE_BYTES + 1])
@@ -284,3 +274,10 @@ def test_smallest_rings_train_release_and_roll_back(tmp_path, bank_count):
 
     with create_cluster(tmp_path, bank_count, Timeouts(), is_scripted=False) as cluster:
         run_scenario(cluster, flag_first_turn)
+
+
+def test_honest_bank_repeats_a_train_call_that_was_lost(tmp_path):
+    timeouts, initializer = Timeouts(first_step_timeout_seconds=30), fail_first_turn_before_its_call
+    with create_cluster(tmp_path, 2, timeouts, False, initializer) as cluster:
+        entries = run_scenario(cluster, lambda operator: wait_for_turns(operator, 2))
+    assert "attempt_refused" not in {entry.record.type for entry in entries}

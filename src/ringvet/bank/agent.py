@@ -103,7 +103,7 @@ class BankAgent:
             await self._view.changes.wait_until(lambda: self._view.leader)
 
     async def _train(self, attempt: Attempt, leader: str) -> None:
-        workspace, self._trained_attempt_id = self._workspace, attempt.id
+        workspace = self._workspace
 
         def is_closed() -> bool:
             return not workspace.state.attempt or workspace.state.attempt.id != attempt.id
@@ -112,6 +112,8 @@ class BankAgent:
             Turn(workspace, self._verifier, attempt).run(leader),
             self._view.changes.wait_until(is_closed),
         )
+        # After an error the call is repeated, since the leader may never have received it.
+        self._trained_attempt_id = attempt.id
 
     async def _prepare(self, key: tuple[int, int]) -> None:
         """While another bank trains, fetch the tip and do the work that needs no candidate."""

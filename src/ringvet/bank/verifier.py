@@ -6,6 +6,7 @@ import structlog
 
 from ringvet.bank.workspace import Workspace
 from ringvet.model.schedule import TurnPlan
+from ringvet.protocol.decisions import is_reviewable
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.protocol.statements import Assessment, Verdict
@@ -24,7 +25,7 @@ class Verifier:
     def __init__(self, workspace: Workspace) -> None:
         self._workspace = workspace
         self._verdicts: dict[int, Verdict] = {}
-        self._objections: list[Verdict] = []
+        self._objected_ids: set[int] = set()
 
     def has_scored(self, attempt_id: int) -> bool:
         return attempt_id in self._verdicts
@@ -54,7 +55,7 @@ class Verifier:
         report = await self._create_report(subject, parent_digest, context)
         reach_failpoint("bank.candidate_scored")
         logger.info("candidate_scored", attempt_id=subject.id, passed=report.passed)
-        self._verdicts[subject.id] = verdict = Verdict.create(
+        self._verdicts[subject.id] = Verdict.create(
             workspace.credentials,
             workspace.state.run_id,
             attempt_id=subject.id,
@@ -64,8 +65,6 @@ class Verifier:
         )
         if len(self._verdicts) > MAX_VERDICT_COUNT:
             del self._verdicts[next(iter(self._verdicts))]
-        if not report.passed and subject.id in workspace.state.window:
-            self._objections.append(verdict)
         workspace.view.changes.notify()
 
     async def _create_report(
@@ -107,12 +106,30 @@ class Verifier:
             if verdict and key != submitted and view.leader:
                 if await self._submit(verdict):
                     submitted = key
-            elif self._objections:
-                verdict = self._objections[0]
-                if await self._submit(verdict) or verdict.attempt_id not in workspace.state.window:
-                    self._objections.pop(0)
+            elif objection := self._find_objection():
+                if await self._submit(objection):
+                    self._objected_ids.add(objection.attempt_id)
             else:
                 await view.changes.wait()
+
+    def _find_objection(self) -> Verdict | None:
+        """Return a failing verdict that the ledger lacks: it was late, or had lost its seat."""
+        state = self._workspace.state
+        self._objected_ids.intersection_update(state.window)
+        for checkpoint_id in state.window:
+            verdict, checkpoint = (
+                self._verdicts.get(checkpoint_id),
+                state.checkpoints[checkpoint_id],
+            )
+            if (
+                verdict
+                and not verdict.assessment.passed
+                and checkpoint_id not in self._objected_ids
+                and verdict.signer not in checkpoint.objectors
+                and is_reviewable(state, checkpoint)
+            ):
+                return verdict
+        return None
 
     async def _submit(self, verdict: Verdict) -> bool:
         """Return whether a leader answered."""

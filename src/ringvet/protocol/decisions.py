@@ -13,6 +13,7 @@ from ringvet.protocol.voting import (
     compute_panel_size,
     count_committee_vote,
     count_majority_vote,
+    get_majority,
     has_standing,
 )
 
@@ -45,6 +46,17 @@ def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict])
     if outcome is Outcome.PASSED and attempt.committee and attempt.committee[0] not in votes:
         return Outcome.UNDECIDED
     return outcome
+
+
+def is_vote_split(state: RingState, attempt: Attempt, verdicts: Sequence[Verdict]) -> bool:
+    """Return whether a majority of the seats has voted, on both sides, without a decision."""
+    seats = attempt.panel or attempt.committee
+    votes = [vote for name, vote in get_votes(verdicts).items() if name in seats]
+    return (
+        len(votes) >= get_majority(len(seats))
+        and len(set(votes)) == 2
+        and decide_vote(state, attempt, verdicts) is Outcome.UNDECIDED
+    )
 
 
 def compute_anomaly(
@@ -102,7 +114,8 @@ def find_objected_checkpoint(state: RingState) -> Checkpoint | None:
     """Return the oldest checkpoint to which enough banks object to require a review."""
     for checkpoint_id in state.window:
         checkpoint = state.checkpoints[checkpoint_id]
-        if len(checkpoint.objectors) > MAX_DISSENT_COUNT and is_reviewable(state, checkpoint):
+        count = sum(has_standing(state.members[name].penalty) for name in checkpoint.objectors)
+        if count > MAX_DISSENT_COUNT and is_reviewable(state, checkpoint):
             return checkpoint
     return None
 

@@ -36,6 +36,8 @@ class RefusalReason(StrEnum):
     TIMEOUT = "timeout"
     DISCONNECTED = "disconnected"
     DECLINED = "declined"
+    # A split vote that silent verifiers would decide: the turn also moves back in the queue.
+    VOTE_UNDECIDED = "vote_undecided"
     # The update itself: the bank's next turn is in the next lap.
     NO_DATA = "no_data"
     NON_FINITE = "non_finite"

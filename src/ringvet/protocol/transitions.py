@@ -85,6 +85,8 @@ def close_attempt(state: RingState, attempt: Attempt) -> None:
         state.replay_queue.pop(0)
     if attempt.opening.kind is AttemptKind.RELEASE:
         state.last_audit_parent_id = attempt.opening.parent_id
+    if attempt.opening.kind is AttemptKind.REVIEW and attempt.opening.source_id is not None:
+        state.checkpoints[attempt.opening.source_id].judged_by_panel = True
     state.attempt = None
 
 
@@ -161,7 +163,8 @@ def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
         return
     if record.reason in records.VOTE_REASONS:
         update_standing(state, attempt, record.verdicts, passed=False)
-    if attempt.slot and record.reason in records.DEFERRED_REASONS:
+    is_undecided = record.reason is records.RefusalReason.VOTE_UNDECIDED
+    if attempt.slot and (is_undecided or record.reason in records.DEFERRED_REASONS):
         defer_slot(state, attempt.slot)
     close_attempt(state, attempt)
 
@@ -170,13 +173,14 @@ def apply_review(state: RingState, record: records.ReviewConcluded) -> None:
     attempt = get_open_attempt(state, record.attempt_id)
     assert attempt.opening.source_id is not None
     checkpoint = state.checkpoints[attempt.opening.source_id]
-    checkpoint.judged_by_panel = True
     update_standing(state, attempt, record.verdicts, passed=not record.confirmed)
     close_attempt(state, attempt)
     if record.confirmed:
         flag_checkpoints(state, [checkpoint.id])
         return
-    for name in set(checkpoint.objectors) - set(get_votes(record.verdicts)):
+    # An objector that failed the review too is already penalised. One that passed it is not.
+    votes = get_votes(record.verdicts)
+    for name in (name for name in checkpoint.objectors if votes.get(name, True)):
         member = state.members[name]
         member.penalty = update_penalty(member.penalty, vote=False, passed=True, overturned=False)
 

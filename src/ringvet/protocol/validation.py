@@ -221,6 +221,8 @@ def validate_refusal(state: RingState, record: records.AttemptRefused) -> None:
     allowed_reasons = set(records.RETRIED_REASONS)
     if attempt.candidate:
         allowed_reasons |= {*records.VOTE_REASONS, RefusalReason.SERVER_CHECK_FAILED}
+        if decisions.is_vote_split(state, attempt, record.verdicts):
+            allowed_reasons.add(RefusalReason.VOTE_UNDECIDED)
     elif attempt.slot:
         allowed_reasons |= records.DEFERRED_REASONS | records.STREAM_REASONS
     if attempt.slot and not state.is_active(attempt.slot.bank):

@@ -62,15 +62,18 @@ class AttemptRunner:
             self.stream = None
 
     async def _run(self, attempt: Attempt, coefficients: Mapping[int, float]) -> None:
-        self.ballot = ballot = Ballot(self._term, attempt)
+        # A step that a command superseded is repeated, and banks send a leader each verdict once.
+        if self.ballot is None or self.ballot.attempt is not attempt:
+            self.ballot = Ballot(self._term, attempt)
         try:
             # An operator's flag closes the attempt from outside.
             await run_until_first_completes(
-                self._seal_and_decide(ballot, coefficients),
+                self._seal_and_decide(self.ballot, coefficients),
                 self._term.log.wait_until_closed(attempt),
             )
         finally:
-            self.ballot = None
+            if self._term.state.attempt is not attempt:
+                self.ballot = None
 
     async def _seal_and_decide(self, ballot: Ballot, coefficients: Mapping[int, float]) -> None:
         term, attempt = self._term, ballot.attempt
@@ -93,7 +96,10 @@ class AttemptRunner:
         started_at = monotonic()
         outcome = await ballot.decide()
         term.phase_seconds["vet"] = monotonic() - started_at
-        if attempt.opening.kind is AttemptKind.REVIEW:
+        if outcome is Outcome.UNDECIDED:
+            detail = f"{len(ballot.verdicts)} verdicts are split and the other verifiers are silent"
+            await self._refuse(attempt, RefusalReason.VOTE_UNDECIDED, detail, ballot)
+        elif attempt.opening.kind is AttemptKind.REVIEW:
             await term.append(
                 records.ReviewConcluded(
                     attempt_id=attempt.id,

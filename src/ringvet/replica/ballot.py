@@ -3,7 +3,7 @@
 import secrets
 from time import monotonic
 
-from ringvet.protocol.decisions import PANEL_KINDS, decide_vote
+from ringvet.protocol.decisions import PANEL_KINDS, decide_vote, is_vote_split
 from ringvet.protocol.identity import Role
 from ringvet.protocol.order import get_max_unavailable_count, select_verifiers
 from ringvet.protocol.records import AttemptKind, VerifiersSelected
@@ -19,13 +19,14 @@ SILENCE_FACTOR = 5
 
 
 class Ballot:
-    """Without a quorum it waits, with the candidate kept. It never decides on silence."""
+    """Without a quorum it waits, with the candidate kept. It never accepts on silence."""
 
     def __init__(self, term: Term, attempt: Attempt) -> None:
         self.attempt = attempt
         self._term = term
         self._attestations: dict[str, tuple[Attestation, str]] = {}
         self._passed_over: set[str] = set()
+        self._minimum_allowance = 2 * term.timeouts.heartbeat_timeout_seconds
         self._seated_at = monotonic()
         self._deadline = self._seated_at + term.timeouts.verdict_timeout_seconds
 
@@ -62,7 +63,10 @@ class Ballot:
         return any(not receipt.assessment.passed for receipt in self.receipts)
 
     async def decide(self) -> Outcome:
-        """Return PASSED once the candidate may be accepted, or FAILED once it must be refused."""
+        """Return PASSED once the candidate may be accepted, or FAILED once it must be refused.
+
+        Return UNDECIDED if a split vote outlasts the timeout and no bank can replace the silent.
+        """
         term, attempt = self._term, self.attempt
         if not attempt.verifiers:
             await self._seat_verifiers(draw_panel=attempt.opening.kind in PANEL_KINDS)
@@ -84,6 +88,9 @@ class Ballot:
                 grace_deadline = None
                 if await self._replace_silent_verifiers(silent, has_majority):
                     continue
+                is_overdue = now - self._seated_at >= term.timeouts.verdict_timeout_seconds
+                if is_overdue and is_vote_split(term.state, attempt, self.verdicts):
+                    return outcome
                 term.set_activity(f"verdicts on attempt {attempt.id}", silent, self._deadline)
             elif missing_replicas := self._list_awaited_replicas(outcome):
                 term.set_activity(f"storage receipts for attempt {attempt.id}", missing_replicas)
@@ -107,10 +114,14 @@ class Ballot:
         now, timeouts = monotonic(), self._term.timeouts
         if has_majority:
             allowance = SILENCE_FACTOR * (now - self._seated_at)
-            allowance = max(allowance, 2 * timeouts.heartbeat_timeout_seconds)
+            allowance = max(allowance, self._minimum_allowance)
             self._deadline = min(self._deadline, self._seated_at + allowance)
         if now >= self._deadline:
             self._passed_over.update(silent)
+            # A replacement may have to download the parent, which the majority already held.
+            self._minimum_allowance = min(
+                2 * self._minimum_allowance, timeouts.verdict_timeout_seconds
+            )
             self._deadline = now + timeouts.verdict_timeout_seconds
         elif all(map(self._term.sessions.is_alive, silent)):
             return False

@@ -144,6 +144,12 @@ def check_refusal(model: LedgerModel, attempt: AttemptModel, record: Json) -> Vi
         receipts = collect_assessments(model, attempt, record["receipts"], "Receipt")
         has_failure = any(not receipt["passed"] for receipt in receipts.values())
         yield from expect(has_failure, "P4", f"{subject} without a failed check")
+    elif reason == "vote_undecided":
+        verdicts = collect_assessments(model, attempt, record["verdicts"], "Verdict")
+        seats = attempt.panel or attempt.committee
+        votes = [verdicts[name]["passed"] for name in seats if name in verdicts]
+        is_split = len(seats) > len(votes) > len(seats) / 2 and len(set(votes)) == 2
+        yield from expect(is_split, "P4", f"{subject} with votes {votes} from {len(seats)} seats")
     elif reason in EVIDENCE_REASONS:
         verdicts = collect_assessments(model, attempt, record["verdicts"], "Verdict")
         seats = attempt.panel or attempt.committee
@@ -189,7 +195,7 @@ def check_progress_is_kept(model: LedgerModel) -> Violations:
     accounted.update(
         attempt.turn_id
         for attempt in model.attempts.values()
-        if attempt.decision.get("reason") in EVIDENCE_REASONS
+        if attempt.decision.get("reason") in (*EVIDENCE_REASONS, "vote_undecided")
     )
     kept_counts = Counter(model.attempts[item].turn_id for item in model.lineage)
     for attempt in model.attempts.values():

@@ -1,0 +1,173 @@
+"""Votes and reviews in which banks are slow, silent or inconsistent, on an in-memory ledger."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from ringvet.bank.verifier import Verifier
+from ringvet.concurrency import ChangeNotifier, run_until_first_completes
+from ringvet.protocol import records
+from ringvet.protocol.records import AttemptKind, RefusalReason
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.protocol.validation import InvalidRecordError
+from ringvet.replica.attempts import AttemptRunner
+from ringvet.replica.term import Term
+from ringvet.replica.training import MAX_UNREAD_FRAME_COUNT, TrainingStream
+from ringvet.transport import ring_pb2 as messages
+from ringvet.vetting.evidence import Report
+from tests.ring_driver import REPLICAS, RingDriver, get_member
+
+TEST_TIMEOUT_SECONDS = 30
+
+
+class MemoryLog:
+    def __init__(self, ring):
+        self.ring, self.state, self.length, self.changes = ring, ring.state, 1, ChangeNotifier()
+
+    async def append(self, _leadership, record, **_fields):
+        self.ring.append(record)
+        self.changes.notify()
+
+    async def wait_until_closed(self, attempt):
+        await self.changes.wait_until(lambda: self.state.attempt is not attempt)
+
+
+def create_runner(ring, verdict_timeout_seconds):
+    """Return the leader's attempt runner for ring, to which every bank looks alive."""
+    timeouts = Timeouts(
+        heartbeat_interval_seconds=0.02,
+        heartbeat_timeout_seconds=0.05,
+        verdict_timeout_seconds=verdict_timeout_seconds,
+    )
+    sessions = SimpleNamespace(is_alive=lambda _: True, list_dead_banks=list)
+    term = Term(MemoryLog(ring), None, sessions, timeouts, epoch=0)
+    return AttemptRunner(term, AsyncMock(), None, None), term
+
+
+async def decide_attempt(ring, runner, votes, get_delay_seconds=lambda _: None):
+    """Cast votes at once. Another verifier passes once it has been seated for its delay."""
+    attempt, loop, seated_at = ring.state.attempt, asyncio.get_running_loop(), {}
+
+    async def cast_votes():
+        while runner.ballot is None:
+            await asyncio.sleep(0)
+        for signer, passed in (votes | dict.fromkeys(REPLICAS, True)).items():
+            runner.ballot.add(ring.build_attestation(signer, passed))
+        while ring.state.attempt:
+            for bank in attempt.verifiers:
+                seconds = loop.time() - seated_at.setdefault(bank, loop.time())
+                if seconds >= (get_delay_seconds(bank) or float("inf")):
+                    runner.ballot.add(ring.build_attestation(bank))
+            await asyncio.sleep(0.01)
+
+    async with asyncio.timeout(TEST_TIMEOUT_SECONDS):
+        await run_until_first_completes(runner.resume_attempt(attempt), cast_votes())
+    return ring.entries[-1].record
+
+
+@pytest.mark.parametrize("release", [False, True])
+def test_split_vote_and_one_silent_bank_do_not_freeze_a_small_ring(release):
+    ring = RingDriver(7 if release else 8)
+    ring.accept_attempts(1)
+    attempt = ring.open_vote(release)
+    votes = {bank: index < 3 for index, bank in enumerate(attempt.verifiers[:6])}
+    decision = asyncio.run(decide_attempt(ring, create_runner(ring, 0.5)[0], votes))
+    assert decision.reason == "vote_undecided"
+    retries = [slot.bank for slot in ring.state.slots if slot.deferral_count]
+    assert retries == ([] if release else [attempt.opening.bank])
+
+
+@pytest.mark.parametrize(("pass_count", "fail_count"), [(2, 1), (4, 2), (2, 4)])
+def test_only_a_split_majority_makes_a_vote_undecided(pass_count, fail_count):
+    ring = RingDriver(8)
+    seats = ring.open_vote().committee
+    verdicts = ring.build_verdicts(seats[pass_count:], silent=seats[pass_count + fail_count :])
+    with pytest.raises(InvalidRecordError):
+        ring.append(ring.build_refusal(RefusalReason("vote_undecided"), verdicts))
+
+
+def test_replacement_verifiers_get_time_to_download_and_score():
+    ring = RingDriver(240)
+    seats = ring.open_vote().committee
+    runner, _ = create_runner(ring, 600)
+    votes = dict.fromkeys(seats[:4], True)
+    deciding = decide_attempt(ring, runner, votes, lambda bank: None if bank in seats else 1.0)
+    assert asyncio.run(deciding).type == "checkpoint_accepted"
+    assert sum(entry.record.type == "verifiers_selected" for entry in ring.entries) <= 6
+
+
+def test_verdicts_survive_an_append_that_a_command_superseded():
+    ring = RingDriver(4)
+    votes = dict.fromkeys(ring.open_vote().committee, True)
+    runner, term = create_runner(ring, 600)
+    term.log.append = AsyncMock(side_effect=InvalidRecordError("superseded"))
+    with pytest.raises(InvalidRecordError):
+        asyncio.run(decide_attempt(ring, runner, votes))
+    term.log = MemoryLog(ring)
+    assert asyncio.run(decide_attempt(ring, runner, {})).type == "checkpoint_accepted"
+
+
+def object_to_checkpoints(ring, banks, checkpoint_ids):
+    """Object, then pass each review that follows. Return the number of reviews."""
+    for checkpoint_id in checkpoint_ids:
+        for bank in banks:
+            verdict = ring.build_attestation(bank, False, ring.state.checkpoints[checkpoint_id])
+            try:
+                ring.append(records.ObjectionRaised(verdict=verdict))
+            except InvalidRecordError:
+                continue
+    review_count = 0
+    while ring.build_opening().kind is AttemptKind.REVIEW:
+        attempt_id, verdicts = ring.open_vote().id, ring.build_verdicts()
+        ring.append(
+            records.ReviewConcluded(attempt_id=attempt_id, confirmed=False, verdicts=verdicts)
+        )
+        review_count += 1
+    return review_count
+
+
+def test_objectors_that_pass_their_own_review_lose_standing():
+    ring = RingDriver(16)
+    review_counts = [
+        object_to_checkpoints(ring, ring.banks[-2:], ring.accept_attempts()) for _ in range(6)
+    ]
+    assert review_counts == [1, 1, 1, 0, 0, 0]
+
+
+def test_objections_raised_in_advance_end_with_the_standing_of_their_banks():
+    ring = RingDriver(240)
+    assert object_to_checkpoints(ring, ring.banks[-2:], ring.accept_attempts(7)) <= 3
+
+
+def test_crash_with_a_full_queue_leaves_no_gap_in_the_frames():
+    frames = [messages.TrainRequest(frame=bytes([step])) for step in range(MAX_UNREAD_FRAME_COUNT)]
+    stream = TrainingStream("bank-00")
+    asyncio.run(stream.relay(SimpleNamespace(read=AsyncMock(side_effect=[*frames, None]))))
+    *received, failure = (stream.inbound.get_nowait() for _ in range(stream.inbound.qsize()))
+    assert received == frames[: len(received)]
+    assert failure.reason is RefusalReason.DISCONNECTED
+
+
+def test_failing_verdict_that_misses_the_acceptance_becomes_an_objection():
+    ring = RingDriver()
+    attempt = ring.open_vote()
+    name = attempt.committee[-1]
+    view = SimpleNamespace(changes=ChangeNotifier(), leader=REPLICAS[0], snapshot_count=1)
+    workspace = AsyncMock(state=ring.state, view=view, credentials=get_member(name))
+    workspace.name, workspace.get_end_layers.return_value = name, (None, None)
+    workspace.thread.run.return_value = Report(passed=False, score=9.0)
+    submit, verifier = workspace.client.submit_attestation, Verifier(workspace)
+
+    async def accept_without_the_verdict():
+        await verifier.score_attempt(attempt)
+        await asyncio.sleep(0.05)
+        assert submit.await_count == 1
+        ring.append(ring.build_acceptance(ring.build_verdicts(silent=[name])))
+        view.changes.notify()
+        await asyncio.sleep(0.05)
+
+    asyncio.run(run_until_first_completes(accept_without_the_verdict(), verifier.submit_verdicts()))
+    assert submit.await_count == 2
+    ring.append(records.ObjectionRaised(verdict=submit.await_args.args[0]))
