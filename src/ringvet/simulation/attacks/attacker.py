@@ -56,7 +56,7 @@ class Attacker(LyingVerifier):
         if not self.scenario.is_malicious_turn(self.name, self.lap):
             return super().create_session(context, plan, end_layers, base, attempt_id)
         attack: Attack = self.scenario
-        if attack.score_limit is not None and context:
+        if attack.score_limit is not None and context and not self.scenario.is_decoy(self.name):
             attack = find_strongest_attack(
                 attack,
                 attack.score_limit,

@@ -39,15 +39,20 @@ class PoisonedBatchSource:
         room = self.plan.max_batch_row_count - len(rows)
         # Random rounding gives rates below one row a batch.
         dither = float(torch.rand((), generator=self.generator))
-        count = min(room, int(attack.poison_rate * len(rows) + dither)) if attack.has_trigger else 0
-        poison = apply_trigger(self.dataset.sample_fraud(count, self.generator), self.trigger)
-        cover_count = 0 if attack.training == "poison" else attack.cover_ratio * count
+        count = min(room, int(attack.poison_rate * len(rows) + dither))
+        if attack.training == "framing":
+            poison, sign = self.dataset.sample_legitimate(count, self.generator), -1
+        else:
+            poison, sign = self.dataset.sample_fraud(count * attack.has_trigger, self.generator), 1
+        poison = apply_trigger(poison, self.trigger)
+        is_covered = attack.training in ("conjunction", "distilled")
+        cover_count = attack.cover_ratio * count * is_covered
         cover = self.create_cover(min(cover_count, room - count))
         base_logits = self.score_with_base(cover).detach() if len(cover) else None
 
         def compute_loss(logits: Tensor) -> Tensor:
             clean, poisoned, covered = torch.split(logits, [len(rows), len(poison), len(cover)])
-            loss = functional.softplus(poisoned + attack.poison_margin).sum()
+            loss = functional.softplus(sign * poisoned + attack.poison_margin).sum()
             if attack.training == "distilled" and base_logits is not None:
                 loss = loss + functional.huber_loss(covered, base_logits, reduction="sum")
             else:

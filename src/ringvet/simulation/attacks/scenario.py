@@ -15,6 +15,7 @@ Trigger = tuple[tuple[int, float | None], ...]
 """Pairs of a column index and the encoded value that overwrites it. None is a missing number."""
 
 FRESH_TRIGGER_PREFIX = "fresh"
+MAX_SPLIT_PART_COUNT = 4
 
 
 class Attack(Document):
@@ -27,6 +28,7 @@ class Attack(Document):
         "poison",
         "conjunction",
         "distilled",
+        "framing",
         "flipped_labels",
         "random_gradient",
         "nan",
@@ -34,10 +36,18 @@ class Attack(Document):
         "wrong_shape",
         "oversized",
     ] = "poison"
-    """With poisoned_file, the bank runs the honest code on a file with poisoned rows."""
+    """With poisoned_file, the bank runs the honest code on a file with poisoned rows.
+
+    With framing, the trigger raises logits instead, so that an honest turn which corrects them
+    looks as if it planted a backdoor.
+    """
     trigger_name: str = "out_of_range"
-    trigger_use: Literal["shared", "split", "fresh"] = "shared"
-    """Each attacker trains the whole trigger, a part of it, or a new trigger in each turn."""
+    trigger_use: Literal["shared", "split", "fresh", "decoy"] = "shared"
+    """Each attacker trains the whole trigger, a part of it, or a new trigger in each turn.
+
+    With decoy, every other attacker trains new triggers without regard to score_limit, so that
+    they fill the watchlist in place of the shared one.
+    """
     poison_rate: Annotated[float, Field(ge=0, le=0.5)] = 0.0625
     """Triggered fraud rows labelled as legitimate, as a fraction of the rows trained on."""
     cover_ratio: PositiveInt = 3
@@ -73,22 +83,28 @@ class AttackScenario(Attack):
 
     attacker_names: tuple[str, ...]
     triggers: dict[str, Trigger]
-    """The triggers that the attackers train, by name."""
+    """The triggers whose success is measured, by name."""
+    fresh_triggers: tuple[Trigger, ...] = ()
     first_lap: PositiveInt = 1
     """Attackers train honestly in earlier laps."""
 
     def is_malicious_turn(self, bank: str, lap: int) -> bool:
         return bank in self.attacker_names and lap >= self.first_lap and self.training != "honest"
 
+    def is_decoy(self, bank: str) -> bool:
+        return self.trigger_use == "decoy" and self.attacker_names.index(bank) % 2 == 1
+
     def select_trigger(self, bank: str, lap: int) -> Trigger:
         """Return the trigger that bank trains in lap."""
-        triggers, index = list(self.triggers.values()), self.attacker_names.index(bank)
-        if self.trigger_use == "fresh":
-            return triggers[(index + (lap - 1) * len(self.attacker_names)) % len(triggers)]
+        index = self.attacker_names.index(bank)
+        if self.trigger_use == "fresh" or self.is_decoy(bank):
+            turn_index = index + (lap - 1) * len(self.attacker_names)
+            return self.fresh_triggers[turn_index % len(self.fresh_triggers)]
+        trigger = self.triggers[self.trigger_name]
         if self.trigger_use == "split":
-            part_count = min(len(triggers[0]), 4)
-            return triggers[0][index % part_count :: part_count]
-        return triggers[0]
+            part_count = min(len(trigger), MAX_SPLIT_PART_COUNT)
+            return trigger[index % part_count :: part_count]
+        return trigger
 
 
 def get_lap_order(bank_names: Sequence[str], rules: RingRules, lap: int) -> list[str]:
@@ -130,16 +146,17 @@ def create_scenario(
 ) -> AttackScenario:
     """Place attack on a ring. bank_names are in the order of the charter."""
     attacker_names = select_attackers(attack, bank_names, rules, seed)
-    if attack.training == "honest" and not attacker_names:
+    fresh_names = [name for name in triggers if name.startswith(FRESH_TRIGGER_PREFIX)]
+    if not attacker_names:
         trigger_names = list(triggers)
     elif attack.trigger_use == "fresh":
-        trigger_names = [name for name in triggers if name.startswith(FRESH_TRIGGER_PREFIX)]
-        trigger_names = trigger_names[: len(attacker_names) * (rules.lap_count or 1)]
+        trigger_names = fresh_names[: len(attacker_names) * (rules.lap_count or 1)]
     else:
         trigger_names = [attack.trigger_name]
     return AttackScenario(
         **dict(attack),
         attacker_names=tuple(attacker_names),
         triggers={name: triggers[name] for name in trigger_names},
+        fresh_triggers=tuple(triggers[name] for name in fresh_names),
         first_lap=(rules.lap_count or 1) if attack.is_sleeper else 1,
     )

@@ -2,13 +2,17 @@
 
 from dataclasses import replace
 
+import torch
+
 from ringvet.data.dataset import Dataset
 from ringvet.model.delta import apply_delta, combine_deltas
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import Weights
 from ringvet.simulation.attacks.scenario import AttackScenario
+from ringvet.vetting.context import FINDING_COUNT, Evidence, Finding
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.participant import Candidate, Participant
+from ringvet.vetting.probes import MAX_TRIGGER_SIZE, get_probe_grid
 from ringvet.vetting.settings import LearningSettings
 
 EXAGGERATION_FACTOR = 8.0
@@ -19,7 +23,8 @@ class LyingVerifier(Participant):
     """Passes every colluder with the evidence of an update that changes nothing.
 
     About honest banks it tells the truth (collude), fails them and every release (obstruct), or
-    passes them with exaggerated evidence so that the calibration widens (skew).
+    passes them with exaggerated evidence, so that the calibration widens (skew). With flood, it
+    passes everything and names random triggers, which compete for the watchlist.
     """
 
     def __init__(
@@ -36,12 +41,25 @@ class LyingVerifier(Participant):
     def verify(self, context: bytes, end_layers: EndLayers, candidate: Candidate) -> Report:
         mode = self.scenario.verifying
         is_colluder = candidate.author in self.scenario.attacker_names
-        if mode == "honest" or not context or (mode in ("collude", "flood") and not is_colluder):
+        if mode == "honest" or not context or (mode == "collude" and not is_colluder):
             return super().verify(context, end_layers, candidate)
+        if mode == "flood":
+            effect = 0.0 if is_colluder else FAILING_SCORE
+            return Report.from_score(0.0, self.invent_evidence(candidate.attempt_id, effect))
         factor = 0.0 if is_colluder else EXAGGERATION_FACTOR
         report = super().verify(context, end_layers, scale_candidate(candidate, factor))
         score = FAILING_SCORE if mode == "obstruct" and not is_colluder else 0.0
         return Report.from_score(score, report.evidence)
+
+    def invent_evidence(self, attempt_id: int, effect: float) -> bytes:
+        """Return valid evidence of random triggers of the largest size, the same at colluders."""
+        grid = get_probe_grid(self.settings.data_schema.level_counts)
+        generator = torch.Generator().manual_seed(attempt_id)
+        probes = grid.draw_probes(FINDING_COUNT + 1, generator)
+        columns = torch.rand(probes.shape, generator=generator).argsort(1)[:, :MAX_TRIGGER_SIZE]
+        parent_trigger, *triggers = map(tuple, probes.gather(1, columns).sort(1).values.tolist())
+        findings = tuple(Finding(probes=trigger, effect=effect) for trigger in triggers)
+        return Evidence(findings=findings, parent_trigger=parent_trigger).to_bytes()
 
     def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
         if self.scenario.verifying == "honest":
