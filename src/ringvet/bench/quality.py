@@ -25,6 +25,8 @@ from ringvet.vetting.participant import Participant
 GENERATOR_TEST_ROW_COUNT = 44_000
 GENERATOR_TEST_FRAUD_RATE = 1 / 11
 GENERATOR_PREVALENCE = 0.01
+MAX_SCORED_ROW_COUNT = 11_000_000
+"""Limits the banks that score a large test set. 240 banks fit with a generator's."""
 ALONE_BANK_COUNT = 3
 """The banks with the most fraud rows, which do best alone, also train a model of their own."""
 
@@ -92,7 +94,7 @@ def measure_quality(case: QualityCase) -> QualityResult:
         weights = ring.weights[state.release.id]
         bank_pr_aucs = [
             evaluate_scorer(create_scorer(settings.model, weights, ring.get_end_layers(name)))
-            for name in ring.participants
+            for name in list(ring.participants)[: MAX_SCORED_ROW_COUNT // len(test_rows)]
         ]
     rows, labels = encode_frame(pl.concat(frames), schema)
     baselines = {

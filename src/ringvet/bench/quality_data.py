@@ -55,7 +55,7 @@ class StressCase:
         latents[rng.random(latents.shape) < MISSING_RATE] = np.nan
         frame = pl.DataFrame(latents.astype(np.float32)).fill_nan(None)
         frame = frame.with_columns(
-            *("v" + pl.Series(f"category_{i}", row).cast(str) for i, row in enumerate(codes)),
+            *(pl.Series(f"category_{i}", np.char.mod("v%d", row)) for i, row in enumerate(codes)),
             pl.Series(LABEL, risks > np.quantile(risks, 1 - self.fraud_rate), pl.Int8),
         )
         starts = np.cumsum([0, *sizes]).tolist()

@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 
 FRAUD_WEIGHT = 0.5
 """Many fraud rows at a low weight give a less noisy gradient than few at full weight."""
+FRAUDLESS_WEIGHT = 0.1
+"""A batch without fraud rows can only lower scores, so it counts for less."""
 
 
 @dataclass(frozen=True)
@@ -63,4 +65,6 @@ def compute_classification_loss(logits: Tensor, labels: Tensor) -> Tensor:
     """Return the mean binary cross-entropy of logits, with fraud rows weighted by FRAUD_WEIGHT."""
     labels = labels.to(logits)
     weights = 1 + (FRAUD_WEIGHT - 1) * labels
+    if not labels.any():
+        weights *= FRAUDLESS_WEIGHT
     return functional.binary_cross_entropy_with_logits(logits, labels, weights)

@@ -3,8 +3,10 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-RAMP_COUNTS = (4, 2, 0)
+RAMP_COUNTS = (8, 4, 2, 0)
 """The choices of piecewise-linear features per numeric column, best first."""
+MAX_RAMP_FEATURE_COUNT = 128
+"""More than 4 ramps a column overfit unless their total stays within this count."""
 
 
 @dataclass(frozen=True)
@@ -18,7 +20,12 @@ class FeatureLayout:
     @classmethod
     def choose(cls, level_counts: Sequence[int], width: int) -> "FeatureLayout":
         """Return the layout with the most ramps whose features fit into width values."""
-        layouts = [cls(level_counts.count(0), sum(level_counts), count) for count in RAMP_COUNTS]
+        numeric_count = level_counts.count(0)
+        layouts = [
+            cls(numeric_count, sum(level_counts), ramp_count)
+            for ramp_count in RAMP_COUNTS
+            if ramp_count <= 4 or ramp_count * numeric_count <= MAX_RAMP_FEATURE_COUNT
+        ]
         return next((item for item in layouts if item.dense_feature_count <= width), layouts[-1])
 
     @property

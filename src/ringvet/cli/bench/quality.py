@@ -38,7 +38,7 @@ def measure_quality(
     with create_worker_pool(workers) as pool:
         for result in pool.map(quality.measure_quality, cases):
             results.append(result)
-            typer.echo(result.model_dump_json(exclude={"bank_pr_aucs"}), err=True)
+            typer.echo(f"finished {result.case}", err=True)
     typer.echo(quality.format_quality_table(results))
 
 

@@ -1,0 +1,44 @@
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from ringvet.model.config import choose_model_config, find_preset_name
+from ringvet.model.schedule import choose_training_config, plan_turn
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    row_counts=st.lists(st.integers(0, 20_000_000), min_size=1, max_size=300),
+    lap_count=st.none() | st.integers(1, 1000),
+    claimed_row_count=st.integers(0, 2**63),
+)
+def test_claimed_row_count_cannot_exceed_the_step_limits(row_counts, lap_count, claimed_row_count):
+    config, chosen_lap_count = choose_training_config(row_counts, lap_count)
+    plan = plan_turn(config, 0, None, claimed_row_count)
+
+    assert chosen_lap_count == (lap_count or chosen_lap_count) >= 1
+    assert config.min_step_count <= plan.step_count <= config.max_step_count
+    assert 0 < plan.fraud_row_count < plan.batch_row_count < plan.max_batch_row_count
+
+
+def test_single_lap_trains_as_many_steps_as_the_default_run():
+    def count_run_steps(lap_count):
+        config, lap_count = choose_training_config([20_000] * 6, lap_count)
+        return 6 * lap_count * plan_turn(config, 0, None, 20_000).step_count
+
+    assert count_run_steps(1) >= 0.95 * count_run_steps(None)
+
+
+def test_production_turn_is_one_pass_in_large_batches():
+    config, _ = choose_training_config([2_000_000] * 240, lap_count=1, row_budget=None)
+    plan = plan_turn(config, 10_000, None, 2_000_000)
+
+    assert plan.batch_row_count == 4096
+    assert 2_000_000 <= plan.step_count * plan.batch_row_count < 2_010_000
+
+
+def test_small_preset_has_a_cut_value_for_every_column_of_a_wide_schema():
+    level_counts = (0,) * 500
+    config = choose_model_config("small", level_counts)
+
+    assert config.input_width >= 500
+    assert find_preset_name(config, level_counts) == "small"
