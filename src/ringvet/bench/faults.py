@@ -10,6 +10,7 @@ from statistics import median
 
 import numpy
 
+from ringvet.protocol.commands import ResumeRing
 from ringvet.simulation.faults.plan import FaultKind, FaultPlan
 from ringvet.simulation.faults.scenarios import FaultReport, inject_faults, run_scenario
 from ringvet.simulation.faults.session import FaultSession
@@ -27,6 +28,19 @@ SIGNALS = {"killed": signal.SIGKILL, "frozen": signal.SIGSTOP}
 CRASH_STEPS = {"trainer": "bank.training_step", "verifier": "bank.candidate_scored"}
 
 
+async def wait_for_progress(session: FaultSession) -> None:
+    """Wait for a few more turns. As an operator would, resume a ring whose breaker has opened."""
+    observer = session.observer
+    height = observer.state.tip.height + PROGRESS_TURN_COUNT
+    await observer.wait_until(
+        "progress", lambda: observer.state.tip.height >= height or observer.state.pause_reason
+    )
+    if observer.state.pause_reason:
+        length = observer.state.length
+        await session.operator.submit_command(ResumeRing())
+        await observer.wait_until("resumption", lambda: observer.state.length > length)
+
+
 def run_long_fault_run(
     directory: Path, replica_count: int, fault_count: int, turn_count: int, seed: int
 ) -> FaultReport:
@@ -36,10 +50,10 @@ def run_long_fault_run(
         plan = FaultPlan(seed=seed, mean_interval_seconds=LONG_RUN_INTERVAL_SECONDS)
         async with inject_faults(session, plan) as runner:
             while runner.injected_count < fault_count:
-                await session.observer.wait_for_turns(PROGRESS_TURN_COUNT)
+                await wait_for_progress(session)
         # Processes that no fault restarts show whether resources grow.
         while session.observer.state.tip.height < turn_count:
-            await session.observer.wait_for_turns(PROGRESS_TURN_COUNT)
+            await wait_for_progress(session)
 
     spec = create_workload_spec(
         directory,
