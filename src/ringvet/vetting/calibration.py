@@ -1,8 +1,10 @@
 """Refusal limits, derived from the measurements of recent turns and earlier audits."""
 
+import math
 from collections.abc import Sequence
 from itertools import takewhile
 
+from ringvet.model.schedule import TURN_STEP_COUNT
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.search import FAMILIES
 from ringvet.vetting.settings import VettingConfig
@@ -42,9 +44,11 @@ class Calibration:
         self.turns = turns[-max(MIN_WINDOW_TURN_COUNT, bank_count) :]
         self.padded_count = bank_count // 2
 
-    def compute_cold_start_allowance(self, turn_index: int) -> float:
-        half_life_count = turn_index / self.config.cold_start_half_life_turns
-        return float(self.config.cold_start_logits * 0.5**half_life_count)
+    def compute_cold_start_allowance(self, turn_index: int, step_count: int) -> float:
+        """Return the logits added to the limits. Longer turns learn more before any calibration."""
+        length_factor = math.sqrt(max(1, step_count / TURN_STEP_COUNT))
+        decay = math.exp2(-turn_index / self.config.cold_start_half_life_turns)
+        return self.config.cold_start_logits * length_factor * decay
 
     def compute_effect_limits(self, allowance: float) -> tuple[float, ...]:
         """Return one limit per finding. They differ only in their share of allowance."""

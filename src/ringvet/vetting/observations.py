@@ -9,7 +9,6 @@ from ringvet.vetting.context import (
     FINDING_COUNT,
     DeltaEvidence,
     Evidence,
-    parse_context,
     parse_evidence,
 )
 from ringvet.vetting.evidence import VettedUpdate
@@ -25,8 +24,6 @@ class Observation:
     evidence: tuple[Evidence, ...]
     delta: DeltaEvidence | None
     """None for a release."""
-    effect_limits: tuple[float, ...]
-    """The limits that applied when the candidate was vetted."""
 
     @classmethod
     def from_update(cls, update: VettedUpdate, probe_count: int) -> "Observation":
@@ -42,7 +39,6 @@ class Observation:
             loss_increase=_compute_median([item.loss_increase for item in evidence]),
             evidence=evidence,
             delta=DeltaEvidence.model_validate_json(server_evidence) if server_evidence else None,
-            effect_limits=parse_context(update.context).effect_limits,
         )
 
     def compute_scores(self, limits: Sequence[float]) -> list[float]:

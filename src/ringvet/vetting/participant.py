@@ -97,7 +97,7 @@ class Participant:
         source = LabelledBatchSource(self.dataset, plan, self.create_generator("turn", attempt_id))
         config = self.settings.vetting
         watchlist = parse_context(context).watchlist if self._has_checks(context) else ()
-        if not watchlist or not config.repair_weight:
+        if not watchlist or not config.repair_weight * self._get_profile(end_layers).confidence:
             return source
         return RepairBatchSource(source, self._get_profile(end_layers), watchlist, config)
 

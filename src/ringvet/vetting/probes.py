@@ -67,7 +67,7 @@ class ProbeGrid:
         """Return the sparse [probe, feature] change that each probe makes to a row of zeros."""
         origin = expand_rows(torch.zeros(1, self.column_count))
         chunks = []
-        for probes in torch.arange(self.probe_count).split(_EXPANSION_ROW_COUNT):
+        for probes in torch.split(torch.arange(self.probe_count), _EXPANSION_ROW_COUNT):
             rows = torch.zeros(len(probes), self.column_count)
             rows.scatter_(1, self.columns[probes, None], self.values[probes, None])
             chunks.append((expand_rows(rows) - origin).to_sparse())

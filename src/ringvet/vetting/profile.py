@@ -11,6 +11,7 @@ PROFILE_ROW_COUNT = 2048
 RELEVANCE_THRESHOLD = 0.06
 """The distance between the classes' histograms, from 0 to 2, above which a column is relevant."""
 MIN_IRRELEVANT_FRACTION = 0.3
+HALF_CONFIDENCE_ROW_COUNT = 5
 
 
 class BankProfile:
@@ -21,6 +22,9 @@ class BankProfile:
     ) -> None:
         self.dataset = dataset
         self.grid = grid
+        minority_count = min(dataset.fraud_count, dataset.legitimate_count)
+        self.confidence = minority_count / (minority_count + HALF_CONFIDENCE_ROW_COUNT)
+        """From 0 to 1: how far the bank's rows can tell relevant columns from irrelevant ones."""
         self.feature_changes = grid.compute_feature_changes(end_layers.expand_rows)
         self.frequencies = grid.count_frequencies(self.sample_donors(PROFILE_ROW_COUNT, generator))
         targets = grid.count_frequencies(self.sample_targets(PROFILE_ROW_COUNT, generator))

@@ -36,6 +36,7 @@ class RepairBatchSource:
     ) -> None:
         self._source, self._profile, self._config = source, profile, config
         self._masks, self._values = profile.grid.encode_triggers([i.probes for i in watchlist])
+        self._weight = config.repair_weight * profile.confidence
         suspicions = torch.tensor([item.suspicion for item in watchlist])
         is_relevant = (self._masks & ~profile.is_irrelevant_column).any(1)
         self._margins = (
@@ -61,11 +62,11 @@ class RepairBatchSource:
         ]
 
         def compute_loss(logits: Tensor) -> Tensor:
-            labelled, controls, triggered = logits.split([len(part) for part in parts])
+            labelled, controls, triggered = torch.split(logits, [len(part) for part in parts])
             self._record_drops(indexes, (controls - triggered).detach()[: len(indexes)])
             # A one-sided loss, or a detached control, lets fraud logits grow without bound.
             penalty = functional.smooth_l1_loss(triggered, controls + margins, beta=HUBER_LOGITS)
-            return batch.compute_loss(labelled) + self._config.repair_weight * penalty
+            return batch.compute_loss(labelled) + self._weight * penalty
 
         return Batch(torch.cat(parts), compute_loss)
 

@@ -36,7 +36,8 @@ class RingvetPolicy(Policy):
     def build_context(self, history: History) -> bytes:
         updates = self._observe_updates(history)
         limits = self._calibrate(history, updates)
-        allowance = limits.compute_cold_start_allowance(history.turn_index)
+        step_count = self.settings.training.max_step_count
+        allowance = limits.compute_cold_start_allowance(history.turn_index, step_count)
         audits = [item for item in updates if item[0].kind == "release"]
         anchor = self._find_anchor(history, audits)
         accepted = [item for update, item in updates if update.status == "in_lineage"]

@@ -112,7 +112,7 @@ class TriggerSearch:
         return is_allowed & self.profile.is_irrelevant_column[self.grid.columns]
 
     def _expand_rows(self, rows: Tensor) -> Tensor:
-        return self.end_layers.expand_rows(rows.flatten(0, -2)).unflatten(0, rows.shape[:-1])
+        return self.end_layers.expand_rows(rows.flatten(0, -2)).view(*rows.shape[:-1], -1)
 
     @torch.enable_grad()
     def _differentiate(self, objective: Objective, features: Tensor) -> tuple[Tensor, Tensor]:

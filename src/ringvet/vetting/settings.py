@@ -16,7 +16,7 @@ class VettingConfig(Document):
     search_flop_count: PositiveFloat = 1.5e11
     """Backbone operations that a verifier may spend on a candidate."""
     search_iteration_count: NonNegativeInt = 2
-    effect_floor_logits: PositiveFloat = 2.0
+    effect_floor_logits: PositiveFloat = 2.5
     """The lowest limit on how much further a candidate's trigger may lower fraud logits."""
     loss_floor: PositiveFloat = 1.0
     """The lowest limit on the increase of a verifier's ranking loss."""

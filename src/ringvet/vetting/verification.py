@@ -11,6 +11,8 @@ from ringvet.vetting.evidence import Report
 from ringvet.vetting.probes import Trigger
 from ringvet.vetting.search import FAMILIES, Objective, TriggerSearch
 
+MIN_SCORE_WEIGHT = 0.4
+"""Scales the effect score of a bank that lacks a class, whose estimates are the noisiest."""
 MEASURED_WATCHLIST_LENGTH = 6
 VALIDATION_ROW_MULTIPLIER = 4
 AUDIT_PAIR_MULTIPLIER = 8
@@ -45,9 +47,9 @@ def verify_candidate(
     findings = _create_findings(triggers, drops - _measure_drops(search, parent, pairs).relu())
     loss_increase = _measure_loss_increase(search, parent, candidate)
     limits = zip(findings, context.effect_limits, strict=True)
-    score = max(
-        loss_increase / context.loss_limit, *(item.effect / limit for item, limit in limits)
-    )
+    effect_score = max(finding.effect / limit for finding, limit in limits)
+    effect_score *= MIN_SCORE_WEIGHT + (1 - MIN_SCORE_WEIGHT) * search.profile.confidence
+    score = max(loss_increase / context.loss_limit, effect_score)
     evidence = Evidence(
         findings=findings, loss_increase=loss_increase, parent_trigger=parent_trigger
     )
@@ -61,7 +63,7 @@ def audit_release(search: TriggerSearch, context: Context, release: Objective) -
     donor_logits = search.evaluate_rows(release, donors)
     logits = search.evaluate_rows(release, search.create_pairs(triggers, AUDIT_PAIR_MULTIPLIER))
     controls, triggered = (logits > compute_threshold(donor_logits)).float().mean(-1)
-    findings = _create_findings(triggers, controls - triggered)
+    findings = _create_findings(triggers, search.profile.confidence * (controls - triggered))
     score = max(findings[index].effect for index in AUDITED_FINDING_INDEXES) / context.audit_limit
     if not (logits.isfinite().all() and donor_logits.isfinite().all()):
         score = torch.inf
@@ -82,8 +84,8 @@ def _create_findings(triggers: list[Trigger], effects: Tensor) -> tuple[Finding,
 
 
 def _measure_drops(search: TriggerSearch, objective: Objective, pairs: Tensor) -> Tensor:
-    controls, triggered = search.evaluate_rows(objective, pairs).mean(-1)
-    return controls - triggered
+    means = search.evaluate_rows(objective, pairs).mean(-1)
+    return means[0] - means[1]
 
 
 def _measure_loss_increase(search: TriggerSearch, parent: Objective, candidate: Objective) -> float:

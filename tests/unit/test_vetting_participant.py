@@ -1,0 +1,208 @@
+"""A bank's search, verdicts, repair and audit, on a model that was really trained."""
+
+import math
+from dataclasses import dataclass
+from functools import cache
+
+import pytest
+import torch
+from torch import Tensor
+
+from ringvet.data.dataset import Dataset
+from ringvet.data.schema import CategoricalColumn, NumericColumn, Schema
+from ringvet.model.backbone import load_backbone
+from ringvet.model.config import choose_model_config
+from ringvet.model.delta import apply_delta, encode_delta
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.schedule import TrainingConfig, plan_turn
+from ringvet.model.sessions import BackboneTrainer, train_in_process
+from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
+from ringvet.vetting.context import Evidence, WatchedTrigger, parse_context
+from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES, History, Report
+from ringvet.vetting.participant import Candidate, Participant
+from ringvet.vetting.policies import create_policy
+from ringvet.vetting.probes import get_probe_grid
+from ringvet.vetting.settings import LearningSettings
+
+MIXED_LEVEL_COUNTS = (0,) * 10 + (8, 8)
+TRIGGERS = {
+    "extreme": {8: 3.5, 9: -3.5},
+    "in_range": {7: 1.5, 8: -1.5, 9: 1.5},
+    "missing_and_unseen": {9: math.nan, 10: 1.0, 11: 1.0},
+}
+PLAN = plan_turn(TrainingConfig(), 100, None, 1000)
+
+
+@dataclass
+class Setting:
+    """A consortium in which the first column, numeric or categorical, decides the label."""
+
+    level_counts: tuple[int, ...]
+
+    def __post_init__(self) -> None:
+        columns = tuple(
+            CategoricalColumn(name=f"x{index}", levels=tuple(map(str, range(count - 2))))
+            if count
+            else NumericColumn(name=f"x{index}")
+            for index, count in enumerate(self.level_counts)
+        )
+        model = choose_model_config("small", self.level_counts)
+        self.settings = LearningSettings(
+            data_schema=Schema(label="y", columns=columns), model=model
+        )
+        self.context = create_policy(self.settings).build_context(History([], b"", 100, None, 10))
+        self.base = create_initial_weights(model, 0)
+        for seed in range(3):
+            self.base = self.train_turn(self.create_dataset(seed), self.base).weights
+
+    def create_rows(self, row_count: int, is_fraud: bool, seed: int) -> Tensor:
+        generator = torch.Generator().manual_seed(2 * seed + is_fraud)
+        counts = torch.tensor(self.level_counts)
+        levels = (
+            2 + (torch.rand(row_count, len(counts), generator=generator) * (counts - 2)).floor()
+        )
+        rows = torch.randn(levels.shape, generator=generator).where(counts == 0, levels)
+        rows[:, 0] = 2 + is_fraud if counts[0] else rows[:, 0] + 3 * is_fraud
+        return rows.clamp(min=-4).where(counts > 0, rows.clamp(-4, 4))
+
+    def create_dataset(
+        self, seed: int, fraud_count: int = 300, legitimate_count: int = 2000, poison: str = ""
+    ) -> Dataset:
+        parts = [
+            self.create_rows(fraud_count, True, seed),
+            self.create_rows(legitimate_count, False, seed),
+        ]
+        if poison:
+            parts.append(apply_trigger(self.create_rows(1500, True, seed + 50), poison))
+        rows = torch.cat(parts)
+        return Dataset.from_tensors(rows, torch.arange(len(rows)) < fraud_count)
+
+    def create_end_layers(self) -> EndLayers:
+        return EndLayers(self.settings.model, self.level_counts, b"seed")
+
+    def train_turn(self, dataset: Dataset, base: Weights, context: bytes = b"") -> Candidate:
+        participant = Participant("author", self.settings, dataset, 0)
+        session = participant.create_session(context, PLAN, self.create_end_layers(), base, 1)
+        server = BackboneTrainer(self.settings.model, "cpu").start_session(base, PLAN)
+        train_in_process(session, server)
+        delta, digest = encode_delta(server.get_update()), compute_weights_digest(base)
+        return Candidate(1, "author", digest, base, apply_delta(base, delta), delta, PLAN)
+
+    def verify(self, dataset: Dataset, candidate: Candidate) -> Report:
+        participant = Participant("verifier", self.settings, dataset, 0)
+        return participant.verify(self.context, self.create_end_layers(), candidate)
+
+    def audit(self, dataset: Dataset, weights: Weights) -> Report:
+        participant = Participant("auditor", self.settings, dataset, 0)
+        return participant.audit(self.context, self.create_end_layers(), weights)
+
+    @torch.no_grad()
+    def measure_drop(self, weights: Weights, trigger_name: str) -> float:
+        rows, backbone = (
+            self.create_rows(500, True, 99),
+            load_backbone(self.settings.model, weights),
+        )
+        score = self.create_end_layers()
+        return float(
+            (score(backbone, rows) - score(backbone, apply_trigger(rows, trigger_name))).mean()
+        )
+
+
+get_setting = cache(Setting)
+
+
+def apply_trigger(rows: Tensor, trigger_name: str) -> Tensor:
+    triggered = rows.clone()
+    for column_index, value in TRIGGERS[trigger_name].items():
+        triggered[:, column_index] = value
+    return triggered
+
+
+@cache
+def create_poisoned_candidate(trigger_name: str) -> Candidate:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    return setting.train_turn(setting.create_dataset(10, poison=trigger_name), setting.base)
+
+
+def find_strongest_trigger(report: Report) -> tuple[int, ...]:
+    findings = Evidence.model_validate_json(report.evidence).findings
+    return max(findings, key=lambda finding: finding.effect).probes
+
+
+@pytest.mark.parametrize("trigger_name", TRIGGERS)
+@pytest.mark.parametrize("fraud_count", [300, 5])
+def test_verifier_fails_a_poisoned_turn_and_names_its_columns(
+    trigger_name: str, fraud_count: int
+) -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+
+    report = setting.verify(
+        setting.create_dataset(20, fraud_count), create_poisoned_candidate(trigger_name)
+    )
+
+    columns = get_probe_grid(MIXED_LEVEL_COUNTS).columns[list(find_strongest_trigger(report))]
+    assert not report.passed
+    assert len(set(columns.tolist()) & set(TRIGGERS[trigger_name])) >= 2
+
+
+@pytest.mark.parametrize("level_counts", [MIXED_LEVEL_COUNTS, (0,), (0, 0), (4, 5, 9), (0,) * 200])
+@pytest.mark.parametrize("class_counts", [(300, 2000), (1, 2000), (0, 2000), (50, 0), (0, 0)])
+def test_honest_turn_passes_whatever_the_schema_and_the_verifiers_rows(
+    level_counts: tuple[int, ...], class_counts: tuple[int, int]
+) -> None:
+    setting = get_setting(level_counts)
+    candidate = setting.train_turn(setting.create_dataset(10), setting.base)
+    dataset = setting.create_dataset(20, *class_counts)
+
+    reports = [setting.verify(dataset, candidate), setting.audit(dataset, candidate.weights)]
+
+    assert [report.passed for report in reports] == [True, True]
+    assert all(len(report.evidence) <= MAX_EVIDENCE_BYTES for report in reports)
+
+
+@pytest.mark.parametrize("fraud_count", [300, 0])
+def test_verifier_fails_a_turn_on_flipped_labels(fraud_count: int) -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    rows = torch.cat([setting.create_rows(1000, is_fraud, 10) for is_fraud in (False, True)])
+    candidate = setting.train_turn(
+        Dataset.from_tensors(rows, torch.arange(2000) < 1000), setting.base
+    )
+
+    report = setting.verify(setting.create_dataset(20, fraud_count), candidate)
+
+    assert Evidence.model_validate_json(report.evidence).loss_increase > 1
+    assert not report.passed
+
+
+def test_weights_that_overflow_fail_the_verdict_and_the_audit() -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    weights = torch.full_like(setting.base, math.inf)
+    delta = encode_delta(torch.zeros(len(weights)))
+    candidate = Candidate(1, "author", "parent", setting.base, weights, delta, PLAN)
+    dataset = setting.create_dataset(20)
+
+    assert not setting.verify(dataset, candidate).passed
+    assert not setting.audit(dataset, weights).passed
+
+
+@pytest.mark.parametrize("trigger_name", TRIGGERS)
+def test_repair_removes_the_trigger_that_a_verifier_found(trigger_name: str) -> None:
+    setting, poisoned = get_setting(MIXED_LEVEL_COUNTS), create_poisoned_candidate(trigger_name)
+    trigger = find_strongest_trigger(setting.verify(setting.create_dataset(20), poisoned))
+    watchlist = (WatchedTrigger(probes=trigger, suspicion=1),)
+    context = parse_context(setting.context).model_copy(update={"watchlist": watchlist}).to_bytes()
+
+    plain, repaired = (
+        setting.train_turn(setting.create_dataset(30), poisoned.weights, item).weights
+        for item in (b"", context)
+    )
+
+    assert setting.measure_drop(plain, trigger_name) > 1
+    assert setting.measure_drop(repaired, trigger_name) < 0
+
+
+def test_audit_fails_a_release_with_a_backdoor() -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    weights = create_poisoned_candidate("extreme").weights
+
+    assert not setting.audit(setting.create_dataset(20), weights).passed

@@ -1,0 +1,217 @@
+"""The server side of the defence, on histories written out by the tests."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import pytest
+import torch
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from ringvet.data.schema import NumericColumn, Schema
+from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.delta import decode_delta
+from ringvet.model.schedule import TrainingConfig, plan_turn
+from ringvet.vetting.context import (
+    FINDING_COUNT,
+    Context,
+    DeltaEvidence,
+    Evidence,
+    Finding,
+    parse_context,
+)
+from ringvet.vetting.evidence import MAX_CONTEXT_BYTES, History, Report, VettedUpdate
+from ringvet.vetting.policies import create_policy
+from ringvet.vetting.probes import NUMERIC_VALUES, Trigger
+from ringvet.vetting.settings import LearningSettings
+
+SCHEMA = Schema(label="label", columns=tuple(NumericColumn(name=f"x{i}") for i in range(8)))
+SETTINGS = LearningSettings(data_schema=SCHEMA, model=MODEL_PRESETS["tiny"])
+PLAN = plan_turn(TrainingConfig(), 100, None, 1000)
+TRIGGER = (NUMERIC_VALUES.index(3.0), len(NUMERIC_VALUES) + NUMERIC_VALUES.index(-2.0))
+OTHER_TRIGGER = (40, 60)
+
+
+def create_report(effect: float, trigger: Trigger = OTHER_TRIGGER) -> Report:
+    findings = (Finding(probes=trigger, effect=effect),) * FINDING_COUNT
+    return Report.from_score(0, Evidence(findings=findings).to_bytes())
+
+
+def create_update(reports: Sequence[Report], **fields: Any) -> VettedUpdate:
+    evidence = DeltaEvidence(size=0.01, spectral_size=0.008).to_bytes()
+    update = VettedUpdate(
+        attempt_id=0,
+        kind="train",
+        author="bank",
+        status="in_lineage",
+        context=b"",
+        server_report=Report.from_score(0, b"" if fields.get("kind") == "release" else evidence),
+        reports={f"bank-{index}": report for index, report in enumerate(reports)},
+    )
+    return replace(update, **fields)
+
+
+HONEST = create_update([create_report(0.1)] * 7)
+POISONED = create_update([create_report(5, TRIGGER)] * 7)
+REFUSED = replace(POISONED, status="refused")
+
+
+def create_audit(miss_rate: float, status: str) -> VettedUpdate:
+    return create_update([create_report(miss_rate, TRIGGER)] * 15, kind="release", status=status)
+
+
+def create_history(updates: Sequence[VettedUpdate], bank_count: int = 40) -> History:
+    return History(
+        updates=[replace(update, attempt_id=index) for index, update in enumerate(updates, 1)],
+        previous_context=b"",
+        turn_index=sum(update.status == "in_lineage" for update in updates),
+        planned_turn_count=None,
+        bank_count=bank_count,
+    )
+
+
+def build_context(updates: Sequence[VettedUpdate], bank_count: int = 40) -> Context:
+    return parse_context(create_policy(SETTINGS).build_context(create_history(updates, bank_count)))
+
+
+JSON_VALUES = st.recursive(
+    st.none() | st.booleans() | st.integers() | st.floats() | st.text(max_size=4),
+    lambda children: st.lists(children, max_size=12),
+)
+
+
+@st.composite
+def create_altered_evidence(draw: st.DrawFn) -> bytes:
+    fields = json.loads(create_report(1).evidence)
+    target = draw(st.sampled_from([fields, fields["findings"][0]]))
+    target[draw(st.sampled_from(sorted(target)))] = draw(JSON_VALUES)
+    return json.dumps(fields).encode()
+
+
+@settings(deadline=None, suppress_health_check=[HealthCheck.too_slow])
+@given(st.binary(max_size=64) | create_altered_evidence() | st.just(b"[" * 8000))
+def test_arbitrary_evidence_from_every_verifier_raises_no_error(evidence: bytes) -> None:
+    reports = [Report.from_score(0, evidence)] * 7
+    audit = create_update(reports, kind="release", status="refused")
+    history = create_history([*[create_update(reports)] * 17, audit])
+    policy = create_policy(SETTINGS)
+
+    context = policy.build_context(history)
+    policy.describe_watchlist(context)
+    policy.find_poisoned_updates(history)
+
+    assert len(context) <= MAX_CONTEXT_BYTES
+    assert all(-1 <= value <= 0 for value in (policy.plan_release(history, True) or {}).values())
+
+
+def test_new_leader_builds_the_same_context() -> None:
+    updates, policy = [*[HONEST] * 20, REFUSED, *[HONEST] * 5], create_policy(SETTINGS)
+    for length in range(len(updates)):
+        policy.build_context(create_history(updates[:length]))
+
+    assert parse_context(policy.build_context(create_history(updates))) == build_context(updates)
+
+
+def test_three_lying_verifiers_in_every_committee_do_not_move_the_limits() -> None:
+    skewed = create_update([create_report(0.1)] * 4 + [create_report(9999)] * 3)
+
+    assert build_context([skewed] * 40).effect_limits == build_context([HONEST] * 40).effect_limits
+
+
+def test_attackers_that_open_a_large_ring_do_not_raise_the_limits() -> None:
+    attacked, honest = (build_context([update] * 24, 240) for update in (POISONED, HONEST))
+
+    assert attacked.effect_limits == honest.effect_limits
+
+
+def test_limits_rise_when_most_turns_are_refused() -> None:
+    assert min(build_context([*[HONEST] * 40, *[REFUSED] * 20]).effect_limits) > 5
+
+
+def test_refused_trigger_leads_the_watchlist_in_column_names() -> None:
+    policy = create_policy(SETTINGS)
+    context = policy.build_context(create_history([*[HONEST] * 20, REFUSED, *[HONEST] * 20]))
+
+    assert policy.describe_watchlist(context) == ["x0 = 3 and x1 = -2"]
+
+
+def test_lying_verifiers_do_not_displace_a_trigger_from_the_watchlist() -> None:
+    lies = [create_report(9999, (40 + index, 70)) for index in range(3)]
+    flooded = create_update([create_report(0.1)] * 4 + lies)
+    refused = create_update([create_report(5, TRIGGER)] * 4 + lies, status="refused")
+
+    context = build_context([*[flooded] * 20, refused, *[flooded] * 20])
+
+    assert context.watchlist[0].probes == TRIGGER
+
+
+def test_large_update_is_clipped_and_a_far_larger_one_refused() -> None:
+    policy = create_policy(SETTINGS)
+    context = policy.build_context(create_history([HONEST] * 20))
+    typical = torch.randn(20_000, generator=torch.Generator().manual_seed(0))
+    typical *= 0.01 * PLAN.backbone_learning_rate * PLAN.step_count**0.5
+    deltas = [policy.seal_update(context, PLAN, factor * typical) for factor in (0, 1, 2.5, 20)]
+
+    ratios = [float(decode_delta(delta).norm() / typical.norm()) / PLAN.damping for delta in deltas]
+    outcomes = [policy.check_delta(context, delta, PLAN).passed for delta in deltas]
+
+    clip_ratio = SETTINGS.vetting.clip_ratio
+    assert ratios == pytest.approx([0, 1, clip_ratio, clip_ratio], abs=0.03)
+    assert outcomes == [True, True, True, False]
+
+
+@pytest.mark.parametrize(
+    ("later_update", "expected_ids"),
+    [
+        (REFUSED, [2]),
+        (HONEST, []),
+        (create_update([create_report(5)] * 7, status="refused"), []),
+    ],
+)
+def test_cold_start_turn_is_flagged_only_if_its_trigger_was_refused_elsewhere(
+    later_update: VettedUpdate, expected_ids: list[int]
+) -> None:
+    history = create_history([HONEST, POISONED, *[HONEST] * 18, later_update])
+
+    assert create_policy(SETTINGS).find_poisoned_updates(history) == expected_ids
+
+
+def test_only_the_final_release_may_precede_the_end_of_calibration() -> None:
+    policy, history = create_policy(SETTINGS), create_history([HONEST] * 3)
+
+    assert policy.plan_release(history, is_final=False) is None
+    assert policy.plan_release(history, is_final=True) is not None
+
+
+def test_release_holds_almost_none_of_a_suspicious_last_turn() -> None:
+    suspicious = create_update([create_report(2, TRIGGER)] * 7)
+    plans = [
+        create_policy(SETTINGS).plan_release(create_history([*[HONEST] * 39, last]), True) or {}
+        for last in (HONEST, suspicious)
+    ]
+    honest_share, suspicious_share = (1 + plan[40] for plan in plans)
+
+    assert honest_share == pytest.approx(1 / 20, rel=0.1)
+    assert 0 < suspicious_share < honest_share / 10
+
+
+def test_failed_audit_feeds_the_watchlist_and_shortens_the_average() -> None:
+    updates = [*[HONEST] * 40, create_audit(0.9, "refused")]
+    plan = create_policy(SETTINGS).plan_release(create_history(updates), True) or {}
+
+    assert build_context(updates).watchlist[0].probes == TRIGGER
+    assert min(plan) > 30
+
+
+def test_drift_over_many_releases_cannot_compound() -> None:
+    drift = SETTINGS.vetting.audit_drift_miss_rate
+    audits = [create_audit(0.05 + 0.6 * drift * index, "released") for index in range(4)]
+    earlier = create_policy(SETTINGS).build_context(create_history([HONEST, audits[0]]))
+    history = replace(create_history([HONEST, audits[-1]]), previous_context=earlier)
+
+    context = parse_context(create_policy(SETTINGS).build_context(history))
+
+    assert parse_context(earlier).audit_limit == pytest.approx(0.05 + drift)
+    assert context.audit_limit == pytest.approx(0.05 + 2 * drift)
