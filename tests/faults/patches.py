@@ -6,7 +6,6 @@ Each public function is a process initializer. The product has no switch for any
 import asyncio
 import os
 import time
-from functools import wraps
 from pathlib import Path
 
 import grpc
@@ -134,8 +133,9 @@ def create_faulty_participant(attack_names: dict[str, str], name: str, *argument
     """Give each bank in attack_names its own attack."""
     if name not in attack_names:
         return Participant(name, *arguments)
+    attack = get_attack(attack_names[name])
     scenario = AttackScenario(
-        **dict(get_attack(attack_names[name])), attacker_names=(name,), triggers={"none": ()}
+        **dict(attack), attacker_names=(name,), triggers={attack.trigger_name: ((0, 4.0),)}
     )
     return create_attacker(scenario, name, *arguments)
 
@@ -144,8 +144,9 @@ def capture_messages(directory: Path, role: str, name: str) -> None:
     """Append every gRPC message that this process sends or receives as a client to a file."""
     capture = (directory / f"{name}.capture").open("ab", buffering=0)
 
-    def create_method(original, method, request_serializer, response_deserializer, **options):
-        @wraps(request_serializer)
+    def create_method(
+        original, method, request_serializer=bytes, response_deserializer=bytes, **options
+    ):
         def serialize(message):
             capture.write(data := request_serializer(message))
             return data
