@@ -34,9 +34,8 @@ VERDICT_COUNT = 32
 PRIVACY_SETTINGS = {
     "off": NO_PRIVACY,
     "default": PrivacyConfig(),
-    "activation-noise-0.5": PrivacyConfig(activation_noise=0.5),
-    "activation-noise-1": PrivacyConfig(activation_noise=1.0),
-    "gradient-noise-1": PrivacyConfig(gradient_noise=1.0),
+    "activation-noise-0.6": PrivacyConfig(activation_noise=0.6),
+    "activation-noise-1.5": PrivacyConfig(activation_noise=1.5),
     "gradient-noise-2": PrivacyConfig(gradient_noise=2.0),
 }
 

@@ -12,6 +12,7 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import Weights
 from ringvet.simulation.in_process import InProcessRing
+from ringvet.vetting.context import Evidence
 from ringvet.vetting.participant import Candidate, Participant
 
 INVERSION_STEP_COUNT = 40
@@ -66,7 +67,7 @@ def guess_verifier_rows(
     """Return, per candidate, whether the verdict identifies the verifier's true rows.
 
     The attacker holds the true rows and a decoy from the same distribution, recomputes the
-    verdict on both with its own sampling seed, and picks the nearer score.
+    verdict on both with its own sampling seed, and picks the nearer one.
     """
     end_layers = ring.initial_end_layers
     hypotheses = [
@@ -76,16 +77,17 @@ def guess_verifier_rows(
     outcomes = []
     for candidate in candidates:
         published, true, other = (
-            _compute_score(participant, context, end_layers, candidate)
+            _compute_verdict_values(participant, context, end_layers, candidate)
             for participant in (verifier, *hypotheses)
         )
-        if true != other:
-            outcomes.append(abs(published - true) < abs(published - other))
+        outcomes.append(bool((published - true).abs().sum() < (published - other).abs().sum()))
     return outcomes
 
 
-def _compute_score(
+def _compute_verdict_values(
     participant: Participant, context: bytes, end_layers: EndLayers, candidate: Candidate
-) -> float:
-    participant.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
-    return participant.verify(context, end_layers, candidate).score
+) -> Tensor:
+    report = participant.verify(context, end_layers, candidate)
+    evidence = Evidence.model_validate_json(report.evidence)
+    effects = [finding.effect for finding in evidence.findings]
+    return torch.tensor([report.score, evidence.loss_increase, *effects])

@@ -35,10 +35,10 @@ class PrivacyConfig(Document):
 
     activation_clip_factor: PositiveFloat | None = 2.0
     """Limit on a row's norm, in root-mean-square norms of the batch. None does not clip."""
-    activation_noise: NonNegativeFloat = 0.2
+    activation_noise: NonNegativeFloat = 0.3
     """Deviation of the noise, in root-mean-square values of the clipped batch."""
     gradient_clip_factor: PositiveFloat | None = 4.0
-    gradient_noise: NonNegativeFloat = 0.7
+    gradient_noise: NonNegativeFloat = 1.0
 
 
 NO_PRIVACY = PrivacyConfig(
