@@ -117,6 +117,19 @@ async def test_all_replicas_together_need_no_witness(tmp_path, disk):
         await cluster.check_entries(cluster.names)
 
 
+@run_in_event_loop
+async def test_returning_replica_restores_entries_that_every_bank_withheld(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await open_hole(cluster, "old")
+        cluster.witnesses = dict.fromkeys(BANK_NAMES)
+        await cluster.start("bc")
+        assert await cluster.get_length("b") == 5
+
+        await cluster.start("a")
+
+        await cluster.check_entries(cluster.names)
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 @run_in_event_loop
 async def test_intact_majority_resumes_while_the_leader_stays_dead(tmp_path, replica_count):

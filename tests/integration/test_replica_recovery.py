@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.replica.recovery.operations import (
     BackupError,
     create_backup,
@@ -79,6 +80,26 @@ def test_running_follower_repairs_deleted_and_corrupt_files(tmp_path):
         )
 
     run_session(tmp_path, create_spec(tmp_path, 3), damage_files)
+
+
+def test_delta_that_is_lost_everywhere_pauses_the_ring_until_it_is_flagged(tmp_path):
+    async def lose_delta(session: FaultSession) -> None:
+        cluster, observer = session.cluster, session.observer
+        (name,) = cluster.spec.replica_names
+        await observer.wait_for_turns(4)
+        stop_replicas(session, [name])
+        lost = observer.state.checkpoints[observer.state.list_updates()[1]]
+        ObjectStore(cluster.get_state_directory(name) / "objects").delete(lost.delta_digest)
+
+        cluster.start(name)
+        await wait_for_activity(session, name, "the files of checkpoint")
+        async with cluster.create_operator_client() as client:
+            await client.submit_command(FlagCheckpoint(checkpoint_id=lost.id))
+
+        await observer.wait_for_turns(4)
+        assert lost.id not in observer.state.lineage
+
+    run_session(tmp_path, create_spec(tmp_path, 1), lose_delta)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

@@ -124,9 +124,10 @@ class EtcdClient:
         return [item.value for item in response.responses[0].response_range.kvs] == values[-1:]
 
     async def delete_entries(self, stop: int) -> None:
-        """Delete the entries before index stop. The length is unchanged."""
+        """Delete the entries before index stop, and free every old revision. The length stays."""
         request = rpc.DeleteRangeRequest(key=ENTRY_KEY_PREFIX, range_end=_format_entry_key(stop))
-        await _call(self._kv.DeleteRange, request)
+        response = await _call(self._kv.DeleteRange, request)
+        await _call(self._kv.Compact, rpc.CompactionRequest(revision=response.header.revision))
 
     async def replace_term(self, expected: Term | None, term: Term) -> bool:
         condition = _compare_value(TERM_KEY, expected.to_bytes() if expected else None)

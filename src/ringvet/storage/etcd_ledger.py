@@ -109,9 +109,9 @@ class EtcdLedger:
         """Bound etcd's size. copied_length is the length of the shortest log of all replicas."""
         stop = copied_length - RETAINED_ENTRY_COUNT
         if self.leadership and stop >= self._deleted_count + BATCH_ENTRY_COUNT:
-            with suppress(LedgerUnavailableError):
+            self._deleted_count = stop
+            with suppress(LedgerUnavailableError):  # The next deletion covers this range too.
                 await self.client.delete_entries(stop)
-                self._deleted_count = stop
 
     async def copy_continuously(self) -> None:
         """Copy each entry as soon as it commits. synchronize reports whatever fails here."""

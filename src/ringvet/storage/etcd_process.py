@@ -83,9 +83,6 @@ class EtcdSettings:
             "max-snapshots": 2,
             "quota-backend-bytes": QUOTA_BYTES,
             "max-request-bytes": 2 * MAX_ENTRY_BYTES,
-            # Every five minutes, this frees trimmed entries and old lengths and terms.
-            "auto-compaction-mode": "revision",
-            "auto-compaction-retention": 1000,
             "enable-grpc-gateway": "false",
             # The source address of a peer behind NAT or a proxy is not in its certificate.
             "experimental-peer-skip-client-san-verification": "true",
