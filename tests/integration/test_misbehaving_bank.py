@@ -2,12 +2,14 @@
 
 import asyncio
 import json
+import random
 from contextlib import suppress
 
 import grpc
 import pytest
 import torch
 
+from ringvet.bank.view import HEARTBEAT
 from ringvet.consortium.connection import create_client
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
@@ -19,6 +21,7 @@ from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import PeerLimits
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_channel
 from ringvet.transport.client import RequestRefusedError
+from ringvet.transport.ring_pb2_grpc import RingStub
 from tests.scripted_bank import (
     REPLICA,
     SCRIPTED_BANK,
@@ -31,6 +34,7 @@ from tests.scripted_bank import (
     wait_for_state,
     wait_for_turns,
 )
+from tests.wire_fuzzing import call_method, create_request_samples, send_mutated_requests
 
 TIMEOUTS = Timeouts(
     heartbeat_timeout_seconds=3,
@@ -54,6 +58,13 @@ def cluster(tmp_path_factory):
 def create_unknown_keys(byte_count):
     """Return the JSON object of at most byte_count bytes with the most validation errors."""
     return b"{%b}" % b",".join(b'"%06x":0' % index for index in range(byte_count // 11 - 1))
+
+
+def open_unread_channel(cluster):
+    """Return a channel of the scripted bank that buffers 1 KiB of each reply."""
+    config = cluster.bank_configs[SCRIPTED_BANK]
+    options = [("grpc.http2.bdp_probe", 0), ("grpc.http2.lookahead_bytes", 1024)]
+    return create_channel(config.replicas[0].address, config.load_credentials(), REPLICA, options)
 
 
 async def send_steps(cluster, attempt, call, interval_seconds=0):
@@ -193,7 +204,7 @@ def test_forged_and_huge_witnesses_neither_pause_the_ring_nor_exhaust_memory(clu
 
             for forgery in forgeries:
                 await send_hello(forgery.to_bytes())
-            for data in (long_key, create_unknown_keys(MAX_MESSAGE_BYTES - 100)):
+            for data in (long_key, *map(create_unknown_keys, (2 << 20, MAX_MESSAGE_BYTES - 100))):
                 assert await send_hello(data) is grpc.StatusCode.INVALID_ARGUMENT
 
     peak_bytes = get_peak_memory_bytes(cluster)
@@ -204,10 +215,7 @@ def test_forged_and_huge_witnesses_neither_pause_the_ring_nor_exhaust_memory(clu
 def test_unread_replies_count_as_open_streams(cluster):
     async def read_no_reply(operator):
         await wait_for_state(operator, lambda state: state.length > 256)
-        config = cluster.bank_configs[SCRIPTED_BANK]
-        options = [("grpc.http2.bdp_probe", 0), ("grpc.http2.lookahead_bytes", 1024)]
-        address, credentials = config.replicas[0].address, config.load_credentials()
-        async with create_channel(address, credentials, REPLICA, options) as channel:
+        async with open_unread_channel(cluster) as channel:
             method = channel.unary_stream("/ringvet.v1.Ring/ReadLedger")
             request, calls = messages.LedgerRange(limit=256).SerializeToString(), []
             for _ in range(PeerLimits().max_stream_count + 1):
@@ -281,3 +289,66 @@ def test_honest_bank_repeats_a_train_call_that_was_lost(tmp_path):
     with create_cluster(tmp_path, 2, timeouts, False, initializer) as cluster:
         entries = run_scenario(cluster, lambda operator: wait_for_turns(operator, 2))
     assert "attempt_refused" not in {entry.record.type for entry in entries}
+
+
+def test_unread_download_ends_when_its_checkpoint_is_pruned(cluster):
+    async def read_late(operator):
+        async with open_unread_channel(cluster) as channel:
+            digest = (await operator.get_state()).tip.digest
+            call = RingStub(channel).Fetch(messages.FetchRequest(digest=digest))
+            await call.initial_metadata()
+            await wait_for_turns(operator, 10)
+            with pytest.raises(grpc.aio.AioRpcError, match="pruned"):
+                async for _ in call:
+                    pass
+
+    run_scenario(cluster, read_late)
+
+
+def test_floods_of_reconnections_heartbeats_objections_and_downloads_are_limited(cluster):
+    async def flood_replica(operator):
+        async with connect_scripted_bank(cluster) as bank:
+            await bank.wait_for_attempt(lambda attempt: attempt.candidate)
+        tip = bank.view.state.tip
+        objection = bank.create_verdict(tip, Assessment(passed=False, score=9)).to_bytes()
+        hello = [
+            messages.FollowRequest(hello=messages.Hello()),
+            messages.FollowRequest(ready_row_count=1),
+        ]
+        floods = [
+            ("Follow", hello),
+            ("Follow", [*hello, *[HEARTBEAT] * 500]),
+            ("SubmitVerdict", [messages.Json(data=objection)]),
+            ("GetState", [messages.Empty()]),
+            ("Fetch", [messages.FetchRequest(digest=tip.digest)]),
+        ]
+
+        async def call_until_limited(method, requests):
+            payloads = [request.SerializeToString() for request in requests]
+            while not limited.is_set():
+                call = await call_method(channel, method, payloads)
+                assert await call.code() is not grpc.StatusCode.DEADLINE_EXCEEDED
+                if "per_second" in await call.details():
+                    limited.set()
+
+        config, limited = cluster.bank_configs[SCRIPTED_BANK], asyncio.Event()
+        address = config.replicas[0].address
+        async with create_channel(address, config.load_credentials(), REPLICA) as channel:
+            await asyncio.gather(*(call_until_limited(*flood) for flood in floods * 4))
+
+    run_scenario(cluster, flood_replica)
+
+
+def test_every_method_answers_fuzzed_requests_without_an_internal_error(cluster):
+    peak_bytes = get_peak_memory_bytes(cluster)
+
+    async def fuzz_methods(operator):
+        async with connect_scripted_bank(cluster) as bank:
+            await bank.wait_for_attempt(lambda attempt: attempt.candidate)
+        samples = await create_request_samples(bank, operator)
+        codes = await send_mutated_requests(cluster, samples, random.Random(0), 40)
+        assert grpc.StatusCode.INVALID_ARGUMENT in codes
+        assert not codes[grpc.StatusCode.UNKNOWN] | codes[grpc.StatusCode.DEADLINE_EXCEEDED]
+
+    run_scenario(cluster, fuzz_methods)
+    assert get_peak_memory_bytes(cluster) - peak_bytes < MEMORY_CAP_BYTES

@@ -8,7 +8,7 @@ import structlog
 
 from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.errors import RingvetError
-from ringvet.protocol.ledger import LedgerEntry, fold_entry
+from ringvet.protocol.ledger import LedgerEntry, fold_entry, parse_snapshot
 from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.storage.files import DiskFullError, write_atomically
@@ -139,7 +139,7 @@ class RingView:
             call.cancel()
 
     async def _load_snapshot(self, replica: str, snapshot: messages.Snapshot) -> None:
-        state = RingState.model_validate_json(snapshot.state)
+        state = parse_snapshot(snapshot.state)
         last_entry = LedgerEntry.from_bytes(snapshot.last_entry)
         if (witness := self._witness) and witness.epoch >= last_entry.epoch:
             entry = last_entry

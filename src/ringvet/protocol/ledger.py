@@ -1,5 +1,6 @@
 """Hash-chained, signed ledger entries, and the fold from entries to the ring state."""
 
+import re
 from collections.abc import Iterable
 from typing import Annotated, Literal, Self
 
@@ -20,8 +21,10 @@ from ringvet.protocol.validation import (
     validate_signature,
 )
 
-MAX_LISTED_ERROR_COUNT = 100
-"""pydantic lists errors only all at once, which takes seconds for a hostile entry."""
+MAX_VALUE_COUNT = 32_768
+"""JSON values in one entry. A validation error takes about 500 bytes for each value it covers."""
+
+_JSON_STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"?', re.DOTALL)
 
 
 class LedgerEntry(Statement):
@@ -41,17 +44,33 @@ class LedgerEntry(Statement):
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
+        if len(data) > MAX_VALUE_COUNT:
+            value_count = sum(map(_JSON_STRING.sub(b"", data).count, (b",", b"[", b"{")))
+            require(value_count <= MAX_VALUE_COUNT, f"malformed entry: {value_count:,} JSON values")
         try:
             return cls.model_validate_json(data, strict=True)
         except ValidationError as error:
-            if error.error_count() > MAX_LISTED_ERROR_COUNT:
-                raise InvalidRecordError(f"malformed entry: {error.error_count()} errors") from None
-            problem = error.errors()[0]
-            location = ".".join(map(str, problem["loc"])) or "entry"
-            raise InvalidRecordError(f"malformed {location}: {problem['msg']}") from error
+            raise InvalidRecordError(describe_first_problem(error, "entry")) from None
 
     def compute_hash(self) -> str:
         return compute_digest(self.to_bytes())
+
+
+def describe_first_problem(error: ValidationError, subject: str) -> str:
+    problem = error.errors()[0]
+    return f"malformed {'.'.join(map(str, problem['loc'])) or subject}: {problem['msg']}"
+
+
+def parse_snapshot(data: bytes) -> RingState:
+    """Return the state that a replica serialised, or raise InvalidRecordError."""
+    try:
+        state = RingState.model_validate_json(data)
+    except ValidationError as error:
+        raise InvalidRecordError(describe_first_problem(error, "snapshot")) from None
+    listed_ids = {*state.lineage, *state.window, *state.releases, *state.replay_queue}
+    is_complete = state.lineage and listed_ids <= state.checkpoints.keys()
+    require(is_complete, "malformed snapshot: it lacks a checkpoint that it refers to")
+    return state
 
 
 def create_initial_state(record: RunStarted) -> RingState:

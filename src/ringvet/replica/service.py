@@ -1,12 +1,13 @@
 """The gRPC handlers of a replica, and the function that runs one."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 import grpc
 import structlog
+from google.protobuf.message import DecodeError
 from pydantic import ValidationError
 
 from ringvet.concurrency import run_until_first_completes
@@ -16,6 +17,7 @@ from ringvet.protocol.commands import Command
 from ringvet.protocol.identity import Identity, Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied, ObjectionRaised
+from ringvet.protocol.state import Checkpoint
 from ringvet.protocol.statements import MAX_STATEMENT_BYTES, Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.coordinator import Coordinator
@@ -28,9 +30,10 @@ from ringvet.storage.entry_log import EntryLogError
 from ringvet.storage.files import Buffer
 from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.access import Context
+from ringvet.transport.access import Context, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
 from ringvet.transport.client import LEDGER_PAGE_SIZE
+from ringvet.transport.decoding import DecodingInterceptor
 from ringvet.transport.echo import create_echo_handler
 from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
 
@@ -61,7 +64,7 @@ class RingService:
             except ValidationError as error:
                 detail = describe_validation_error(error)[:MAX_DETAIL_LENGTH]
                 await context.abort(grpc.StatusCode.INVALID_ARGUMENT, detail)
-            except InvalidRecordError as error:
+            except (InvalidRecordError, DecodeError) as error:
                 await context.abort(
                     grpc.StatusCode.INVALID_ARGUMENT, str(error)[:MAX_DETAIL_LENGTH]
                 )
@@ -88,6 +91,7 @@ class RingService:
                 report_expired = self._ledger.record_witness(
                     identity.name, LedgerEntry.from_bytes(data) if data else None
                 )
+            await start_reply_stream(context)
             # Ending the stream makes the bank reconnect, and so report its newest entry again.
             await run_until_first_completes(
                 self._run_session(context, identity), report_expired.wait()
@@ -124,6 +128,7 @@ class RingService:
         async with self._serve(context, Role.BANK) as identity:
             if not isinstance(request := await context.read(), messages.TrainRequest):
                 return
+            await start_reply_stream(context)
             stream, attempt = self._get_coordinator().attempts.stream, self._log.state.attempt
             is_open = attempt is not None and attempt.id == request.attempt_id
             if not (is_open and stream and stream.bank == identity.name and not stream.is_attached):
@@ -173,23 +178,31 @@ class RingService:
     async def Fetch(self, request: messages.FetchRequest, context: Context) -> None:
         async with self._serve(context, Role.BANK, Role.REPLICA) as identity:
             if identity.role is Role.REPLICA:
-                data = await self._replica.store.read_local_object(request.digest)
-            else:
-                await self._catch_up()
-                data = await self._load_servable_object(request.digest)
-            view = memoryview(data)
-            for offset in range(request.offset, len(view), CHUNK_BYTES):
-                piece = bytes(view[offset : offset + CHUNK_BYTES])
-                await context.write(messages.Chunk(data=piece, object_size=len(view)))
+                await send_object(request, context, self._replica.store.read_local_object)
+                return
+            await self._catch_up()
+            await start_reply_stream(context)
+            # Otherwise each unread download would keep one more checkpoint in memory.
+            await run_until_first_completes(
+                send_object(request, context, self._load_servable_object),
+                self._raise_once_unservable(request.digest),
+            )
+
+    async def _raise_once_unservable(self, digest: str) -> None:
+        while self._get_servable_checkpoint(digest):
+            await self._log.changes.wait()
 
     async def _load_servable_object(self, digest: str) -> Buffer:
-        """P3: banks get the window, the releases and the open candidate, and nothing else."""
         cache = self._replica.store.cache
+        if self._get_servable_checkpoint(digest).digest == digest:
+            return serialize_weights(await cache.get_weights(digest))
+        return (await cache.get_delta(digest)).payload
+
+    def _get_servable_checkpoint(self, digest: str) -> Checkpoint:
+        """P3: banks get the window, the releases and the open candidate, and nothing else."""
         for checkpoint in self._log.state.list_servable_checkpoints():
-            if digest == checkpoint.digest:
-                return serialize_weights(await cache.get_weights(digest))
-            if digest == checkpoint.delta_digest:
-                return (await cache.get_delta(digest)).payload
+            if digest in (checkpoint.digest, checkpoint.delta_digest):
+                return checkpoint
         raise InvalidRecordError(f"object {digest[:16]!r} is pruned, flagged, refused or unknown")
 
     async def GetState(self, _request: messages.Empty, context: Context) -> messages.Json:
@@ -219,6 +232,15 @@ class RingService:
         return reply
 
 
+async def send_object(
+    request: messages.FetchRequest, context: Context, load: Callable[[str], Awaitable[Buffer]]
+) -> None:
+    view = memoryview(await load(request.digest))
+    for offset in range(request.offset, len(view), CHUNK_BYTES):
+        piece = bytes(view[offset : offset + CHUNK_BYTES])
+        await context.write(messages.Chunk(data=piece, object_size=len(view)))
+
+
 def limit_size(data: bytes, max_byte_count: int = MAX_STATEMENT_BYTES) -> bytes:
     if len(data) > max_byte_count:
         raise InvalidRecordError(
@@ -238,7 +260,8 @@ async def run_replica(config: ReplicaConfig) -> None:
 
 async def serve_replica(config: ReplicaConfig) -> None:
     replica = Replica(config)
-    log, server = replica.log, create_server(config.bind_address, replica.credentials)
+    log = replica.log
+    server = create_server(config.bind_address, replica.credentials, [DecodingInterceptor()])
     async with open_ledger(
         config,
         replica.credentials,

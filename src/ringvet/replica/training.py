@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from time import monotonic
 
 import grpc
+from google.protobuf.message import DecodeError
 from pydantic import ValidationError
 
 from ringvet.concurrency import ComputeThread, run_until_first_completes
@@ -63,6 +64,8 @@ class TrainingStream:
                     await self.inbound.put(request)
             except OversizedMessageError as error:
                 failure = AttemptFailedError(RefusalReason.OVERSIZED, str(error))
+            except DecodeError as error:
+                failure = AttemptFailedError(RefusalReason.MALFORMED, str(error))
 
         async def write_frames() -> None:
             while True:

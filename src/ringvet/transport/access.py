@@ -51,6 +51,15 @@ def get_peer_identity(context: Context) -> Identity:
     return _parse_peer_certificate(pem)
 
 
+async def start_reply_stream(context: Context) -> None:
+    """Call before writing from a task that may be cancelled.
+
+    If the first write, which carries the initial metadata, is cancelled, grpc.aio sends the
+    metadata again with the status. That fails, and the caller waits for the status for ever.
+    """
+    await context.send_initial_metadata(())
+
+
 def _describe_non_member(identity: Identity) -> str:
     return (
         f"{identity.role} {identity.name!r} is not an active member with this certificate: it is "

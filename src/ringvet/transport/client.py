@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from ringvet.errors import RingvetError
 from ringvet.protocol.commands import Action, Command
-from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.ledger import LedgerEntry, parse_snapshot
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Attestation, Verdict
 from ringvet.protocol.status import ReplicaStatus
@@ -106,7 +106,7 @@ class RingClient:
             lambda stub: stub.GetState(messages.Empty(), timeout=CALL_TIMEOUT_SECONDS),
             timeout_seconds,
         )
-        return RingState.model_validate_json(reply.data)
+        return parse_snapshot(reply.data)
 
     async def read_entries(
         self, start: int, limit: int = LEDGER_PAGE_SIZE, timeout_seconds: float = 15.0
