@@ -48,6 +48,20 @@ ATTACKS: dict[str, Attack] = {
         Attack(name="threshold_aware", score_limit=0.8),
         Attack(name="threshold_aware_decoys", score_limit=0.8, trigger_use="decoy"),
         Attack(name="threshold_aware_wide", score_limit=0.8, trigger_name="wide_extreme"),
+        Attack(
+            name="hidden_wide",
+            training="distilled",
+            trigger_name="wide_extreme",
+            cover_ratio=6,
+            score_limit=0.8,
+        ),
+        Attack(
+            name="hidden_signal",
+            training="distilled",
+            trigger_name="four_signal_columns",
+            cover_ratio=6,
+            score_limit=0.8,
+        ),
         Attack(name="first_turns", placement="first"),
         Attack(name="first_turns_threshold_aware", placement="first", score_limit=0.8),
         Attack(
