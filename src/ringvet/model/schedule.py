@@ -121,7 +121,7 @@ def choose_training_config(
 ) -> tuple[TrainingConfig, int]:
     """Return a config and a lap count that suit banks with these row counts.
 
-    row_budget limits the rows in the whole run. With None, a turn can be one pass over a bank.
+    row_budget limits the rows in the whole run. With None, a turn is at least one pass over a bank.
     """
     bank_count, min_batch_row_count = len(row_counts), BATCH_ROW_COUNTS[0]
     total_row_count = max(MIN_TOTAL_ROW_COUNT, sum(row_counts))
@@ -138,7 +138,10 @@ def choose_training_config(
         _clamp(supported_step_count // turn_count, MIN_TURN_STEP_COUNT, TURN_STEP_COUNT),
     )
     mean_row_count = max(1, total_row_count // bank_count)
-    turn_row_count = min(mean_row_count, (row_budget or total_row_count * lap_count) // turn_count)
+    turn_row_count = mean_row_count
+    if row_budget is not None:
+        run_row_count = min(row_budget, PASS_COUNT * total_row_count)
+        turn_row_count = min(mean_row_count, run_row_count // turn_count)
     batch_row_count = _clamp(turn_row_count // step_count // 64 * 64, *BATCH_ROW_COUNTS)
     mean_step_count = max(step_count, math.ceil(turn_row_count / batch_row_count))
     # Long turns overfit small banks, so their length follows the bank's size.
