@@ -44,7 +44,7 @@ class AttemptSummary:
 class Intervention(NamedTuple):
     """A rollback, a pause or an operator's command."""
 
-    index: int
+    entry_index: int
     description: str
 
 
