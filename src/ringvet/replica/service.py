@@ -40,6 +40,9 @@ from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
 logger = structlog.get_logger()
 
 CHUNK_BYTES = 1 << 20
+KEEPALIVE_INTERVAL_SECONDS = 0.5
+BANK_LEDGER_PAGE_SIZE = 16
+"""Small, so that the request rate also limits the bytes that a bank makes a replica send."""
 MAX_WITNESS_BYTES = 2 << 20
 MAX_DETAIL_LENGTH = 500
 """gRPC replaces a status that does not fit in its metadata."""
@@ -220,10 +223,11 @@ class RingService:
         self, request: messages.LedgerRange, context: Context
     ) -> messages.LedgerEntries:
         reply = messages.LedgerEntries()
-        async with self._serve(context, *Role):
+        async with self._serve(context, *Role) as identity:
             if request.start >= self._log.length or not self._replica.is_ready:
                 await self._catch_up()
-            limit, byte_count = min(request.limit, LEDGER_PAGE_SIZE), 0
+            page_size = BANK_LEDGER_PAGE_SIZE if identity.role is Role.BANK else LEDGER_PAGE_SIZE
+            limit, byte_count = min(request.limit, page_size), 0
             start = min(request.start, self._log.length)
             for data in await self._ledger.read(start, limit):
                 if (byte_count := byte_count + len(data)) > MAX_MESSAGE_BYTES // 4:
@@ -235,7 +239,14 @@ class RingService:
 async def send_object(
     request: messages.FetchRequest, context: Context, load: Callable[[str], Awaitable[Buffer]]
 ) -> None:
-    view = memoryview(await load(request.digest))
+    loading = asyncio.ensure_future(load(request.digest))
+    try:
+        # A slow disk or a long rebuild must not look like a stalled replica to the caller.
+        while not (await asyncio.wait([loading], timeout=KEEPALIVE_INTERVAL_SECONDS))[0]:
+            await context.write(messages.Chunk())
+    finally:
+        loading.cancel()
+    view = memoryview(loading.result())
     for offset in range(request.offset, len(view), CHUNK_BYTES):
         piece = bytes(view[offset : offset + CHUNK_BYTES])
         await context.write(messages.Chunk(data=piece, object_size=len(view)))

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import TYPE_CHECKING, Self, TypeVar
 
@@ -31,6 +32,7 @@ logger = structlog.get_logger()
 CALL_TIMEOUT_SECONDS = 3.0
 RETRY_INTERVAL_SECONDS = 0.1
 DEMOTION_SECONDS = 30.0
+LOAD_TIMEOUT_SECONDS = 120.0
 LEDGER_PAGE_SIZE = 256
 REFUSAL_CODES = frozenset({grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED})
 
@@ -147,19 +149,31 @@ class RingClient:
     async def fetch_object(
         self, digest: str, first_replica: str | None = None, stall_seconds: float = 3.0
     ) -> memoryview:
-        """Download an object and verify its digest, resuming on the next replica after a stall."""
-        download, errors = _Download(), {}
-        for replica in self._order_replicas(first_replica or self.preferred_replica):
+        """Download an object and verify its digest, resuming on the next replica after a stall.
+
+        A replica that made progress, or is still loading the object, is asked again last.
+        """
+        download, errors, loop = _Download(), {}, asyncio.get_running_loop()
+        replicas = self._order_replicas(first_replica or self.preferred_replica)
+        sources = deque((replica, 0.0) for replica in replicas)
+        while sources:
+            replica, load_seconds = sources.popleft()
+            load_seconds = load_seconds if sources else LOAD_TIMEOUT_SECONDS
+            load_deadline, is_loading = loop.time() + load_seconds, False
             request = messages.FetchRequest(digest=digest, offset=download.offset)
             call = self.get_stub(replica, bulk=True).Fetch(request)
             try:
                 async with asyncio.timeout(stall_seconds) as deadline:
                     async for chunk in call:
-                        download.append(chunk)
-                        deadline.reschedule(asyncio.get_running_loop().time() + stall_seconds)
+                        if not (is_loading := chunk.object_size == 0):
+                            download.append(chunk)
+                        if not is_loading or loop.time() < load_deadline:
+                            deadline.reschedule(loop.time() + stall_seconds)
             except TimeoutError:
-                errors[replica] = f"no data for {stall_seconds} s"
+                errors[replica] = f"the transfer stalled at byte {download.offset:,}"
                 self._demote(replica)
+                if download.offset > request.offset or (is_loading and not load_seconds):
+                    sources.append((replica, LOAD_TIMEOUT_SECONDS))
             except grpc.aio.AioRpcError as error:
                 errors[replica] = self._handle_error(replica, error)
             else:

@@ -265,7 +265,9 @@ class Chunk(_message.Message):
     OBJECT_SIZE_FIELD_NUMBER: _builtins.int
     data: _builtins.bytes
     object_size: _builtins.int
-    """Of the whole object, so that the receiver allocates once."""
+    """Of the whole object, so that the receiver allocates once. 0 marks a keep-alive message,
+    which a replica sends while it reads or rebuilds the object.
+    """
     def __init__(
         self,
         *,
