@@ -32,7 +32,7 @@ def test_production_turn_is_one_pass_in_large_batches():
     config, _ = choose_training_config([2_000_000] * 240, lap_count=1, row_budget=None)
     plan = plan_turn(config, 10_000, None, 2_000_000)
 
-    assert plan.batch_row_count == 4096
+    assert (plan.batch_row_count, plan.micro_batch_count) == (4000, 4)
     assert 2_000_000 <= plan.step_count * plan.batch_row_count < 2_010_000
 
 

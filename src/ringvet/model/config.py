@@ -46,24 +46,23 @@ MODEL_PRESETS: dict[str, ModelConfig] = {
     "tiny": ModelConfig(input_width=32, output_width=8, width=32, hidden_width=64, block_count=1),
     "small": ModelConfig(),
     "full": ModelConfig(
-        input_width=64,
         width=1024,
         hidden_width=4192,
         block_count=7,
         learning_rate_scale=0.004,
         adam_epsilon=1e-4,
         mixed_precision=True,
-        cut_encoding="bfloat16",
+        cut_encoding="int8",
     ),
 }
 
 
 def choose_model_config(preset: str, level_counts: Sequence[int]) -> ModelConfig:
-    """Return a preset. The small one gets a cut that is wide enough for level_counts.
+    """Return a preset. All but the tiny one get a cut that is wide enough for level_counts.
 
     The head cannot learn which features to drop, so a narrow cut loses information for good.
     """
-    if preset != "small":
+    if preset == "tiny":
         return MODEL_PRESETS[preset]
     layout = FeatureLayout.choose(level_counts, MAX_EXPANDED_INPUT_WIDTH)
     input_width = min(MAX_INPUT_WIDTH, 32 * math.ceil(layout.feature_count / 32))

@@ -19,7 +19,9 @@ DEFAULT_TURN_COUNTS = (48, 160)
 TURN_STEP_COUNT = 64
 """Steps in a turn if the run has enough turns. Many short turns beat a few long ones."""
 MIN_TURN_STEP_COUNT = 16
-BATCH_ROW_COUNTS = (128, 4096)
+BATCH_ROW_COUNTS = (128, 16_000)
+"""Each step waits for a round trip, so a bank of millions of rows needs large batches."""
+MAX_MICRO_BATCH_ROW_COUNT = 4096
 MAX_TURN_LENGTH_RATIO = 4
 """In a run of few turns, the longest turn relative to the mean."""
 MIN_TOTAL_ROW_COUNT = 8000
@@ -74,8 +76,8 @@ class TrainingConfig(Document):
     round trip dominates a step and the batch cannot grow (journal/pipelining.md)."""
     micro_batch_count: PositiveInt = 1
     """Parts that each batch is sent in, so that the round trip overlaps with the backbone's
-    computation and nothing in the backbone is stale. Off because it only adds overhead to a
-    small model; turn it to 2 or more when a step computes for longer than a round trip."""
+    computation and nothing in the backbone is stale. Off below 4,096 rows a batch, where it
+    mostly adds overhead; turn it to 2 for a large model on a CPU (journal/pipelining.md)."""
     lookahead_step_count: NonNegativeInt = 2
     """Optimizer steps for which the bank sends activations early. That halves the round trips
     of a step; the head, but not the backbone, is stale by this many steps."""
@@ -151,6 +153,7 @@ def choose_training_config(
         max_step_count=round(mean_step_count * length_ratio),
         pass_count=mean_step_count * batch_row_count / mean_row_count,
         batch_row_count=batch_row_count,
+        micro_batch_count=math.ceil(batch_row_count / MAX_MICRO_BATCH_ROW_COUNT),
         weight_decay=WEIGHT_DECAY_ROW_COUNT / total_row_count,
         noise_per_feature=FEATURE_NOISE_ROW_COUNT / total_row_count,
     )
