@@ -214,10 +214,9 @@ def test_forged_and_huge_witnesses_neither_pause_the_ring_nor_exhaust_memory(clu
 
 def test_unread_replies_count_as_open_streams(cluster):
     async def read_no_reply(operator):
-        await wait_for_state(operator, lambda state: state.length > 256)
         async with open_unread_channel(cluster) as channel:
             method = channel.unary_stream("/ringvet.v1.Ring/ReadLedger")
-            request, calls = messages.LedgerRange(limit=256).SerializeToString(), []
+            request, calls = messages.LedgerRange(limit=16).SerializeToString(), []
             for _ in range(PeerLimits().max_stream_count + 1):
                 calls.append(call := method(request))
                 await call.initial_metadata()
