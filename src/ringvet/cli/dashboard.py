@@ -27,7 +27,9 @@ def run_dashboard(
 
 
 def write_html_report(
-    ledger: Annotated[Path, typer.Argument(help="An exported ledger, such as RUN/ledger.jsonl.")],
+    ledger: Annotated[
+        Path, typer.Argument(dir_okay=False, help="An exported ledger, such as RUN/ledger.jsonl.")
+    ],
     output: Annotated[Path, typer.Option(help="The file to write.")] = Path("report.html"),
 ) -> None:
     """Verify a ledger and write it as one self-contained HTML page."""

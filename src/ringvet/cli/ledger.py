@@ -10,7 +10,9 @@ app = typer.Typer(help="Export and verify the ledger.", no_args_is_help=True)
 
 @app.command("verify")
 def verify_ledger(
-    path: Annotated[Path, typer.Argument(help="An exported ledger, such as RUN/ledger.jsonl.")],
+    path: Annotated[
+        Path, typer.Argument(dir_okay=False, help="An exported ledger, such as RUN/ledger.jsonl.")
+    ],
     root: Annotated[
         Path | None, typer.Option(help="The consortium's root certificate, from your own kit.")
     ] = None,

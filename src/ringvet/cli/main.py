@@ -2,6 +2,8 @@
 
 import os
 import sys
+from importlib.metadata import version
+from typing import Annotated
 
 import typer
 
@@ -27,7 +29,6 @@ from ringvet.errors import RingvetError
 from ringvet.logs import configure_logging
 
 app = typer.Typer(
-    help="Train one fraud model across banks that do not trust each other.",
     no_args_is_help=True,
     pretty_exceptions_enable=False,
     add_completion=False,
@@ -53,6 +54,21 @@ app.command("dashboard", rich_help_panel=WATCH)(dashboard.run_dashboard)
 app.command("report", rich_help_panel=WATCH)(dashboard.write_html_report)
 app.add_typer(ledger.app, name="ledger", rich_help_panel=WATCH)
 ledger.app.command("export")(ledger_export.export_ledger)
+
+
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"ringvet {version('ringvet')}")
+        raise typer.Exit
+
+
+@app.callback()
+def accept_global_options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=print_version, help="Print the version.")
+    ] = False,
+) -> None:
+    """Train one fraud model across banks that do not trust each other."""
 
 
 def main() -> None:

@@ -7,6 +7,8 @@ import typer
 
 from ringvet.cli import input_options
 
+MIN_REPRESENTATIVE_ROW_COUNT = 1000
+
 app = typer.Typer(
     help="Create the schema that all banks encode their rows with.", no_args_is_help=True
 )
@@ -58,6 +60,10 @@ def infer_schema_file(
     )
     save_schema(result.schema, output, result.describe_omissions())
     typer.echo(f"Read {result.row_count:,} rows, {result.fraud_count:,} of them fraud.")
+    if result.row_count < MIN_REPRESENTATIVE_ROW_COUNT:
+        typer.echo(
+            "Warning: so few rows give poor scales and levels. Use a larger file, or several."
+        )
     for kind in ("numeric", "categorical", "time"):
         if names := [column.name for column in result.schema.columns if column.kind == kind]:
             typer.echo(f"{kind.capitalize()} ({len(names)}): {', '.join(names)}")

@@ -61,10 +61,15 @@ def simulate(
 ) -> None:
     """Train on your own files, with one process for each replica and each bank."""
     from ringvet.data.schema import load_schema
-    from ringvet.simulation.console import RunDisplay, print_run_summary
+    from ringvet.simulation.console import RunDisplay, print_run_summary, print_warnings
     from ringvet.simulation.faults.plan import FaultPlan
     from ringvet.simulation.faults.scenarios import simulate_with_faults
-    from ringvet.simulation.planning import find_bank_files, plan_simulation, resolve_options
+    from ringvet.simulation.planning import (
+        check_bank_files,
+        find_bank_files,
+        plan_simulation,
+        resolve_options,
+    )
     from ringvet.simulation.run import run_simulation
 
     bank_files, data_schema = find_bank_files(data), load_schema(schema)
@@ -82,6 +87,7 @@ def simulate(
     file_format = input_options.create_input_options(
         separator, decimal_separator, encoding, timestamp_format, missing_values
     )
+    print_warnings(check_bank_files(bank_files, data_schema, file_format))
     spec = plan_simulation(bank_files, data_schema, input_options=file_format, **options)
     with RunDisplay() as display:
         on_progress = display.add_run("Training", spec)

@@ -64,10 +64,9 @@ def scale_score(score: float) -> float:
 
 def list_score_markers(attempts: Sequence[AttemptSummary]) -> list[Marker]:
     """Return the larger of the replicas' and the verifiers' score for each scored attempt."""
-    scored = [attempt for attempt in attempts if attempt.votes]
+    scored = [(attempt, attempt.score) for attempt in attempts if attempt.score is not None]
     markers = []
-    for index, attempt in enumerate(scored):
-        score = max(attempt.server_score or 0, attempt.verifier_score or 0)
+    for index, (attempt, score) in enumerate(scored):
         label = f"{attempt.kind} {attempt.id} {attempt.bank or ''}: {score:.2f}"
         x = CHART_WIDTH * (index + 0.5) / len(scored)
         markers.append(Marker(x, scale_score(score), get_attempt_status(attempt), label))

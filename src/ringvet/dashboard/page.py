@@ -32,6 +32,12 @@ def load_policy(settings_json: str) -> Policy:
     return create_policy(LearningSettings.model_validate_json(settings_json))
 
 
+def describe_watchlist(summary: LedgerSummary) -> list[str]:
+    """Return the suspected triggers in column names, the most suspicious first."""
+    assert summary.state is not None
+    return load_policy(summary.state.settings).describe_watchlist(summary.context)
+
+
 def render_page(
     summary: LedgerSummary, status: ClusterStatus | None = None, before_id: int | None = None
 ) -> str:
@@ -55,7 +61,7 @@ def render_page(
         kept_row_count=sum(turn.row_count for turn in turns if turn.id in kept_ids),
         ring_markers=charts.list_ring_markers(state, turns, disconnected),
         phases=summarize_phases(turns[-PAGE_ATTEMPT_COUNT:] if status else turns),
-        watchlist=load_policy(state.settings).describe_watchlist(summary.context),
+        watchlist=describe_watchlist(summary),
         interventions=summary.interventions[-INTERVENTION_COUNT if status else 0 :],
     )
 

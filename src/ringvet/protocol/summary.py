@@ -40,6 +40,11 @@ class AttemptSummary:
     votes: tuple[Vote, ...] = ()
     is_flagged: bool = False
 
+    @property
+    def score(self) -> float | None:
+        """The larger of the replicas' and the verifiers' score, if the candidate was vetted."""
+        return max(self.server_score or 0.0, self.verifier_score or 0.0) if self.votes else None
+
 
 class Intervention(NamedTuple):
     """A rollback, a pause or an operator's command."""

@@ -2,8 +2,9 @@
 
 import shlex
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
+from statistics import mean, median
 
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
@@ -16,6 +17,8 @@ from ringvet.simulation.run import ProgressCallback
 from ringvet.storage.etcd_binary import find_etcd
 
 LOGGED_TURN_INTERVAL = 10
+MAX_WARNING_COUNT = 8
+SHOWN_ITEM_COUNT = 3
 
 console = Console(markup=False, highlight=False, soft_wrap=True)
 
@@ -39,7 +42,9 @@ class RunDisplay(Progress):
         tier = f"{spec.replica_count} replicas with etcd"
         if spec.replica_count == 1:
             tier = "1 replica on the embedded ledger" + ("" if find_etcd() else " (etcd not found)")
-        console.print(f"{title}: {bank_count} banks, {lap_count} laps, {tier}")
+        console.print(
+            f"{title}: {bank_count} banks, {lap_count} lap{'s' * (lap_count > 1)}, {tier}"
+        )
         task = self.add_task(title, total=bank_count * lap_count, activity="starting")
         shown_ids: set[int] = set()
 
@@ -64,14 +69,15 @@ class RunDisplay(Progress):
 
 def describe_attempt(attempt: AttemptSummary) -> str | None:
     """Return a line for any attempt but an ordinary accepted turn or replay."""
-    subject = f"{attempt.kind} {attempt.id}" + (f" by {attempt.bank}" if attempt.bank else "")
+    noun = "turn" if attempt.kind is AttemptKind.TRAIN else attempt.kind
+    subject = f"a {noun}{f' of {attempt.bank}' if attempt.bank else ''} (attempt {attempt.id})"
     if attempt.outcome == "refused":
         return (
             f"refused {subject}: {attempt.reason} ({attempt.detail or 'a checkpoint was flagged'})"
         )
     if attempt.kind in (AttemptKind.TRAIN, AttemptKind.REPLAY):
         return None
-    return f"{subject} {attempt.reason or 'accepted'}"
+    return f"{attempt.reason or 'accepted'} {subject}"
 
 
 def describe_turns(turns: Iterable[TurnReport]) -> str:
@@ -87,8 +93,30 @@ def describe_turns(turns: Iterable[TurnReport]) -> str:
     return f"{text} ({details})" if details else text
 
 
+def print_warnings(warnings: Sequence[str]) -> None:
+    for warning in warnings[:MAX_WARNING_COUNT]:
+        console.print(f"warning: {warning}")
+    if omitted_count := len(warnings[MAX_WARNING_COUNT:]):
+        console.print(f"warning: {omitted_count} more; `ringvet data validate` lists them")
+
+
+def describe_scores(turns: Iterable[TurnReport]) -> str:
+    """Return the banks whose turns looked most like poison, beside the median bank."""
+    scores: dict[str, list[float]] = {}
+    for turn in turns:
+        if turn.score is not None:
+            scores.setdefault(turn.bank, []).append(turn.score)
+    means = sorted(((mean(values), bank) for bank, values in scores.items()), reverse=True)
+    highest = ", ".join(f"{bank} {score:.2f}" for score, bank in means[:SHOWN_ITEM_COUNT])
+    return f"{highest}; median bank {median(score for score, _ in means):.2f}"
+
+
 def print_run_summary(directory: Path, report: RunReport) -> None:
     console.print(f"Turns: {describe_turns(report.turns)}")
+    if any(turn.score for turn in report.turns):
+        console.print(f"Highest mean scores (1 refuses a turn): {describe_scores(report.turns)}")
+    for trigger in report.watchlist[:SHOWN_ITEM_COUNT]:
+        console.print(f"Suspected trigger, under repair: {trigger}")
     console.print(
         f"Time: {report.elapsed_seconds:.0f} s, {report.rows_per_second:,.0f} rows/s kept"
     )

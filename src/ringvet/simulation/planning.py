@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal
 
@@ -10,6 +11,7 @@ from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.data.loading import count_rows
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
+from ringvet.data.validation import FileReport, validate_file
 from ringvet.model.config import choose_model_config, find_preset_name
 from ringvet.model.schedule import choose_training_config
 from ringvet.protocol.identity import Role, parse_certificate
@@ -24,6 +26,7 @@ from ringvet.vetting.settings import LearningSettings
 
 DATA_SUFFIXES = (".csv", ".parquet")
 DEFAULT_REPLICA_COUNT = 3
+VALIDATION_THREAD_COUNT = 4
 RANK_POLICIES = ("safesplit", "zorro")
 
 
@@ -43,6 +46,21 @@ def find_bank_files(directory: Path) -> dict[str, Path]:
             f"{MINIMUM_BANK_COUNT} banks, so that one can vet the other."
         )
     return files
+
+
+def check_bank_files(
+    bank_files: Mapping[str, Path], schema: Schema, options: InputOptions
+) -> list[str]:
+    """Read every file before a run claims its directory. Return warnings, or raise DataError."""
+
+    def validate_unless_empty(path: Path) -> FileReport | None:
+        return validate_file(path, schema, options) if count_rows(path, options) else None
+
+    with ThreadPoolExecutor(VALIDATION_THREAD_COUNT) as executor:
+        reports = list(filter(None, executor.map(validate_unless_empty, bank_files.values())))
+    if not any(report.fraud_count for report in reports):
+        raise RunError(f"no row of any file has a true {schema.label!r}, so nothing can be learnt")
+    return [f"{report.path}: {warning}" for report in reports for warning in report.warnings]
 
 
 def choose_replica_count() -> int:

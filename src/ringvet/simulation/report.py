@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from ringvet.dashboard.page import describe_watchlist
 from ringvet.logs import read_log_events
 from ringvet.protocol.document import Document
 from ringvet.protocol.summary import LedgerSummary, summarize_phases
@@ -16,6 +17,7 @@ class TurnReport(Document):
     reason: str | None
     detail: str
     row_count: int
+    score: float | None
     in_final_model: bool
 
 
@@ -33,6 +35,7 @@ class RunReport(Document):
     handoff_seconds_p99: float | None
     phase_seconds_p50: dict[str, float]
     bytes_to_banks_per_turn: float
+    watchlist: tuple[str, ...]
     turns: tuple[TurnReport, ...]
 
 
@@ -67,6 +70,7 @@ def create_report(
         handoff_seconds_p99=handoff.p99_seconds if handoff else None,
         phase_seconds_p50={phase: times.p50_seconds for phase, times in phases.items()},
         bytes_to_banks_per_turn=count_fetched_bytes(cluster) / len(turns),
+        watchlist=tuple(describe_watchlist(summary)),
         turns=tuple(
             TurnReport.model_validate(
                 {key: getattr(turn, key, None) for key in TurnReport.model_fields}
