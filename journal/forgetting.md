@@ -79,8 +79,23 @@ The per-turn priors were the favourite on paper, and stopped helping once the de
 - The head's rotation is frozen. Training all of it at 1e-4 gave 0.537 at the largest bank and 0.491
   at the smallest on a data set with many levels, and 0.428 and 0.352 on a wide one. Per-feature
   gains train instead. At the default rate they change PR-AUC by less than 0.005.
-- A batch without fraud has weight 0.1. On a toy ring in which half of the banks have no fraud, that
-  raised recall after one lap from 0.62 to 0.65.
+
+## Banks with few fraud rows
+
+Means over 8 seeds of the `rare` stress case: 300 fraud rows in 2 million, in 40 banks.
+
+| Option | PR-AUC |
+|---|---:|
+| The same steps on pooled rows | 0.532 |
+| Ring | 0.492 |
+| Weight 0.1 for batches without fraud | 0.494 |
+| That, and 5% fraud rows a batch instead of 25% | 0.503 |
+| That weight, and a learning rate of 0.015 instead of 0.04 | 0.534 |
+| **Loss scaled by (fraud rows + 1) / 20, at most 1** | **0.573** |
+
+The guess was that banks without fraud did the damage. It was the banks with two or three fraud rows,
+which memorised them. Scaling the loss works only because the optimizer does not normalise
+gradients, and it needs no fraud count to be sent to the server.
 
 ## What remains
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 from typing import TYPE_CHECKING, Protocol
 
 import torch
@@ -16,8 +15,9 @@ if TYPE_CHECKING:
 
 FRAUD_WEIGHT = 0.5
 """Many fraud rows at a low weight give a less noisy gradient than few at full weight."""
-FRAUDLESS_WEIGHT = 0.1
-"""A batch without fraud rows can only lower scores, so it counts for less."""
+FULL_WEIGHT_FRAUD_COUNT = 20
+"""A bank with fewer fraud rows scales its loss down. Otherwise it would memorise them, or, with
+none, teach that nothing is fraud."""
 
 
 @dataclass(frozen=True)
@@ -44,7 +44,8 @@ class LabelledBatchSource:
 
     def create_batch(self, step: int) -> Batch:
         rows, labels = sample_labelled_rows(self.dataset, self.plan, self.generator)
-        return Batch(rows, partial(compute_classification_loss, labels=labels))
+        weight = min(1, (self.dataset.fraud_count + 1) / FULL_WEIGHT_FRAUD_COUNT)
+        return Batch(rows, lambda logits: weight * compute_classification_loss(logits, labels))
 
 
 def sample_labelled_rows(
@@ -65,6 +66,4 @@ def compute_classification_loss(logits: Tensor, labels: Tensor) -> Tensor:
     """Return the mean binary cross-entropy of logits, with fraud rows weighted by FRAUD_WEIGHT."""
     labels = labels.to(logits)
     weights = 1 + (FRAUD_WEIGHT - 1) * labels
-    if not labels.any():
-        weights *= FRAUDLESS_WEIGHT
     return functional.binary_cross_entropy_with_logits(logits, labels, weights)
