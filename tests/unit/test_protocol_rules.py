@@ -128,6 +128,16 @@ def test_flag_beyond_the_window_restores_and_replays_every_other_turn():
         flag_checkpoint(ring, turn_ids[4])
 
 
+def test_undecided_vote_does_not_discard_a_replay():
+    ring = RingDriver(4)
+    poisoned_id, honest_id = ring.accept_attempts(2)
+    flag_checkpoint(ring, poisoned_id)
+    seats = ring.open_vote().committee
+    verdicts = ring.build_verdicts(failing=seats[:1], silent=seats[2:])
+    ring.append(ring.build_refusal(RefusalReason.VOTE_UNDECIDED, verdicts))
+    assert ring.build_opening().source_id == honest_id
+
+
 def test_end_layers_of_a_flagged_turn_cannot_start_a_turn():
     ring = RingDriver(3)
     turn_ids = ring.accept_attempts(3)

@@ -158,12 +158,14 @@ def evict_old_checkpoints(state: RingState) -> None:
 
 def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
     attempt = get_open_attempt(state, record.attempt_id)
-    if record.reason in records.RETRIED_REASONS:
+    is_undecided = record.reason is records.RefusalReason.VOTE_UNDECIDED
+    # A replayed delta cannot be trained again, so only a decided vote may discard it.
+    is_replay = attempt.opening.kind is AttemptKind.REPLAY
+    if record.reason in records.RETRIED_REASONS or (is_undecided and is_replay):
         abort_attempt(state)
         return
     if record.reason in records.VOTE_REASONS:
         update_standing(state, attempt, record.verdicts, passed=False)
-    is_undecided = record.reason is records.RefusalReason.VOTE_UNDECIDED
     if attempt.slot and (is_undecided or record.reason in records.DEFERRED_REASONS):
         defer_slot(state, attempt.slot)
     close_attempt(state, attempt)

@@ -115,8 +115,6 @@ def print_run_summary(directory: Path, report: RunReport) -> None:
     console.print(f"Turns: {describe_turns(report.turns)}")
     if any(turn.score for turn in report.turns):
         console.print(f"Highest mean scores (1 refuses a turn): {describe_scores(report.turns)}")
-    for trigger in report.watchlist[:SHOWN_ITEM_COUNT]:
-        console.print(f"Suspected trigger, under repair: {trigger}")
     console.print(
         f"Time: {report.elapsed_seconds:.0f} s, {report.rows_per_second:,.0f} rows/s kept"
     )
