@@ -156,10 +156,6 @@ def check_refusal(model: LedgerModel, attempt: AttemptModel, record: Json) -> Vi
         fail_count = sum(not verdicts[name]["passed"] for name in seats if name in verdicts)
         description = f"{subject} with {fail_count} fail votes from {len(seats)} seats"
         yield from expect(2 * fail_count >= len(seats) > 0, "P4", description)
-    elif reason == "vote_undecided":
-        verdicts = collect_assessments(model, attempt, record["verdicts"], "Verdict")
-        has_dissent = not all(verdict["passed"] for verdict in verdicts.values())
-        yield from expect(has_dissent, "P4", f"{subject} on silence alone")
     elif reason not in (*SERVER_FAULT_REASONS, "member_inactive"):
         is_training = attempt.kind == "train" and not attempt.candidate
         yield from expect(is_training, "P4", f"{subject} although its bank is not at fault")
@@ -199,7 +195,7 @@ def check_progress_is_kept(model: LedgerModel) -> Violations:
     accounted.update(
         attempt.turn_id
         for attempt in model.attempts.values()
-        if attempt.decision.get("reason") in (*EVIDENCE_REASONS, "vote_undecided")
+        if attempt.decision.get("reason") in EVIDENCE_REASONS
     )
     kept_counts = Counter(model.attempts[item].turn_id for item in model.lineage)
     for attempt in model.attempts.values():
