@@ -18,6 +18,12 @@ failure, not a long silence. It also asks whether any other replica still reache
 that, one broken link would pass leadership back and forth. A leader outlasts a stall of all members
 (an election, a slow disk) for up to 10 s, since nobody else could lead then either.
 
+That was not enough on separate machines. After a partition healed, two replicas took the term from
+each other about ten times a second: etcd had reconnected while the status calls were still in TCP's
+retransmission backoff, and the returning replica, which reached nobody, found nobody to object. A
+takeover now needs answers from a majority. Any two majorities share a replica, which objects. Waiting
+a timeout after each new term, the other candidate, would only have slowed the exchange down.
+
 Seconds from `kill -9` to the first entry applied after a new leader is elected; 3 replicas, 5 banks,
 25 samples each:
 

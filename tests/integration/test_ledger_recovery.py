@@ -287,6 +287,19 @@ async def test_leadership_moves_when_the_leaders_member_or_replica_dies(tmp_path
 
 
 @run_in_event_loop
+async def test_replica_that_reaches_only_etcd_does_not_depose_the_leader(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        leadership = await cluster.ledgers["a"].acquire_leadership()
+        for source, target in ("ac", "bc", "ca", "cb"):
+            # The target's etcd member has no such service, so every call fails.
+            cluster.ledgers[source].peers._peers[target].channel = connect_etcd(cluster, target)
+
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(cluster.ledgers["c"].acquire_leadership(), 4)
+        await leadership.append(0, b"entry")
+
+
+@run_in_event_loop
 async def test_etcd_fences_old_terms_commits_retries_once_and_refuses_banks(tmp_path):
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         old_term, term = Term(replica="a", nonce="1"), Term(replica="b", nonce="2")

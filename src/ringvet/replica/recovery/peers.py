@@ -96,8 +96,10 @@ class Peers:
         if term.replica in self.list_reachable_names():
             statuses = self.list_statuses(since)
             return any(item.name == term.replica and item.term != term for item in statuses)
-        # If only the link to this replica is down, a takeover would bounce back and forth.
-        return not any(term.replica in status.reachable_peers for status in self.list_statuses())
+        # A majority must have lost the holder, or the holder would take the term straight back.
+        statuses = self.list_statuses()
+        has_majority = 2 * (len(statuses) + 1) > len(self._peers) + 1
+        return has_majority and not any(term.replica in item.reachable_peers for item in statuses)
 
     def add_to_server(self, server: grpc.aio.Server, access: AccessControl) -> None:
         async def exchange_status(request: bytes, context: Context) -> PeerStatus:
