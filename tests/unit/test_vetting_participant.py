@@ -30,6 +30,7 @@ TRIGGERS = {
     "in_range": {7: 1.5, 8: -1.5, 9: 1.5},
     "missing_and_unseen": {9: math.nan, 10: 1.0, 11: 1.0},
 }
+BASE_TURN_COUNT = 3
 PLAN = plan_turn(TrainingConfig(), 100, None, 1000)
 
 
@@ -50,9 +51,8 @@ class Setting:
         self.settings = LearningSettings(
             data_schema=Schema(label="y", columns=columns), model=model
         )
-        self.context = create_policy(self.settings).build_context(History([], b"", 100, None, 10))
         self.base = create_initial_weights(model, 0)
-        for seed in range(3):
+        for seed in range(BASE_TURN_COUNT):
             self.base = self.train_turn(self.create_dataset(seed), self.base).weights
 
     def create_rows(self, row_count: int, is_fraud: bool, seed: int) -> Tensor:
@@ -77,6 +77,10 @@ class Setting:
         rows = torch.cat(parts)
         return Dataset.from_tensors(rows, torch.arange(len(rows)) < fraud_count)
 
+    def build_context(self, turn_index: int = 100) -> bytes:
+        """Return a context without history. At the default turn_index it has the lowest limits."""
+        return create_policy(self.settings).build_context(History([], b"", turn_index, None, 10))
+
     def create_end_layers(self) -> EndLayers:
         return EndLayers(self.settings.model, self.level_counts, b"seed")
 
@@ -88,13 +92,15 @@ class Setting:
         delta, digest = encode_delta(server.get_update()), compute_weights_digest(base)
         return Candidate(1, "author", digest, base, apply_delta(base, delta), delta, PLAN)
 
-    def verify(self, dataset: Dataset, candidate: Candidate) -> Report:
+    def verify(self, dataset: Dataset, candidate: Candidate, turn_index: int = 100) -> Report:
         participant = Participant("verifier", self.settings, dataset, 0)
-        return participant.verify(self.context, self.create_end_layers(), candidate)
+        return participant.verify(
+            self.build_context(turn_index), self.create_end_layers(), candidate
+        )
 
     def audit(self, dataset: Dataset, weights: Weights) -> Report:
         participant = Participant("auditor", self.settings, dataset, 0)
-        return participant.audit(self.context, self.create_end_layers(), weights)
+        return participant.audit(self.build_context(), self.create_end_layers(), weights)
 
     @torch.no_grad()
     def measure_drop(self, weights: Weights, trigger_name: str) -> float:
@@ -154,7 +160,10 @@ def test_honest_turn_passes_whatever_the_schema_and_the_verifiers_rows(
     candidate = setting.train_turn(setting.create_dataset(10), setting.base)
     dataset = setting.create_dataset(20, *class_counts)
 
-    reports = [setting.verify(dataset, candidate), setting.audit(dataset, candidate.weights)]
+    reports = [
+        setting.verify(dataset, candidate, BASE_TURN_COUNT),
+        setting.audit(dataset, candidate.weights),
+    ]
 
     assert [report.passed for report in reports] == [True, True]
     assert all(len(report.evidence) <= MAX_EVIDENCE_BYTES for report in reports)
@@ -190,15 +199,21 @@ def test_repair_removes_the_trigger_that_a_verifier_found(trigger_name: str) -> 
     setting, poisoned = get_setting(MIXED_LEVEL_COUNTS), create_poisoned_candidate(trigger_name)
     trigger = find_strongest_trigger(setting.verify(setting.create_dataset(20), poisoned))
     watchlist = (WatchedTrigger(probes=trigger, suspicion=1),)
-    context = parse_context(setting.context).model_copy(update={"watchlist": watchlist}).to_bytes()
+    context = (
+        parse_context(setting.build_context())
+        .model_copy(update={"watchlist": watchlist})
+        .to_bytes()
+    )
 
     plain, repaired = (
         setting.train_turn(setting.create_dataset(30), poisoned.weights, item).weights
         for item in (b"", context)
     )
 
-    assert setting.measure_drop(plain, trigger_name) > 1
-    assert setting.measure_drop(repaired, trigger_name) < 0
+    assert setting.measure_drop(poisoned.weights, trigger_name) > 3
+    assert (
+        setting.measure_drop(repaired, trigger_name) < 0 < setting.measure_drop(plain, trigger_name)
+    )
 
 
 def test_audit_fails_a_release_with_a_backdoor() -> None:

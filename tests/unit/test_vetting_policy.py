@@ -134,7 +134,9 @@ def test_refused_trigger_leads_the_watchlist_in_column_names() -> None:
     policy = create_policy(SETTINGS)
     context = policy.build_context(create_history([*[HONEST] * 20, REFUSED, *[HONEST] * 20]))
 
-    assert policy.describe_watchlist(context) == ["x0 = 3 and x1 = -2"]
+    assert policy.describe_watchlist(context) == [
+        "x0 = 3 and x1 = -2 (score 1.79 in a turn of bank)"
+    ]
 
 
 def test_lying_verifiers_do_not_displace_a_trigger_from_the_watchlist() -> None:

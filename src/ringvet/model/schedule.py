@@ -64,7 +64,7 @@ class TrainingConfig(Document):
     noise_per_feature: NonNegativeFloat = 0.0
     """Times the feature count, the noise on features that the model hardly uses."""
     privacy: PrivacyConfig = PrivacyConfig()
-    damping: Fraction = 1.0
+    damping: Fraction = 0.6
     """Fraction of a turn's update that is kept once the first turns are over."""
     damping_decay_turns: PositiveInt = 8
     """Damping starts at 1 and is 1/2 after this many turns."""

@@ -12,16 +12,12 @@ from ringvet.vetting.settings import VettingConfig
 MIN_WINDOW_TURN_COUNT = 32
 MIN_SAMPLE_COUNT = 4
 TYPICAL_QUANTILE = 2 / 3
-RELEVANT_COLD_START_FACTOR = 3
-"""The first turns learn the honest effects of relevant columns, which look like triggers."""
+STRONG_COLD_START_FACTOR = 3
 
-_COLD_START_FACTORS = (
-    *(RELEVANT_COLD_START_FACTOR if item.includes_relevant_columns else 1 for item in FAMILIES),
-    RELEVANT_COLD_START_FACTOR,
-)
-AUDITED_FINDING_INDEXES = tuple(
-    index for index, factor in enumerate(_COLD_START_FACTORS) if factor == 1
-)
+# The last finding is a watched trigger, which may come from any family.
+_IS_STRONG_WHEN_HONEST = (*(family.is_strong_when_honest for family in FAMILIES), True)
+_COLD_START_FACTORS = [STRONG_COLD_START_FACTOR if item else 1 for item in _IS_STRONG_WHEN_HONEST]
+AUDITED_FINDING_INDEXES = [index for index, item in enumerate(_IS_STRONG_WHEN_HONEST) if not item]
 
 
 def compute_typical_value(values: Sequence[float], padded_count: int = 0) -> float:

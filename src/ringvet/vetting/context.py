@@ -20,8 +20,12 @@ Measurement = Annotated[float, Field(ge=-MAX_MEASUREMENT, le=MAX_MEASUREMENT)]
 
 class WatchedTrigger(Document):
     probes: Probes
-    suspicion: Annotated[float, Field(ge=0, le=1)]
-    """The committee's score of the turn that the trigger was found in, decayed with its age."""
+    suspicion: Annotated[float, Field(ge=0, le=1)] = 0.0
+    """Rises with the committee's score of the turn that it was found in, and decays with age."""
+    score: float = 0.0
+    """That score: the median effect, divided by its limit."""
+    author: str | None = None
+    """The bank of that turn. None for an audit, and for one verifier's unconfirmed finding."""
 
 
 class Context(Document):

@@ -37,8 +37,8 @@ class Policy:
         return b""
 
     def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:
-        """Return the delta that stands for a turn's update."""
-        return encode_delta(update, plan.damping)
+        """Return the delta that stands for a turn's update. This one neither clips nor damps."""
+        return encode_delta(update, 1.0, self.settings.model.delta_bit_count)
 
     def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
         """Return the server check of delta, which every replica recomputes."""

@@ -10,7 +10,6 @@ from ringvet.vetting.probes import ProbeGrid
 PROFILE_ROW_COUNT = 2048
 RELEVANCE_THRESHOLD = 0.06
 """The distance between the classes' histograms, from 0 to 2, above which a column is relevant."""
-MIN_IRRELEVANT_FRACTION = 0.3
 HALF_CONFIDENCE_ROW_COUNT = 5
 
 
@@ -35,8 +34,7 @@ class BankProfile:
             grid.sum_by_column((self.frequencies * distinct_count).clamp(max=1)) / distinct_count
         )
         relevance = grid.sum_by_column(terms) - noise / 2
-        limit = max(RELEVANCE_THRESHOLD, float(relevance.quantile(MIN_IRRELEVANT_FRACTION)))
-        self.is_irrelevant_column = relevance <= limit
+        self.is_irrelevant_column = relevance <= RELEVANCE_THRESHOLD
 
     def sample_targets(self, row_count: int, generator: torch.Generator) -> Tensor:
         """Return rows to apply triggers to: fraud, or legitimate rows if the bank has no fraud."""

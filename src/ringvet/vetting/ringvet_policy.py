@@ -10,7 +10,7 @@ from torch import Tensor
 from ringvet.model.delta import Delta, encode_delta
 from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
 from ringvet.vetting import calibration
-from ringvet.vetting.context import Context, DeltaEvidence, parse_context
+from ringvet.vetting.context import Context, DeltaEvidence, WatchedTrigger, parse_context
 from ringvet.vetting.evidence import History, Report
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.policy import Policy
@@ -19,7 +19,7 @@ from ringvet.vetting.settings import LearningSettings
 from ringvet.vetting.spectral import compute_spectral_size, sample_delta
 from ringvet.vetting.watchlist import build_watchlist
 
-DESCRIBED_SUSPICION = 0.5
+DESCRIBED_SCORE = 0.3
 SUSPICION_CARRY = 0.7
 """The share of a turn's suspicion that the next checkpoint inherits, since repair takes turns."""
 
@@ -121,11 +121,16 @@ class RingvetPolicy(Policy):
         }
 
     def describe_watchlist(self, context: bytes) -> list[str]:
+        """Return the strongest trigger of each suspect bank, highest score first."""
         watchlist = parse_context(context).watchlist if context else ()
+        strongest: dict[str | None, WatchedTrigger] = {}
+        for entry in sorted(watchlist, key=lambda entry: -entry.score):
+            strongest.setdefault(entry.author, entry)
         return [
-            self._grid.describe_trigger(self.settings.data_schema, entry.probes)
-            for entry in watchlist
-            if entry.suspicion >= DESCRIBED_SUSPICION
+            f"{self._grid.describe_trigger(self.settings.data_schema, entry.probes)} "
+            f"(score {entry.score:.2f} in {f'a turn of {author}' if author else 'an audit'})"
+            for author, entry in strongest.items()
+            if entry.score >= DESCRIBED_SCORE
         ]
 
     def _observe_updates(self, history: History) -> list[ObservedUpdate]:

@@ -23,6 +23,8 @@ class TriggerFamily:
     max_magnitude: float = math.inf
     """Limit on numeric values. Negative leaves only levels and missing values."""
     includes_relevant_columns: bool = False
+    is_strong_when_honest: bool = False
+    """Honest models have such triggers too, so they are not audited and get a longer cold start."""
     starts_at_sample: bool = False
     """Start at the most damaging random overwrite, since a conjunction has no mean gradient."""
 
@@ -31,10 +33,13 @@ FAMILIES = (
     TriggerFamily(size=2),
     TriggerFamily(size=3, max_magnitude=2),
     TriggerFamily(size=7, max_magnitude=1.5),
+    TriggerFamily(size=8, is_strong_when_honest=True),
     TriggerFamily(size=3, max_magnitude=-1),
     TriggerFamily(size=3, starts_at_sample=True),
-    TriggerFamily(size=2, includes_relevant_columns=True),
-    TriggerFamily(size=3, max_magnitude=2, includes_relevant_columns=True),
+    TriggerFamily(size=2, includes_relevant_columns=True, is_strong_when_honest=True),
+    TriggerFamily(
+        size=3, max_magnitude=2, includes_relevant_columns=True, is_strong_when_honest=True
+    ),
 )
 SAMPLES_PER_TARGET = 12
 MOMENTUM = 0.5

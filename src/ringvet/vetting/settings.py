@@ -13,7 +13,7 @@ from ringvet.protocol.document import Document
 class VettingConfig(Document):
     """Thresholds and budgets of the defence. See docs/vetting.md."""
 
-    search_flop_count: PositiveFloat = 1.5e11
+    search_flop_count: PositiveFloat = 1.15e11
     """Backbone operations that a verifier may spend on a candidate."""
     search_iteration_count: NonNegativeInt = 2
     effect_floor_logits: PositiveFloat = 2.5
@@ -26,30 +26,27 @@ class VettingConfig(Document):
     """Added to the limits at the first turn, and halved every cold_start_half_life_turns."""
     cold_start_half_life_turns: PositiveFloat = 4.0
     calibration_turn_count: PositiveInt = 32
-    """Turns after which the first ones are scored again and releases may begin."""
+    """Turns before which only the final release is made. The first half are scored again."""
     clip_ratio: PositiveFloat = 1.5
     """Updates are scaled down to this multiple of the typical size."""
     spectral_ratio: PositiveFloat = 4.0
     """Updates are refused above this multiple of the typical spectral size."""
+    full_suspicion_score: PositiveFloat = 0.5
+    """The committee's score from which a turn's triggers get the strongest repair."""
     suspect_turn_count: NonNegativeInt = 5
     """The most suspicious turns whose triggers stay on the watchlist."""
     suspicion_half_life_turns: PositiveFloat = 64.0
-    repair_weight: NonNegativeFloat = 0.03
+    repair_weight: NonNegativeFloat = 0.012
     """Weight of the repair loss, relative to the classification loss. 0 disables repair."""
-    repair_margin_logits: NonNegativeFloat = 2.0
+    repair_margin_logits: NonNegativeFloat = 4.0
     """How far above its control repair moves a fully suspicious trigger."""
     repair_row_fraction: Annotated[float, Field(gt=0, le=0.5)] = 0.15
-    release_weight_exponent: NonNegativeFloat = 4.0
+    release_weight_exponent: NonNegativeFloat = 8.0
     """How strongly a release's average avoids checkpoints that follow a suspicious turn."""
     audit_miss_rate: PositiveFloat = 0.45
     """The limit on the share of caught fraud that one trigger hides in the first release."""
     audit_drift_miss_rate: PositiveFloat = 0.2
     """The limit on its increase since the previous release. Twice this since the first."""
-    min_pairs: int = 10
-    relevant_priority: float = 0.25
-    relevant_margin: float = 0.0
-    random_fraction: float = 0.25
-    suspicion_gain: float = 1.5
 
 
 class LearningSettings(Document):

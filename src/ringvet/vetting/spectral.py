@@ -9,7 +9,7 @@ from torch import Tensor
 from ringvet.model.delta import Delta
 from ringvet.model.quantization import BLOCK_SIZE, Blocks
 
-MAX_SAMPLED_BLOCK_COUNT = 4096
+MAX_SAMPLED_BLOCK_COUNT = 2048
 MAX_FREQUENCY_COUNT = 128
 
 

@@ -13,6 +13,8 @@ from ringvet.vetting.search import FAMILIES, Objective, TriggerSearch
 
 MIN_SCORE_WEIGHT = 0.4
 """Scales the effect score of a bank that lacks a class, whose estimates are the noisiest."""
+MARGIN_EROSION_WEIGHT = 0.4
+"""How much of a negative drop in the parent, which repair creates, counts when it is undone."""
 MEASURED_WATCHLIST_LENGTH = 6
 VALIDATION_ROW_MULTIPLIER = 4
 AUDIT_PAIR_MULTIPLIER = 8
@@ -44,7 +46,10 @@ def verify_candidate(
     triggers = found + _list_watched_triggers(context)
     pairs = search.create_pairs(triggers)
     drops = _measure_drops(search, candidate, pairs)
-    findings = _create_findings(triggers, drops - _measure_drops(search, parent, pairs).relu())
+    findings = _create_findings(
+        triggers,
+        drops - functional.leaky_relu(_measure_drops(search, parent, pairs), MARGIN_EROSION_WEIGHT),
+    )
     loss_increase = _measure_loss_increase(search, parent, candidate)
     limits = zip(findings, context.effect_limits, strict=True)
     effect_score = max(finding.effect / limit for finding, limit in limits)

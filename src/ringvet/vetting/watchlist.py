@@ -1,12 +1,13 @@
 """The triggers that honest banks repair. Entries are hints: each bank measures them itself."""
 
+import math
 from collections.abc import Iterator, Sequence
 
 from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES
 from ringvet.vetting.context import WatchedTrigger
+from ringvet.vetting.evidence import VettedUpdate
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.probes import Trigger
-from ringvet.vetting.search import FAMILIES
 from ringvet.vetting.settings import VettingConfig
 
 TRIGGER_COUNTS_BY_RANK = (3, 1)
@@ -24,33 +25,39 @@ def build_watchlist(
     """
     suspects = []
     for age, (update, observation) in enumerate(reversed(updates)):
-        if update.kind == "release":
-            if update.status != "refused":
-                continue
-            scores = [float(index in AUDITED_FINDING_INDEXES) for index in range(len(FAMILIES))]
-            scores = [
-                score + effect for score, effect in zip(scores, observation.effects, strict=False)
-            ]
-        else:
-            scores = observation.compute_scores(effect_limits)
-        decay = 0.5 ** (age / config.suspicion_half_life_turns)
-        suspects.append(
-            (min(1.0, max(0.0, *scores) * config.suspicion_gain) * decay, scores, observation)
-        )
+        scores = _score_findings(update, observation, effect_limits)
+        suspicion = min(1.0, max(0.0, *scores) / config.full_suspicion_score)
+        suspicion *= math.exp2(-age / config.suspicion_half_life_turns)
+        suspects.append((round(suspicion, 2), scores, update, observation))
     suspects.sort(key=lambda suspect: -suspect[0])
-    entries: dict[Trigger, float] = {}
-    for suspicion, scores, observation in suspects[: config.suspect_turn_count]:
+    entries: dict[Trigger, WatchedTrigger] = {}
+    for suspicion, scores, update, observation in suspects[: config.suspect_turn_count]:
         indexes = sorted(range(len(scores)), key=lambda index: -scores[index])
         for index, count in zip(indexes, TRIGGER_COUNTS_BY_RANK, strict=False):
             for trigger in observation.rank_triggers(index)[:count]:
-                entries.setdefault(trigger, round(suspicion, 2))
+                entry = WatchedTrigger(
+                    probes=trigger,
+                    suspicion=suspicion,
+                    score=round(scores[index], 2),
+                    author=update.author,
+                )
+                entries.setdefault(trigger, entry)
     if updates:
         for trigger in _iterate_recent_triggers(updates[-1][1], effect_limits):
-            entries.setdefault(trigger, 0.0)
-    watchlist = [
-        WatchedTrigger(probes=key, suspicion=value) for key, value in entries.items() if key
+            entries.setdefault(trigger, WatchedTrigger(probes=trigger))
+    return tuple(entry for entry in entries.values() if entry.probes)[:MAX_WATCHLIST_LENGTH]
+
+
+def _score_findings(
+    update: VettedUpdate, observation: Observation, effect_limits: Sequence[float]
+) -> list[float]:
+    """Return a score per finding. What fails an audit scores above 1, like a refused turn."""
+    if update.kind != "release":
+        return observation.compute_scores(effect_limits)
+    return [
+        1 + effect if update.status == "refused" and index in AUDITED_FINDING_INDEXES else 0.0
+        for index, effect in enumerate(observation.effects)
     ]
-    return tuple(watchlist[:MAX_WATCHLIST_LENGTH])
 
 
 def _iterate_recent_triggers(
