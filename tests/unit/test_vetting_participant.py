@@ -17,8 +17,8 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, train_in_process
 from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
-from ringvet.vetting.context import Evidence, WatchedTrigger, parse_context
-from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES, History, Report
+from ringvet.vetting.context import Evidence
+from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES, History, Report, VettedUpdate
 from ringvet.vetting.participant import Candidate, Participant
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.probes import get_probe_grid
@@ -195,15 +195,13 @@ def test_weights_that_overflow_fail_the_verdict_and_the_audit() -> None:
 
 
 @pytest.mark.parametrize("trigger_name", TRIGGERS)
-def test_repair_removes_the_trigger_that_a_verifier_found(trigger_name: str) -> None:
+def test_repair_removes_the_trigger_that_verifiers_found(trigger_name: str) -> None:
     setting, poisoned = get_setting(MIXED_LEVEL_COUNTS), create_poisoned_candidate(trigger_name)
-    trigger = find_strongest_trigger(setting.verify(setting.create_dataset(20), poisoned))
-    watchlist = (WatchedTrigger(probes=trigger, suspicion=1),)
-    context = (
-        parse_context(setting.build_context())
-        .model_copy(update={"watchlist": watchlist})
-        .to_bytes()
-    )
+    reports = {
+        str(seed): setting.verify(setting.create_dataset(seed), poisoned) for seed in (20, 21, 22)
+    }
+    update = VettedUpdate(1, "train", "author", "in_lineage", b"", Report(True, 0), reports)
+    context = create_policy(setting.settings).build_context(History([update], b"", 100, None, 10))
 
     plain, repaired = (
         setting.train_turn(setting.create_dataset(30), poisoned.weights, item).weights
