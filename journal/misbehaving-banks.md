@@ -13,7 +13,7 @@ No test got an unvetted update accepted.
 
 | Behaviour | Before | Fix |
 |---|---|---|
-| Split vote and one silent verifier, in a ring with no spare bank | The ring froze until that bank voted. | After `verdict_timeout_seconds` the attempt is refused as `vote_undecided` and the turn is deferred. A replay is dropped and a review leaves its checkpoint in place. |
+| Split vote and one silent verifier, in a ring with no spare bank | The ring froze until that bank voted. | After `verdict_timeout_seconds` the attempt is refused as `vote_undecided` and the turn is deferred. A replay is repeated (dropping it, the first version, lost an accepted delta) and a review leaves its checkpoint in place. |
 | Replacement verifiers that are slower than the majority was | Each was passed over after the minimum allowance: 43 seatings for one candidate. | The allowance doubles with each replacement: at most 6 seatings. |
 | An operator's command supersedes an append during a vote | The ballot was recreated empty, and banks do not resend. | The ballot lives as long as its attempt. |
 | A failing verdict races the acceptance, or its verifier has lost its seat | It never became an objection. Objections are what catches 5 colluders that vote at once. | Banks derive their objections from the ring state. |
