@@ -119,9 +119,10 @@ class BankAgent:
         """While another bank trains, fetch the tip and do the work that needs no candidate."""
         workspace, state = self._workspace, self._workspace.state
         tip, attempt = state.tip, state.attempt
-        successors = islice(iterate_successors(state, None, ()), state.rules.window_check_depth)
+        successors = [*islice(iterate_successors(state, None, ()), state.rules.window_check_depth)]
         if workspace.name in successors and self._view.context:
-            for checkpoint in self._verifier.list_unscored_checkpoints():
+            turns_ahead = successors.index(workspace.name)
+            for checkpoint in self._verifier.list_unscored_checkpoints(turns_ahead):
                 await self._verifier.score_checkpoint(checkpoint)
         weights = await workspace.cache.get_weights(tip.digest)
         if attempt and attempt.slot and attempt.slot.bank != workspace.name:

@@ -36,13 +36,16 @@ class Verifier:
     async def score_checkpoint(self, checkpoint: Checkpoint) -> None:
         await self._score(checkpoint, self._workspace.view.context)
 
-    def list_unscored_checkpoints(self) -> list[Checkpoint]:
-        """Return the newest updates of the window that this bank has not scored, oldest first."""
+    def list_unscored_checkpoints(self, turns_ahead: int = 0) -> list[Checkpoint]:
+        """Return the newest updates of the window that this bank has not scored, oldest first.
+
+        Those that turns_ahead more turns will move out of the window check are left out.
+        """
         workspace = self._workspace
         state = workspace.state
         return [
             checkpoint
-            for checkpoint_id in state.window[-state.rules.window_check_depth :]
+            for checkpoint_id in state.window[turns_ahead - state.rules.window_check_depth :]
             if (checkpoint := state.checkpoints[checkpoint_id]).bank not in (None, workspace.name)
             and checkpoint.parent_id in state.window
             and not self.has_scored(checkpoint_id)

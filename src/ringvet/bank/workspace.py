@@ -74,8 +74,10 @@ class Workspace:
             self._pending_ids.remove(attempt_id)
 
     async def _fetch_object(self, digest: str) -> Buffer:
-        first_replica, names = None, self.client.replica_names
+        first_replica = None
         if self._is_large:
+            # The leader has a delta first, so it serves seat 0, whose verdict is always required.
+            names = sorted(self.client.replica_names, key=lambda name: name != self.view.leader)
             attempt = self.state.attempt
             seats = attempt.verifiers if attempt else ()
             index = seats.index(self.name) if self.name in seats else zlib.crc32(self.name.encode())

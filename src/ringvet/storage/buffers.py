@@ -4,14 +4,19 @@ The C allocator returns large blocks to the kernel, and faulting a fresh 120 MB 
 several times as long as applying a delta to it (journal/delta-codec.md).
 """
 
+import ctypes
 import mmap
+import platform
 import weakref
 from collections import defaultdict, deque
 from contextlib import suppress
+from functools import cache
 
 import numpy as np
 
 MIN_RECYCLED_BYTES = 8 << 20
+# M_TRIM_THRESHOLD, M_TOP_PAD (which covers the heaps of threads) and M_MMAP_THRESHOLD.
+_MALLOPT_VALUES = {-1: 1 << 30, -2: 64 << 20, -3: 32 << 20}
 # In the steady state each allocation follows a release, so few spare buffers are needed.
 _free_buffers: defaultdict[int, deque[mmap.mmap]] = defaultdict(lambda: deque(maxlen=2))
 
@@ -30,6 +35,16 @@ def allocate_buffer(size: int) -> memoryview:
     exporter = np.frombuffer(buffer, np.uint8)
     weakref.finalize(exporter, _free_buffers[size].append, buffer)
     return exporter.data
+
+
+@cache
+def retain_freed_memory() -> None:
+    """Make glibc keep freed blocks of up to 32 MiB, such as activations, for the next step."""
+    if platform.libc_ver()[0] == "glibc":
+        libc = ctypes.CDLL(None)
+        libc.malloc_trim(0)
+        for parameter, value in _MALLOPT_VALUES.items():
+            libc.mallopt(parameter, value)
 
 
 def release_free_buffers() -> None:

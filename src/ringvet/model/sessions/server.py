@@ -19,6 +19,7 @@ from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind, InvalidFrameError
 from ringvet.model.sessions.optimizer import BETAS, STALE_BETAS, Adam
 from ringvet.model.weights import Weights, count_parameters
+from ringvet.storage.buffers import MIN_RECYCLED_BYTES, retain_freed_memory
 
 MAX_GRADIENT_NORM = 1.0
 
@@ -53,6 +54,8 @@ class BackboneTrainer:
         """Start a turn from base with a fresh optimizer. Any earlier session becomes invalid."""
         with self.lock:
             base = base.to(self.device)
+            if base.is_cpu and base.nbytes >= MIN_RECYCLED_BYTES:
+                retain_freed_memory()
             self.master_weights.copy_(base)
             self.backbone.vector.copy_(self.master_weights)
             self._optimizer.reset(STALE_BETAS if plan.pipeline_depth > 1 else BETAS)
@@ -86,6 +89,10 @@ class BackboneTrainer:
         self._optimizer.apply_gradients([self._gradient], learning_rate, divisor, weight_decay)
         self.backbone.vector.copy_(self.master_weights)
         self._accumulated_count = 0
+
+    def compute_update(self, base: Weights) -> Tensor:
+        """Return the current weights minus base, in the memory of the gradient."""
+        return torch.sub(self.master_weights, self._gradient.copy_(base), out=self._gradient)
 
 
 class ServerSession:
@@ -131,11 +138,12 @@ class ServerSession:
             yield self._codec.encode(FrameKind.ACTIVATION_GRADIENT, step, gradient)
 
     def get_update(self) -> Tensor:
-        """Return trained - base as float32, on the trainer's device."""
+        """Return trained - base as float32, on the trainer's device. Call after the last step.
+
+        The trainer's next session overwrites the result.
+        """
         with self._use_trainer() as trainer:
-            trained = trainer.master_weights
-            update = allocate_vector(len(trained), trained.dtype, trained.device).copy_(self._base)
-            return torch.sub(trained, update, out=update)
+            return trainer.compute_update(self._base)
 
     @contextmanager
     def _use_trainer(self) -> Iterator[BackboneTrainer]:
