@@ -143,3 +143,22 @@ def test_bad_cell_in_one_bank_file_stops_the_run_with_its_location(directory):
     arguments = get_simulate_arguments("bad-run", "--replicas", "1", data="bad")
     message = run_command(*arguments, cwd=directory, expected_exit_code=1)
     assert all(part in message for part in ("broken.csv", "amount", "12 EUR"))
+
+
+def test_custom_layers_are_checked_and_then_trained(directory):
+    (directory / "factories.py").write_text(
+        "from torch import nn\n"
+        "from ringvet.model.factory import ModelFactory\n"
+        "class Factory(ModelFactory):\n"
+        "    def create_tail(self): return nn.Linear(16, 1)\n"
+        "class WideTail(ModelFactory):\n"
+        "    def create_tail(self): return nn.Linear(16, 2)\n"
+    )
+    arguments = get_simulate_arguments("custom", "--replicas", "1", "--laps", "1")
+    for name, exit_code, text in (("WideTail", 1, "not [3, 1]"), ("Factory", 0, "4 accepted")):
+        factory = f"factories:{name}"
+        (directory / "custom.toml").write_text(f'[model]\nfactory = "{factory}"\n')
+        env = os.environ | {"PYTHONPATH": str(directory), "RINGVET_MODEL_FACTORY": factory}
+        options = {"cwd": directory, "env": env, "expected_exit_code": exit_code}
+        assert text in run_command(*arguments, "--settings", "custom.toml", **options)
+    assert factory in (directory / "custom/charter.json").read_text()

@@ -42,7 +42,11 @@ def initialize_consortium(
     from ringvet.consortium import membership
     from ringvet.consortium.documents import SigningRequest, load_document
     from ringvet.consortium.founding import validate_founders
-    from ringvet.consortium.settings import choose_default_settings, override_settings
+    from ringvet.consortium.settings import (
+        choose_default_settings,
+        override_settings,
+        validate_deployed_rules,
+    )
     from ringvet.data.schema import load_schema
     from ringvet.protocol.identity import Role, compute_fingerprint
 
@@ -52,6 +56,7 @@ def initialize_consortium(
     learning, rules = choose_default_settings(load_schema(schema), model, row_counts, laps)
     if settings:
         learning, rules = override_settings(learning, rules, settings)
+        validate_deployed_rules(rules)
     charter = membership.initialize_consortium(
         Path(), operator, requests, rules, learning, timedelta(valid_days)
     )
@@ -87,5 +92,7 @@ def set_lap_count(
     """Change the number of laps. A completed run continues if the number grows."""
     from ringvet.protocol.commands import SetLapCount
 
-    confirmation = f"The run ends after lap {laps}." if laps else "The run has no lap limit."
+    confirmation = (
+        f"No turn beyond lap {laps} starts from now on." if laps else "The run has no lap limit."
+    )
     submit_action(config, confirmation, SetLapCount, lap_count=laps or None)

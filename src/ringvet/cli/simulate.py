@@ -46,6 +46,9 @@ def simulate(
     model: Annotated[
         ModelName | None, typer.Option(help="Default: small. full has 60M parameters.")
     ] = None,
+    settings: Annotated[
+        Path | None, typer.Option(help="TOML file that overrides rules and learning settings.")
+    ] = None,
     faults: Annotated[
         str | None,
         typer.Option(
@@ -67,6 +70,7 @@ def simulate(
     from ringvet.simulation.planning import (
         check_bank_files,
         find_bank_files,
+        override_spec,
         plan_simulation,
         resolve_options,
     )
@@ -89,6 +93,8 @@ def simulate(
     )
     print_warnings(check_bank_files(bank_files, data_schema, file_format))
     spec = plan_simulation(bank_files, data_schema, input_options=file_format, **options)
+    if settings:
+        spec = override_spec(output, spec, settings)
     with RunDisplay() as display:
         on_progress = display.add_run("Training", spec)
         if faults is None:

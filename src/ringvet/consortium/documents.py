@@ -108,6 +108,10 @@ def load_document(document_type: type[DocumentT], path: Path) -> DocumentT:
     try:
         return document_type.model_validate_json(path.read_bytes())
     except ValidationError as error:
+        if path.name.endswith(".grant.json") and document_type is SigningRequest:
+            raise EnrolmentError(
+                f"{path} is a grant, which its member installs. Pass the member's request."
+            ) from error
         raise EnrolmentError(
             f"{path} is not a valid {document_type.__name__}: {describe_validation_error(error)}"
         ) from error

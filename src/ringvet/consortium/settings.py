@@ -7,6 +7,7 @@ from typing import Any
 from ringvet.consortium.config import ConfigError, parse_config, read_toml
 from ringvet.data.schema import Schema
 from ringvet.model.config import MODEL_PRESETS, ModelConfig, choose_model_config
+from ringvet.model.layer_checks import check_custom_layers
 from ringvet.model.schedule import TrainingConfig, choose_training_config
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
@@ -70,5 +71,6 @@ def override_settings(
     }
     tables = dict(parse_config(CharterSettings, _merge_tables(defaults, read_toml(path)), path))
     rules = tables.pop("rules")
-    validate_deployed_rules(rules)
-    return settings.model_copy(update=tables), rules
+    settings = settings.model_copy(update=tables)
+    check_custom_layers(settings.model, settings.data_schema.level_counts)
+    return settings, rules

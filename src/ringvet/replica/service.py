@@ -172,10 +172,11 @@ class RingService:
             term = self._get_coordinator().term
             try:
                 await term.append(CommandApplied(command=command))
-            except InvalidRecordError:
+            except InvalidRecordError as error:
                 await self._catch_up()
                 if command.command_id not in self._log.state.command_ids:
-                    raise
+                    # The cause is the broken rule, without the index of an entry that never was.
+                    raise InvalidRecordError(str(error.__cause__ or error)) from error
         return messages.Empty()
 
     async def Fetch(self, request: messages.FetchRequest, context: Context) -> None:

@@ -3,16 +3,18 @@
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Literal
 
 from ringvet.consortium.documents import load_document
 from ringvet.consortium.kits import CHARTER_FILE
+from ringvet.consortium.settings import override_settings
 from ringvet.data.loading import count_rows
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
 from ringvet.data.validation import FileReport, validate_file
-from ringvet.model.config import choose_model_config, find_preset_name
+from ringvet.model.config import MODEL_PRESETS, choose_model_config, find_preset_name
 from ringvet.model.schedule import choose_training_config
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.records import Charter
@@ -21,6 +23,7 @@ from ringvet.protocol.validation import MINIMUM_BANK_COUNT
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.run import RunError
 from ringvet.storage.etcd_binary import find_etcd
+from ringvet.storage.files import write_atomically
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.settings import LearningSettings
 
@@ -122,6 +125,17 @@ def plan_simulation(
     )
 
 
+def override_spec(directory: Path, spec: ClusterSpec, settings_path: Path) -> ClusterSpec:
+    """Apply a settings file to spec. A run to be resumed must have started with the same one."""
+    copy_path, content = directory / "settings.toml", settings_path.read_bytes()
+    settings, rules = override_settings(spec.settings, spec.rules, settings_path)
+    if not (directory / CHARTER_FILE).exists():
+        write_atomically(copy_path, content)
+    elif not copy_path.exists() or copy_path.read_bytes() != content:
+        raise RunError(f"{directory} holds a run with other settings. Choose another --output.")
+    return replace(spec, settings=settings, rules=rules)
+
+
 def load_stored_options(directory: Path) -> dict[str, object]:
     """Return the options with which the run in directory started, or {} for a new run."""
     if not (directory / CHARTER_FILE).exists():
@@ -129,14 +143,14 @@ def load_stored_options(directory: Path) -> dict[str, object]:
     charter = load_document(Charter, directory / CHARTER_FILE)
     settings = LearningSettings.model_validate_json(charter.settings)
     identities = list(map(parse_certificate, charter.certificates))
-    return {
+    preset = find_preset_name(settings.model, settings.data_schema.level_counts)
+    return ({"model": preset} if preset in MODEL_PRESETS else {}) | {
         "bank_names": [item.name for item in identities if item.role is Role.BANK],
         "schema": settings.data_schema,
         "replica_count": sum(item.role is Role.REPLICA for item in identities),
         "seed": charter.seed,
         "order": charter.rules.order,
         "policy": settings.policy,
-        "model": find_preset_name(settings.model, settings.data_schema.level_counts),
         "lap_count": charter.rules.lap_count,
     }
 

@@ -133,6 +133,8 @@ def run_simulation(
         monitor = RunMonitor(cluster, on_progress)
         try:
             asyncio.run(train_and_export(cluster, monitor, disturb))
+        except KeyboardInterrupt:
+            raise RunError("interrupted. The same command resumes the run.") from None
         finally:
             monitor.write_ledger()
     report = create_report(cluster, monitor.summary, monitor.count_active_seconds(start_times))

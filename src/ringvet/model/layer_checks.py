@@ -1,0 +1,37 @@
+"""Checks a consortium's own layers before a charter fixes them."""
+
+from collections.abc import Sequence
+
+import torch
+
+from ringvet.model.backbone import load_backbone
+from ringvet.model.config import ModelConfig
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.factory import ModelFactoryError
+from ringvet.model.weights import create_initial_weights
+
+ROW_COUNT = 3
+
+
+@torch.no_grad()
+def check_custom_layers(config: ModelConfig, level_counts: Sequence[int]) -> None:
+    """Raise ModelFactoryError unless each part of config.factory has its documented shape."""
+    if config.factory is None:
+        return
+    end_layers = EndLayers(config, level_counts, seed=b"")
+    parts = (
+        ("head", end_layers.head, config.input_width),
+        ("backbone", load_backbone(config, create_initial_weights(config, 0)), config.output_width),
+        ("tail", end_layers.tail, 1),
+    )
+    values = end_layers.expand_rows(torch.zeros(ROW_COUNT, len(level_counts)))
+    for name, module, width in parts:
+        subject = f'model factory "{config.factory}": for input {list(values.shape)}, the {name}'
+        try:
+            values = module(values)
+        except RuntimeError as error:
+            raise ModelFactoryError(f"{subject} fails: {error}") from error
+        if values.shape != (ROW_COUNT, width):
+            raise ModelFactoryError(
+                f"{subject} returns {list(values.shape)}, not [{ROW_COUNT}, {width}]"
+            )
