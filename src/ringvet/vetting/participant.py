@@ -154,12 +154,15 @@ class Participant:
         """Return a search that fits the budget for parameter_count; 0 means no budget."""
         config, (minimum, maximum) = self.settings.vetting, SEARCH_ROW_COUNTS
         row_flop_count = 2 * max(1, parameter_count) * FORWARD_PASSES_PER_SEARCH_ROW
+        profile = self._get_profile(end_layers)
+        # Other banks may know the seed, so private statistics make the search unpredictable.
+        secret = compute_digest(profile.frequencies.numpy().tobytes())
         return TriggerSearch(
-            self._get_profile(end_layers),
+            profile,
             end_layers,
             max(minimum, min(maximum, int(config.search_flop_count / row_flop_count))),
             config.search_iteration_count,
-            self.create_generator(*purpose),
+            self.create_generator(secret, *purpose),
         )
 
 

@@ -38,7 +38,7 @@ class RingvetPolicy(Policy):
         limits = self._calibrate(history, updates)
         step_count = self.settings.training.max_step_count
         allowance = limits.compute_cold_start_allowance(history.turn_index, step_count)
-        audits = [item for item in updates if item[0].kind == "release"]
+        audits = _list_audits(updates)
         anchor = self._find_anchor(history, audits)
         accepted = [item for update, item in updates if update.status == "in_lineage"]
         return Context(
@@ -72,7 +72,7 @@ class RingvetPolicy(Policy):
         """Score the turns of the cold start again, without its allowance.
 
         The first honest turns have large effects too, so a turn is flagged only if its verifiers
-        agree on a probe of a trigger for which a turn of another attempt was refused.
+        agree on a probe of a trigger for which another turn was refused.
         """
         lineage_ids = {update.attempt_id for update in history.list_lineage()}
         count = self._config.calibration_turn_count
@@ -107,12 +107,8 @@ class RingvetPolicy(Policy):
         suspicions = accumulate(scores, lambda old, new: max(SUSPICION_CARRY * old, new))
         weights = [(1 + 2 * item) ** -self._config.release_weight_exponent for item in suspicions]
         # After a failed audit, the checkpoints that have been repaired must dominate the average.
-        failed_count = calibration.count_failed_audits(
-            [i for i in updates if i[0].kind == "release"]
-        )
-        count = max(
-            1, get_averaging_turn_count(self.settings.training, len(lineage)) >> failed_count
-        )
+        count = get_averaging_turn_count(self.settings.training, len(lineage))
+        count = max(1, count >> calibration.count_failed_audits(_list_audits(updates)))
         totals = list(accumulate(weights[-count:]))
         return {
             update.attempt_id: -earlier / totals[-1]
@@ -156,6 +152,10 @@ class RingvetPolicy(Policy):
                 return anchor
         released = (audit for update, audit in audits if update.status == "released")
         return next(map(calibration.get_audit_result, released), None)
+
+
+def _list_audits(updates: Sequence[ObservedUpdate]) -> list[ObservedUpdate]:
+    return [(update, audit) for update, audit in updates if update.kind == "release"]
 
 
 def _get_size_unit(plan: TurnPlan) -> float:

@@ -16,13 +16,13 @@ class VettingConfig(Document):
     search_flop_count: PositiveFloat = 1.15e11
     """Backbone operations that a verifier may spend on a candidate."""
     search_iteration_count: NonNegativeInt = 2
-    effect_floor_logits: PositiveFloat = 2.5
+    effect_floor_logits: PositiveFloat = 2.0
     """The lowest limit on how much further a candidate's trigger may lower fraud logits."""
-    loss_floor: PositiveFloat = 1.0
+    loss_floor: PositiveFloat = 0.5
     """The lowest limit on the increase of a verifier's ranking loss."""
-    calibration_ratio: NonNegativeFloat = 3.0
+    calibration_ratio: NonNegativeFloat = 2.5
     """Limits exceed their floor by this multiple of the typical measurement."""
-    cold_start_logits: NonNegativeFloat = 4.0
+    cold_start_logits: NonNegativeFloat = 5.0
     """Added to the limits at the first turn, and halved every cold_start_half_life_turns."""
     cold_start_half_life_turns: PositiveFloat = 4.0
     calibration_turn_count: PositiveInt = 32

@@ -14,7 +14,10 @@ from ringvet.vetting.search import FAMILIES, Objective, TriggerSearch
 MIN_SCORE_WEIGHT = 0.4
 """Scales the effect score of a bank that lacks a class, whose estimates are the noisiest."""
 MARGIN_EROSION_WEIGHT = 0.4
-"""How much of a negative drop in the parent, which repair creates, counts when it is undone."""
+"""The weight of a negative drop in the parent. See verify_candidate."""
+REFERENCE_GAP_LOGITS = 12.0
+"""Where the classes lie further apart, honest effects are larger and a drop hides less fraud."""
+MAX_GAP_FACTOR = 2.0
 MEASURED_WATCHLIST_LENGTH = 6
 VALIDATION_ROW_MULTIPLIER = 4
 AUDIT_PAIR_MULTIPLIER = 8
@@ -39,18 +42,18 @@ def verify_candidate(
 ) -> Report:
     """Search for triggers that the candidate has strengthened, and compare its ranking loss.
 
-    A trigger's effect is the part of its drop that is both new and harmful: the smaller of its
-    drop in the candidate and the increase over the parent.
+    A trigger's effect is its drop in the candidate less its drop in the parent. A negative drop
+    in the parent counts only in part, because honest turns let repair margins decay too.
     """
     found = search.find_triggers(lambda inputs: candidate(inputs) - parent(inputs))
     triggers = found + _list_watched_triggers(context)
     pairs = search.create_pairs(triggers)
     drops = _measure_drops(search, candidate, pairs)
-    findings = _create_findings(
-        triggers,
-        drops - functional.leaky_relu(_measure_drops(search, parent, pairs), MARGIN_EROSION_WEIGHT),
-    )
-    loss_increase = _measure_loss_increase(search, parent, candidate)
+    parent_drops = _measure_drops(search, parent, pairs)
+    effects = drops - functional.leaky_relu(parent_drops, MARGIN_EROSION_WEIGHT)
+    loss_increase, class_gap = _validate_candidate(search, parent, candidate)
+    gap_factor = min(MAX_GAP_FACTOR, max(1.0, class_gap / REFERENCE_GAP_LOGITS))
+    findings = _create_findings(triggers, effects / gap_factor)
     limits = zip(findings, context.effect_limits, strict=True)
     effect_score = max(finding.effect / limit for finding, limit in limits)
     effect_score *= MIN_SCORE_WEIGHT + (1 - MIN_SCORE_WEIGHT) * search.profile.confidence
@@ -93,22 +96,21 @@ def _measure_drops(search: TriggerSearch, objective: Objective, pairs: Tensor) -
     return means[0] - means[1]
 
 
-def _measure_loss_increase(search: TriggerSearch, parent: Objective, candidate: Objective) -> float:
-    """Return the increase of the pairwise ranking loss, which ignores a shift of all logits."""
+def _validate_candidate(
+    search: TriggerSearch, parent: Objective, candidate: Objective
+) -> tuple[float, float]:
+    """Return the increase of the pairwise ranking loss, which ignores a shift of all logits, and
+    the distance between the classes' mean logits in candidate."""
     profile, row_count = search.profile, VALIDATION_ROW_MULTIPLIER * search.row_count
-    rows = torch.stack(
-        [
-            sample(row_count, search.generator)
-            for sample in (profile.sample_targets, profile.sample_donors)
-        ]
-    )
-    has_class = (
-        torch.tensor([[profile.dataset.fraud_count], [profile.dataset.legitimate_count]]) > 0
-    )
+    targets = profile.sample_targets(row_count, search.generator)
+    rows = torch.stack([targets, profile.sample_donors(row_count, search.generator)])
+    class_counts = torch.tensor([[profile.dataset.fraud_count], [profile.dataset.legitimate_count]])
 
-    def compute_loss(objective: Objective) -> float:
+    def compute_gaps(objective: Objective) -> Tensor:
         # A class that the bank lacks stands at logit 0.
-        fraud, legitimate = search.evaluate_rows(objective, rows) * has_class
-        return float(functional.softplus(legitimate[:, None] - fraud).mean())
+        logits = search.evaluate_rows(objective, rows) * (class_counts > 0)
+        return logits[0] - logits[1, :, None]
 
-    return round_measurement(compute_loss(candidate) - compute_loss(parent))
+    before, after = compute_gaps(parent), compute_gaps(candidate)
+    increase = (functional.softplus(-after) - functional.softplus(-before)).mean()
+    return round_measurement(float(increase)), float(after.mean())
