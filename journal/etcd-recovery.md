@@ -64,6 +64,9 @@ cluster token, so a member of the old cluster cannot talk to the new one.
   and the empty replica discarded its member and received the same snapshot again. Now an entry that is
   corrupt in etcd is read from a peer's local log. After the fix, the same seeds ran 165 faults on 3
   replicas and 189 on 5, all aimed at replicas and etcd, with no stall and no violation.
+- **Wrong guess: etcd always knows its members' names.** A long fault run crashed a rejoining replica
+  in a loop, because the member list had no entry under its name: a name is empty until the member has
+  published it. Members are now identified by peer URL first.
 - **A stall that was not ours.** The first 5-replica run lost its quorum for good with TLS handshakes
   timing out on every member. It did not recur once the link emulator looked up connection owners faster.
 - **Banks ignored a forced recovery until the leader appended something**, and kept verdicts and end

@@ -44,6 +44,8 @@ class LedgerHead:
 @dataclass(frozen=True)
 class EtcdMember:
     member_id: int
+    name: str
+    """Empty until the member has published it through Raft."""
     peer_urls: list[str]
 
 
@@ -155,9 +157,9 @@ class EtcdClient:
         """Commit a write. The members that acknowledge it hold every earlier committed write."""
         await _call(self._kv.Put, rpc.PutRequest(key=BARRIER_KEY), 2 * REQUEST_TIMEOUT_SECONDS)
 
-    async def list_members(self) -> dict[str, EtcdMember]:
+    async def list_members(self) -> list[EtcdMember]:
         response = await _call(self._cluster.MemberList, rpc.MemberListRequest())
-        return {item.name: EtcdMember(item.ID, list(item.peerURLs)) for item in response.members}
+        return [EtcdMember(item.ID, item.name, list(item.peerURLs)) for item in response.members]
 
     async def update_peer_url(self, member_id: int, url: str) -> None:
         request = rpc.MemberUpdateRequest(ID=member_id, peerURLs=[url])

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager
 import structlog
 
 from ringvet.replica.recovery.admission import Start
-from ringvet.storage.etcd_client import EtcdClient
+from ringvet.storage.etcd_client import EtcdClient, EtcdMember
 from ringvet.storage.etcd_process import EtcdProcess, EtcdSettings, remove_member_data
 from ringvet.storage.etcd_wal import LogPosition, read_log_position
 from ringvet.storage.ledger import LedgerUnavailableError
@@ -17,6 +17,23 @@ MAX_CRASH_COUNT = 3
 STABLE_UPTIME_SECONDS = 5.0
 
 logger = structlog.get_logger()
+
+
+def identify_members(
+    members: Sequence[EtcdMember], peer_urls: Mapping[str, str]
+) -> dict[str, EtcdMember]:
+    """Return each replica's member: by peer URL, else by name, else the only one left."""
+    names = {url: name for name, url in peer_urls.items()}
+    identified = {names.get(member.peer_urls[0], member.name): member for member in members}
+    identified = {name: member for name, member in identified.items() if name in peer_urls}
+    unknown_members = [member for member in members if member not in identified.values()]
+    unknown_names = [name for name in peer_urls if name not in identified]
+    if len(unknown_names) > 1 or len(unknown_members) != len(unknown_names):
+        raise LedgerUnavailableError(
+            f"etcd's members {[member.peer_urls[0] for member in members]} do not match the "
+            "etcd_peer_address values of [[replicas]]"
+        )
+    return identified | dict(zip(unknown_names, unknown_members, strict=True))
 
 
 class Member:
@@ -49,9 +66,10 @@ class Member:
         """Make the stopped member's data redundant, and remove it. peer_names have a quorum."""
         name, client = self.settings.name, self._clients[peer_names[0]]
         await client.write_barrier()
-        members = await client.list_members()
-        if members[name].peer_urls != [url := self.settings.get_peer_url(name)]:
-            await client.update_peer_url(members[name].member_id, url)
+        urls = {replica: self.settings.get_peer_url(replica) for replica in self._clients}
+        members = identify_members(await client.list_members(), urls)
+        if members[name].peer_urls != [urls[name]]:
+            await client.update_peer_url(members[name].member_id, urls[name])
         # A Raft leader remembers how much each member has acknowledged, and a member that has
         # less panics. A new Raft leader assumes nothing.
         leader_id = await client.get_raft_leader_id()
