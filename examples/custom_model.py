@@ -10,20 +10,18 @@ export it. That is a quick check of new layers before a consortium agrees to the
 import sys
 from pathlib import Path
 
-import torch
 from torch import Tensor, nn
 
+from ringvet.bench.plain_ring import train_plain_ring
 from ringvet.data.dataset import Dataset, encode_frame
-from ringvet.model.batches import LabelledBatchSource
-from ringvet.model.config import ModelConfig
-from ringvet.model.delta import apply_delta, encode_delta
-from ringvet.model.end_layers import EndLayers
+from ringvet.model.config import choose_model_config
 from ringvet.model.export import export_model, load_model
 from ringvet.model.factory import ModelFactory
+from ringvet.model.layer_checks import check_custom_layers
+from ringvet.model.layers import DetectorLayer
 from ringvet.model.metrics import compute_pr_auc
-from ringvet.model.schedule import TrainingConfig, plan_turn
-from ringvet.model.sessions import BackboneTrainer, BankSession, train_in_process
-from ringvet.model.weights import create_initial_weights
+from ringvet.model.schedule import choose_training_config
+from ringvet.model.threads import set_thread_count
 from ringvet.simulation.generators import GENERATORS
 
 
@@ -45,37 +43,36 @@ class GatedModelFactory(ModelFactory):
     """The class that ModelConfig.factory names."""
 
     def create_head(self, feature_count: int) -> nn.Module:
-        return nn.Sequential(nn.Linear(feature_count, self.config.input_width), nn.Tanh())
+        return nn.Sequential(super().create_head(feature_count), nn.Hardtanh(-4, 4))
 
     def create_backbone(self) -> nn.Module:
         config = self.config
         return nn.Sequential(
             nn.Linear(config.input_width, config.width),
             *(GatedBlock(config.width, config.hidden_width) for _ in range(config.block_count)),
-            nn.Linear(config.width, config.output_width),
+            DetectorLayer(config.width, config.output_width),
         )
 
     def create_tail(self) -> nn.Module:
-        return nn.Sequential(nn.GELU(), nn.Linear(self.config.output_width, 1))
+        return nn.Sequential(nn.Hardtanh(-30, 30), super().create_tail())
 
 
-def train_example(output_directory: Path, bank_count: int = 8) -> None:
-    """Train one lap, export the last bank's model and print its PR-AUC on new rows."""
-    config = ModelConfig(factory="custom_model:GatedModelFactory", hidden_width=96, block_count=2)
+def train_example(output_directory: Path) -> None:
+    """Train a ring of 10 banks, export the first one's model and print its PR-AUC on new rows."""
     generator = GENERATORS["transactions"](0)
     schema = generator.schema
-    weights, trainer = create_initial_weights(config, seed=0), BackboneTrainer(config)
+    changes = {"factory": "custom_model:GatedModelFactory", "hidden_width": 96}
+    config = choose_model_config("small", schema.level_counts).model_copy(update=changes)
+    check_custom_layers(config, schema.level_counts)
+    set_thread_count(config)
 
-    for turn_index, frame in enumerate(generator.generate_banks(bank_count).values()):
-        dataset = Dataset.from_tensors(*encode_frame(frame, schema))
-        end_layers = EndLayers(config, schema.level_counts, seed=b"shared by all banks")
-        plan = plan_turn(TrainingConfig(), turn_index, bank_count, dataset.row_count)
-        batches = LabelledBatchSource(dataset, plan, torch.Generator().manual_seed(turn_index))
-        server_session = trainer.start_session(weights, plan)
-        train_in_process(BankSession(config, end_layers, batches, plan), server_session)
-        weights = apply_delta(weights, encode_delta(server_session.get_update(), plan.damping))
+    frames = generator.generate_banks(10, mean_row_count=4000).values()
+    datasets = [Dataset.from_tensors(*encode_frame(frame, schema)) for frame in frames]
+    training, lap_count = choose_training_config([item.row_count for item in datasets], None)
+    ring = train_plain_ring(config, training, schema.level_counts, datasets, lap_count, seed=0)
 
-    export_model(output_directory, config, schema, weights, end_layers, {"source": "example"})
+    release = {"source": "example"}
+    export_model(output_directory, config, schema, ring.release, ring.end_layers[0], release)
     rows, labels = encode_frame(generator.generate_test_set(20_000), schema)
     scores = load_model(output_directory).compute_logits(rows)
     print(f"PR-AUC {compute_pr_auc(scores, labels):.3f}, fraud rate {labels.mean():.3f}")

@@ -112,6 +112,6 @@ def test_custom_model_example_trains_and_scores(tmp_path):
     GENERATOR.generate_test_set(100).write_csv(tmp_path / "input.csv")
     arguments = [tmp_path / "model", tmp_path / "input.csv", "--output", tmp_path / "scores.csv"]
 
-    assert float(output.split()[1].rstrip(",")) > 0.2
+    assert float(output.split()[1].rstrip(",")) > 0.6
     assert run_predict(*arguments, environment=environment).returncode == 0
     assert TRUSTED_FACTORY_VARIABLE in run_predict(*arguments).stderr

@@ -37,7 +37,8 @@ class ModelConfig(Document):
     cut_encoding: CutEncoding = "float32"
     """The wire format of activations and gradients."""
     delta_bit_count: DeltaBitCount = 4
-    """Bits per parameter in a delta."""
+    """Bits per parameter in a delta. 2 halves transfers and disk use. It is off because the
+    defence was evaluated at 4; use it on slow links (journal/delta-codec.md)."""
     factory: ImportPath | None = None
     """`module:name` of a ringvet.model.factory.ModelFactory subclass with custom layers."""
 

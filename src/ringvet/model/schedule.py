@@ -72,8 +72,8 @@ class TrainingConfig(Document):
     """The most checkpoints whose mean is released."""
     pipeline_depth: PositiveInt = 1
     """Optimizer steps that share one round trip; forward passes miss depth - 1 updates. Off
-    because stale gradients cost more quality than a larger batch does; turn it to 2 when the
-    round trip dominates a step and the batch cannot grow (journal/pipelining.md)."""
+    because staleness costs up to 1 point of PR-AUC, and far more with a small adam_epsilon; turn
+    it to 2 or 4 when round trips dominate a turn (journal/pipelining.md)."""
     micro_batch_count: PositiveInt = 1
     """Parts that each batch is sent in, so that the round trip overlaps with the backbone's
     computation and nothing in the backbone is stale. Off below 4,096 rows a batch, where it

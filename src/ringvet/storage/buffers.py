@@ -15,8 +15,8 @@ from functools import cache
 import numpy as np
 
 MIN_RECYCLED_BYTES = 8 << 20
-# M_TRIM_THRESHOLD, M_TOP_PAD (which covers the heaps of threads) and M_MMAP_THRESHOLD.
-_MALLOPT_VALUES = {-1: 1 << 30, -2: 64 << 20, -3: 32 << 20}
+# M_TRIM_THRESHOLD, M_TOP_PAD (which covers the heaps of threads) and M_MMAP_MAX.
+_MALLOPT_VALUES = {-1: 1 << 30, -2: 64 << 20, -4: 0}
 # In the steady state each allocation follows a release, so few spare buffers are needed.
 _free_buffers: defaultdict[int, deque[mmap.mmap]] = defaultdict(lambda: deque(maxlen=2))
 
@@ -39,7 +39,7 @@ def allocate_buffer(size: int) -> memoryview:
 
 @cache
 def retain_freed_memory() -> None:
-    """Make glibc keep freed blocks of up to 32 MiB, such as activations, for the next step."""
+    """Make glibc keep freed blocks, such as activations, for the next step."""
     if platform.libc_ver()[0] == "glibc":
         libc = ctypes.CDLL(None)
         libc.malloc_trim(0)
