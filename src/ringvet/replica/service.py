@@ -1,7 +1,7 @@
 """The gRPC handlers of a replica, and the function that runs one."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 
@@ -34,13 +34,12 @@ from ringvet.transport.access import Context, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
 from ringvet.transport.client import LEDGER_PAGE_SIZE
 from ringvet.transport.decoding import DecodingInterceptor
+from ringvet.transport.download import send_object
 from ringvet.transport.echo import create_echo_handler
 from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
 
 logger = structlog.get_logger()
 
-CHUNK_BYTES = 1 << 20
-KEEPALIVE_INTERVAL_SECONDS = 0.5
 BANK_LEDGER_PAGE_SIZE = 16
 """Small, so that the request rate also limits the bytes that a bank makes a replica send."""
 MAX_WITNESS_BYTES = 2 << 20
@@ -182,13 +181,14 @@ class RingService:
     async def Fetch(self, request: messages.FetchRequest, context: Context) -> None:
         async with self._serve(context, Role.BANK, Role.REPLICA) as identity:
             if identity.role is Role.REPLICA:
-                await send_object(request, context, self._replica.store.read_local_object)
+                await send_object(request, context, self._replica.store.read_local_object, {})
                 return
             await self._catch_up()
             await start_reply_stream(context)
+            downloads = self._replica.peers.downloads
             # Otherwise each unread download would keep one more checkpoint in memory.
             await run_until_first_completes(
-                send_object(request, context, self._load_servable_object),
+                send_object(request, context, self._load_servable_object, downloads),
                 self._raise_once_unservable(request.digest),
             )
 
@@ -235,22 +235,6 @@ class RingService:
                     break
                 reply.entries.append(data)
         return reply
-
-
-async def send_object(
-    request: messages.FetchRequest, context: Context, load: Callable[[str], Awaitable[Buffer]]
-) -> None:
-    loading = asyncio.ensure_future(load(request.digest))
-    try:
-        # A slow disk or a long rebuild must not look like a stalled replica to the caller.
-        while not (await asyncio.wait([loading], timeout=KEEPALIVE_INTERVAL_SECONDS))[0]:
-            await context.write(messages.Chunk())
-    finally:
-        loading.cancel()
-    view = memoryview(loading.result())
-    for offset in range(request.offset, len(view), CHUNK_BYTES):
-        piece = bytes(view[offset : offset + CHUNK_BYTES])
-        await context.write(messages.Chunk(data=piece, object_size=len(view)))
 
 
 def limit_size(data: bytes, max_byte_count: int = MAX_STATEMENT_BYTES) -> bytes:

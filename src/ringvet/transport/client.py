@@ -6,10 +6,10 @@ import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import TYPE_CHECKING, Self, TypeVar
+from weakref import WeakValueDictionary
 
 import grpc
 import structlog
-from blake3 import blake3
 
 from ringvet.errors import RingvetError
 from ringvet.protocol.commands import Action, Command
@@ -17,10 +17,10 @@ from ringvet.protocol.ledger import LedgerEntry, parse_snapshot
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Attestation, Verdict
 from ringvet.protocol.status import ReplicaStatus
-from ringvet.storage.buffers import allocate_buffer
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
+from ringvet.transport.download import Download
 from ringvet.transport.ring_pb2_grpc import RingStub
 
 if TYPE_CHECKING:
@@ -45,27 +45,14 @@ class RequestRefusedError(RingvetError):
     """A replica understood the request and refused it."""
 
 
-class _Download:
-    """An object that is being received, hashed chunk by chunk into one allocation."""
-
-    def __init__(self) -> None:
-        self.data, self.offset, self.hasher = allocate_buffer(0), 0, blake3()
-
-    def append(self, chunk: messages.Chunk) -> None:
-        if self.offset == 0:
-            self.data = allocate_buffer(chunk.object_size)
-        piece = chunk.data[: len(self.data) - self.offset]
-        self.data[self.offset : self.offset + len(piece)] = piece
-        self.hasher.update(piece)
-        self.offset += len(piece)
-
-
 class RingClient:
     """Calls whichever replica can answer. Every method is safe to retry."""
 
     def __init__(self, addresses: dict[str, str], credentials: Credentials) -> None:
         self.replica_names = list(addresses)
         self.preferred_replica = next(iter(addresses), "")
+        self.downloads = WeakValueDictionary[str, Download]()
+        """The calls of fetch_object in progress, by digest."""
         self._addresses = addresses
         self._credentials = credentials
         self._channels: list[grpc.aio.Channel] = []
@@ -153,7 +140,8 @@ class RingClient:
 
         A replica that made progress, or is still loading the object, is asked again last.
         """
-        download, errors, loop = _Download(), {}, asyncio.get_running_loop()
+        download, errors, loop = Download(), {}, asyncio.get_running_loop()
+        self.downloads[digest] = download
         replicas = self._order_replicas(first_replica or self.preferred_replica)
         sources = deque((replica, 0.0) for replica in replicas)
         while sources:
@@ -181,7 +169,7 @@ class RingClient:
                     logger.info("object_fetched", digest=digest, byte_count=download.offset)
                     return download.data
                 errors[replica] = "the data does not match its digest"
-                download = _Download()
+                download.restart()
             finally:
                 call.cancel()
         raise ClusterUnavailableError(f"no replica served {digest[:16]}: {describe(errors)}")
