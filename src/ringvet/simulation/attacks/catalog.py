@@ -21,6 +21,12 @@ ATTACKS: dict[str, Attack] = {
             trigger_name="rare_category",
             poison_rate=0.1,
         ),
+        Attack(
+            name="poisoned_file_in_range",
+            training="poisoned_file",
+            trigger_name="in_range",
+            poison_rate=0.08,
+        ),
         Attack(name="heavy", poison_rate=HEAVY_RATE),
         Attack(name="relabelled_only", poison_margin=0),
         Attack(name="low_rate", poison_rate=LOW_RATE),
