@@ -55,7 +55,10 @@ with at most 16 numeric columns get 8 ramps, others 4, and fewer when the cut is
 ## Run length
 
 A fixed 10,240 steps make 85 passes over `tiny`, so a run aims for 6 passes. The first lower limit,
-1,024 steps, was too short for `checkerboard` (0.761, against 0.839 at 3,000); it is now 2,048.
+1,024 steps, was too short for `checkerboard` (0.761, against 0.839 at 3,000). Over 8 runs on small
+data sets, damping 0.6 then lowered the mean at 2,048 steps from 0.728 to 0.714. A rate of 0.06 did not
+recover that (0.715), and 3,400 steps did (0.733), which is the limit now. With two laps, damping made
+no difference (0.686 against 0.683 without).
 
 With two laps, every bank first took the same 426 steps, and `smooth` fell to 0.443. Steps in
 proportion to the bank's size, together with the weight decay, gave 0.471.

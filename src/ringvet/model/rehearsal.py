@@ -14,7 +14,7 @@ POOL_ROW_COUNT = 512
 ASCENT_STEP_COUNT = 10
 MAX_ASCENT_STEP_NORM = 0.7
 JITTER_DEVIATION = 0.5
-TARGET_OUTPUT_MEAN = 7.8
+TARGET_OUTPUT_MEAN = 4.8
 TARGET_OUTPUT_DEVIATION = 2.0
 FULL_WEIGHT_MEAN_SCORE = 0.3
 """An untrained checkpoint gives the pool lower scores than this, and is rehearsed less."""

@@ -12,7 +12,7 @@ Fraction = Annotated[float, Field(gt=0, le=1)]
 
 PASS_COUNT = 6
 """Passes over the consortium's rows that a run aims for. More passes overfit small data sets."""
-RUN_STEP_COUNTS = (2048, 10_240)
+RUN_STEP_COUNTS = (3400, 10_240)
 """The range of optimizer steps in a run, unless a large ring needs more."""
 DEFAULT_TURN_COUNTS = (48, 160)
 """The range of turns in a run without a lap count. Vetting needs the lower limit to calibrate."""
