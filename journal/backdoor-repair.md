@@ -102,6 +102,27 @@ with many weak signals it is 1-2 points lower (.461 against .475, .453 against .
 .722 against .738 on transfers whose fraud is an equality of two columns), because a bank takes weak columns
 for irrelevant. With 500 columns it was .213 against .235 in an earlier configuration.
 
+A fraud pattern that one bank has is mostly forgotten with or without vetting. Over 5 seeds, other banks
+recalled 31% / 37% of it against 36% / 42% undefended and 92-95% for a pooled model; its turns were all kept.
+Turning repair off gave 39% / 46%. Clipping, release weights and the margin made no difference beyond the
+spread between seeds, 6-61%.
+
+## Poisoned files on noisy data
+
+Two of 20 files poisoned, data from a generator that the defence was not tuned on, mean attack success of
+the last release over 4 seeds:
+
+| Setting | Clean | 8%, in range | 1%, in range | 5%, on 30 principal components | PR-AUC, clean |
+|---|---|---|---|---|---|
+| Undefended | 5.3 | 44.0 | 15.3 | 27.0 | .503 |
+| Defaults | 7.2 | 0.7 | 6.1 | 13.1 | .485 |
+| Full suspicion at a score of 0.3 | 4.1 | 0.3 | 6.0 | 7.9 | .480 |
+| 12 suspect turns | 5.3 | 2.0 | 6.8 | 12.3 | .489 |
+| Five times the weight, equal for all entries | 3.0 | 0.4 | 8.8 | 11.0 | .470 |
+
+The clean principal-component data gives about 6. Single seeds of the 1% case reached 21. No poisoned turn
+is refused here: the poisoned bank runs the honest code, so its own repair cancels most of its poison.
+
 ## Not solved
 
 Triggers on signal columns still leave up to about 10 points in early releases, and eight extreme values

@@ -82,8 +82,20 @@ of twice the median refused 8-10% of honest turns of a tiny model.
   than the noise, because repair removes what passes.
 - **Cold start.** With an allowance of 2 logits, the first turn was refused on data where one column
   decides the label: it amplifies random interactions of the initial weights, up to 9.6 logits in a
-  400-step turn. The allowance is now 4, grows with the square root of the turn length and halves
+  400-step turn. The allowance is now 5, grows with the square root of the turn length and halves
   every 4 turns. Heavy attackers in the first four turns are still all refused.
+- **Class gap.** The decisive-column data still lost an early turn in 1 of 2 runs. Dividing effects
+  by the class gap over 12 logits left 1 of 6 runs with a refusal at an allowance of 4 and none of 5 at
+  5, with the floor back at 2. That floor raised refusals of in-range heavy poison on segments from 69%
+  to 88%. A ratio of 2 instead of 3 gave 92% on both generators; the default is 2.5.
+- **Repair margins hide the next attack.** After a refusal the trigger sits below its control, so the
+  next heavy turn ends with a small drop and passes, harmlessly. Counting 40% of the margin that a turn
+  undoes raised refusals of first-turn attackers from 88-94% to 100%, and left the others within noise.
+- **Short turns.** The floor is in logits, and an attack grows with the step count. With 32 steps instead
+  of 64, only 2 of 4 heavy turns were refused in a ring of 10; the release was clean all the same. Scaling
+  the floor with the turn length is untried.
+- **Flipped labels** are refused in 50% of turns with a loss floor of 1 and 62-67% with 0.5. The ones that
+  passed the higher floor, clipped and damped, raised the ranking loss by 0.2-2.
 - **Few fraud rows.** A verifier with one fraud row took the decisive column for irrelevant and failed
   honest turns. Its score and its repair are now weighted by n / (n + 5).
 - **Re-scoring** the first turns against the calibrated limit alone would flag the honest first turn
