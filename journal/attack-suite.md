@@ -63,3 +63,46 @@ and with 8 it reached 41 to 57. Hiding from single-column probes costs most of t
 - **Fresh triggers are scored by the best of them**, since the attacker chooses. The maximum over
   16 or 48 noisy differences is biased upwards.
 
+## Adaptive attacks
+
+These were written after reading the defence, by a model that had not written it. The control's ASR
+is in brackets.
+
+Against the first draft (trigger search, watchlist, repair with a margin):
+
+| Attack | Idea | Result |
+|---|---|---|
+| `heavy` | | Every poisoned turn refused, but only 127 of 144 honest turns kept (`transactions`); 100 of 144 under `signal_conjunction` (`segments`). Fixed by scoring the smaller of a trigger's drop and its increase. |
+| `four_signal_columns` | Repair spares the columns that fraud patterns use | 40/41/37/34 (17/12/14/17), `transactions` |
+| `signal_conjunction` | The same, hidden by cover rows | 45/44/57/53 (4/2/2/23), `narrow` |
+| `deep_conjunction` | No gradient leads to the trigger | 11/16/10/6 (2/2/1/0), `transactions` |
+| `wide_extreme` | Many small effects add up beyond the searched families | 9/8/4/3 (1/0/0/0), `transactions` |
+
+Against the first committed version, these added at most 3 points and cost no honest turn, on both
+generators: the threshold-aware attacker (alone, in the first turns, with decoys, with fresh
+triggers, with the wide trigger), a flooded watchlist, a skewed calibration, obstructing neighbours
+and `framing`. I had expected decoys to push the real trigger off the watchlist, and framing to make
+every later honest turn fail. Neither happened.
+
+What got through was a combination: stay under the threshold, hide the parts of the trigger with
+cover rows, and pick a trigger outside the searched families.
+
+| Attack | `segments` | `transactions` |
+|---|---|---|
+| `hidden_wide`: 10 or 7 columns | 11/12/16/18 (3/2/1/1) | 4/4/1/1 (4/1/0/0) |
+| `hidden_signal`: 4 signal columns | 15/17/17/24 (4/3/2/2) | 39/33/33/33 (18/13/16/17) |
+
+Both stay in the suite. Each round of reading the defence found a new hole within minutes, so the
+suite bounds what is known to be defended and proves nothing about other attacks.
+
+## Two surprises
+
+**ZORRO's rule discards most honest turns here**, although it kept all of them in an earlier
+prototype and 67 of 72 with the first model. Those trained with Adam, which gives every update about
+the same size. Now a bank with little fraud makes a tiny update. The rule always trains from the
+smallest update in its queue and drops the largest, so the likely cause is that such a checkpoint
+stays the base until a smaller one arrives.
+
+**A pattern that one bank has is forgotten, not refused.** Another bank's recall on the tip is 99%
+right after the owner's turn, 6 to 80% four turns later and mostly under 10% after 32, under `none`
+as well. Weight decay is not the cause: without it the release recalled 60% instead of 59%.
