@@ -73,7 +73,7 @@ The per-turn priors were the favourite on paper, and stopped helping once the de
   carries 16 values a row.
 - Adam with epsilon 0.1, which is SGD with momentum for every weight that matters. One optimizer
   then serves the small preset, the full one and custom models.
-- No damping. It scales honest and poisoned updates alike, and clipping already bounds the latter.
+- Damping only costs quality. The default of 0.6 is there for the defence (backdoor-repair.md).
 - The release averages half of the lineage. With 10 or 12 banks and one lap, averaging only the last
   2 checkpoints lowered the mean from 0.732 to 0.673, and averaging 85% of them gave 0.724.
 - The head's rotation is frozen. Training all of it at 1e-4 gave 0.537 at the largest bank and 0.491
@@ -96,6 +96,38 @@ Means over 8 seeds of the `rare` stress case: 300 fraud rows in 2 million, in 40
 The guess was that banks without fraud did the damage. It was the banks with two or three fraud rows,
 which memorised them. Scaling the loss works only because the optimizer does not normalise
 gradients, and it needs no fraud count to be sent to the server.
+
+## A pattern that one bank has
+
+PR-AUC on the shared patterns hid a second kind of forgetting. The tip recalls a bank's exclusive
+pattern at 99% after its turn, and at about 5% 16 to 32 turns later. The table has the release's recall
+at 1% false positives with 40 banks, `transactions` / `segments`; the pooled model has over 0.9. Single
+runs vary by 0.2.
+
+| Change, without vetting, seed 0 | Recall | PR-AUC |
+|---|---|---|
+| None | 0.56 / 0.23 | 0.883 / 0.900 |
+| No noise at the cut | 0.68 / 0.54 | 0.877 / 0.894 |
+| Detector offset 12 instead of 8 | 0.51 / 0.26 | 0.881 / 0.904 |
+| Three times the hidden width | 0.53 / 0.46 | 0.879 / 0.911 |
+| Rehearsal, weight 0.03 | 0.73 / 0.77 | 0.864 / 0.906 |
+| Rehearsal, weight 0.15 | 0.27 / 0.36 | 0.805 / 0.869 |
+
+Rehearsal raises legitimate rows along each output of the base checkpoint until they score as fraud, and
+holds their logits during the turn. A high weight also stops the owner from teaching its pattern. Rows
+just past the threshold (logit 2) worked better than rows deep inside (logit 8): 0.75 / 0.65 against
+0.58 / 0.58 with vetting.
+
+| With vetting | Rehearsal off | Rehearsal on |
+|---|---|---|
+| Recall at 40 banks, mean of seeds 100-102, weight 0.025 | 0.23 / 0.31 | 0.41 / 0.62 |
+| PR-AUC in those runs | 0.860 / 0.888 | 0.856 / 0.889 |
+| Recall at 240 banks, seed 0, weight 0.03, logit 5 | 0.05 / 0.00 | 0.09 / 0.20 |
+
+With rehearsal on, `heavy` and `low_rate` had an attack success of 0 on every release of both generators
+(seed 100), and no honest turn was lost. `signal_column` on `transactions` reached 14% on the first
+release against 7% without. Rehearsal stays off until the whole attack suite has been run with it. It
+anchors to the previous checkpoint, so it slows the decay but cannot stop it over a lap of 240 turns.
 
 ## What remains
 

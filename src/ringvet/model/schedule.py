@@ -64,7 +64,10 @@ class TrainingConfig(Document):
     noise_per_feature: NonNegativeFloat = 0.0
     """Times the feature count, the noise on features that the model hardly uses."""
     rehearsal_weight: NonNegativeFloat = 0.0
-    """Weight of synthetic rows that preserve other banks' fraud patterns. 0 adds no such rows."""
+    """Weight of synthetic rows that preserve other banks' fraud patterns. At 40 banks, 0.025
+    doubles the recall of a pattern that one bank has. Off because it adds a quarter to each batch
+    and has been tested against three attacks only; turn it on when banks see different kinds of
+    fraud (journal/forgetting.md)."""
     privacy: PrivacyConfig = PrivacyConfig()
     damping: Fraction = 0.6
     """Fraction of a turn's update that is kept once the first turns are over."""
