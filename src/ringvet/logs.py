@@ -10,6 +10,16 @@ from typing import Any
 import structlog
 
 
+class LossyLogger(structlog.WriteLogger):
+    """Drops an event that cannot be written, so that a full log disk does not stop the process."""
+
+    def msg(self, message: str) -> None:
+        with suppress(OSError):
+            super().msg(message)
+
+    debug = info = warning = error = exception = critical = msg
+
+
 def configure_logging(process_name: str, minimum_level: str = "info") -> None:
     """Send every later log event of this process to standard error, tagged with process_name."""
     structlog.configure(
@@ -20,7 +30,7 @@ def configure_logging(process_name: str, minimum_level: str = "info") -> None:
             structlog.processors.format_exc_info,
             structlog.processors.JSONRenderer(),
         ],
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=lambda *_: LossyLogger(sys.stderr),
         wrapper_class=structlog.make_filtering_bound_logger(minimum_level),
     )
 

@@ -21,7 +21,7 @@ import structlog
 from ringvet.concurrency import run_until_signalled
 from ringvet.errors import RingvetError
 from ringvet.logs import configure_logging, read_log_events
-from ringvet.storage.files import write_atomically
+from ringvet.storage.files import DiskFullError, write_atomically
 
 ProcessInitializer = Callable[[str, str], None]
 """Called with the role and the name, first thing in each child. It must be picklable."""
@@ -191,8 +191,9 @@ class Supervisor:
                 listing.append({"role": "etcd", "name": name, "pid": etcd_pid})
         listing = [] if self._stopping.is_set() else listing
         if listing != self._listing:
-            self._listing = listing
-            write_atomically(self._listing_path, json.dumps(listing, indent=1).encode())
+            with suppress(DiskFullError):  # Restarts go on, and the next poll tries again.
+                write_atomically(self._listing_path, json.dumps(listing, indent=1).encode())
+                self._listing = listing
 
 
 def read_last_error(log_path: Path) -> str:
