@@ -1,10 +1,7 @@
 """Seeded random faults of every kind, several at once, with an attacker in the ring."""
 
-import subprocess
-import sys
 from dataclasses import replace
 from functools import partial
-from pathlib import Path
 
 import pytest
 
@@ -13,6 +10,7 @@ from ringvet.simulation.faults.scenarios import FaultReport, inject_faults, run_
 from ringvet.simulation.faults.session import FaultSession
 from ringvet.simulation.faults.workload import create_workload_spec
 from ringvet.simulation.generators.files import GenerationConfig, write_consortium_data
+from tests.commands import run_command
 from tests.faults import patches
 
 FAULT_COUNT = 30
@@ -61,7 +59,7 @@ def test_simulate_with_faults_finishes_and_checks_the_history(tmp_path):
     }
     arguments = [str(item) for option in options.items() for item in option]
 
-    subprocess.run([Path(sys.executable).with_name("ringvet"), "simulate", *arguments], check=True)
+    run_command("simulate", *arguments, cwd=tmp_path)
 
     report = FaultReport.model_validate_json((run / "faults.json").read_bytes())
     assert report.fault_counts
