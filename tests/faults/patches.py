@@ -13,7 +13,7 @@ from aetcd import rpc
 
 from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.verifier import Verifier
-from ringvet.model.sessions import BackboneTrainer
+from ringvet.model.sessions import BackboneTrainer, BankSession
 from ringvet.protocol import decisions, transitions
 from ringvet.replica.coordinator import Coordinator
 from ringvet.simulation.attacks.attacker import create_attacker
@@ -64,6 +64,15 @@ def delay_most_verdicts(role: str, name: str) -> None:
         async def submit(original, *arguments):
             await asyncio.sleep(VERDICT_DELAY_SECONDS)
             return await original(*arguments)
+
+
+def delay_steps_of_one_bank(role: str, name: str) -> None:
+    if name == "bank-002":
+
+        @wrap_attribute(BankSession, "handle_frame")
+        def handle_frame(original, *arguments):
+            time.sleep(LONG_COMPUTATION_SECONDS)
+            return original(*arguments)
 
 
 def plant_silence_as_vote(role: str, name: str) -> None:

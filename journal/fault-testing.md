@@ -1,0 +1,104 @@
+# Fault testing: the recorder, the checker and what they found
+
+## The problem
+
+The ring state fold rejects any record that breaks P1-P4, and every process runs it. That makes
+`ledger verify` a weak test: a mistake in the fold or in the vote rule is made by the writer and the
+verifier alike, and the fold cannot see whether a receipt followed an fsync, or which end layers a
+bank really trained. The checker therefore had to be written from the promises, by someone who
+wrote none of the system, and fed from something other than the system's own claims.
+
+## Where the record comes from
+
+| Option | Verdict |
+|---|---|
+| The processes' structured logs | The first plan. Dropped: `receipt_signed` and `end_layers_committed` say what the code believes. With "accept before fsync" or "promoted early" planted, the log lines are unchanged. |
+| The ledger alone | Enough for one of the five planted bugs (silence as a vote). Kept as the first layer. |
+| Wrappers at the edges of each process: `os.fsync`, `os.replace`, downloads, and the tensors handed to training and scoring | Chosen. End layers and bases are identified by their digests, not by the version that the bank reports. Catches all five. |
+
+Each event is one `write` to a file opened for appending, so SIGKILL loses none.
+
+Planted bugs are patches that the tests apply in the child processes. A switch in the product for
+"skip fsync" would be one more way to lose data.
+
+## Partitioning etcd without root
+
+Each pair of processes gets a TCP relay, which is easy where every process has its own list of
+addresses. An etcd member advertises one peer address to all the others, and Raft messages flow in
+both directions over connections that either side opens. Blocking only the relay in front of a
+member therefore does not cut it off. The relay has to know who is calling.
+
+| Lookup of the calling process | Result |
+|---|---|
+| `psutil.Process.net_connections` on each candidate | The first 3-replica run stalled for 60 s. Each call parses all of `/proc/net/tcp`; lookups queued past etcd's handshake timeout, and the retries lengthened the queue. |
+| One read of `/proc/net/tcp`, process ids cached | Worked on 3 replicas. On 5, after a blackout, the table had 8,213 rows, the relay held 2,076 sockets, and no quorum formed. For a minute this looked like a recovery bug. |
+| One `sock_diag` query for the exact socket | Constant time. No stall since. |
+
+The relay itself carried 999.7 Mbit/s at a 1 Gbit/s cap with a 31.3 ms round trip for 30 ms, on 14%
+of a core, and 9.4 Gbit/s without a cap (idle machine). It books a transmitter for each read and
+reads about 2 ms of wire time at once, so that a bulk download does not hold back a heartbeat.
+
+## Bugs found
+
+By reading the code against the promises, before it first ran:
+
+| Finding | Consequence |
+|---|---|
+| Any refusal reason was valid for a sealed or replayed attempt | A timeout during a replay discarded an accepted honest delta for good |
+| The same, later, for the new reason `vote_undecided` | A minority's fail votes plus silence discarded a replayed delta |
+| A review's candidate did not have to equal the checkpoint under review | A panel could judge other weights |
+| Under a panel, the next bank's verdict was required but its seat could not be refilled | A leader crash and one dead bank stalled the ring for ever |
+| A full disk raised an error that the receipt loop did not catch | The replica crashed |
+| An existing file earned a receipt without being read or synced | A corrupt or unsynced delta counted towards the majority |
+| End-layer files had no checksum | A bank would train on flipped bytes without noticing |
+
+By running:
+
+| Test | Bug | Fix |
+|---|---|---|
+| Crash matrix, random faults | A release averaged checkpoints that the state had evicted. Every leader in turn died of the same `KeyError`. | The average uses retained checkpoints only |
+| Random faults, `disk_corrupt` | A damaged witness file stopped a bank at every start | It is logged and ignored |
+| 2 GiB transfer | The replica read and hashed the whole object before its first byte, and the client gave up after 3 s of silence | Keep-alive chunks |
+| Long run, 3 replicas | A restart verified every signature in the replica's own ledger: 3 s at 1,000 entries, 11-16 s at 14,000 (loaded machine). After some 800 faults, restarts outlasted the gaps between faults, and the ring gained under 10 turns in 180 s. | Entries from the checksummed local log are only hash-chained |
+| Long run, 5 replicas | etcd's median memory rose from 63 to 200 MiB over 35,000 entries | etcd keeps only the newest entries |
+| Long run, on a machine without cached bytecode | The first backward pass imports SymPy, inside the turn: 0.35 s, or about 3 s without `.pyc` files. Each new leader and each restarted bank paid it, and few turns finished between faults. | Imported at start-up |
+| Long run, 3 replicas | A rejoining replica looked itself up in etcd's member list by name, found none, and crashed at every start | Members are matched by peer URL |
+| Separate machines | After a partition healed, two replicas took the term from each other about every 0.1 s for seconds. etcd had reconnected, but their status calls were still in TCP retransmission backoff, so each thought the other dead. The relays have no backoff and never showed it. | A takeover needs answers from a majority. The repeat had 5 leader changes in 5 partitions and a power loss. |
+| The machine's disk really filled up | The simulator's supervisor thread died on its process listing, and a failed log write killed replicas | Both tolerate the error |
+
+None of these broke safety: no run of the unpatched system has shown a lost entry, a fork or an
+unvetted checkpoint. The safety bugs were all in the first table. Faults found crashes and stalls.
+
+## Time lost to dead banks
+
+With 2 of 20 banks dead, a lap took 13% longer per live bank (0.204 s against 0.231 s, three
+alternating pairs, loaded machine), and the target is 10%. A dead bank is skipped four times a lap,
+and each skip built the vetting history and asked the policy for rollbacks before it appended its
+record. A skip now does neither. The current figure is in `docs/fault-testing.md`.
+
+## Separate machines
+
+The durability check compares the time of a follower's fsync with the time at which anyone first saw
+the accept. Across machines whose clocks differed by tens of milliseconds, it reported 747 of 2,974
+accepts in the first run, and 1 of 649 in the second. Compared on each receipt signer's own clock
+(its fsync against its own sight of the accept), none remained. The first run also reported 43 turns
+whose base no leader had loaded; all fell in the minute whose record was lost with the destroyed
+machine. The checks that need no clock (no entry lost, one lineage, a bit-exact rebuild from the
+final disks) passed in both runs.
+
+## Mistakes in the tests
+
+- **P8 charged cold starts to turns.** A run of six candidates failed at 4.0 checkpoints a turn,
+  because 11 banks each began with no weights. One checkpoint per process start is now exempt, and
+  the limit is unchanged.
+- **A restore was required to be scored.** Verifiers pass a restore on its digest. Its weights are
+  those of a checkpoint that was vetted and never flagged, and scoring a zero delta proves nothing.
+  The check now requires exactly that digest.
+- **Steps that nothing reached.** The crash matrix waited 180 s for a refusal that never came,
+  because the placeholder defence refused nothing. Each step now has a trigger: a crashed trainer
+  for a refusal, a partition for a skip, a flag for a replay or restore, two objections for a review.
+
+The first two weaken a check, so the author of the system reviewed both.
+
+The fault workload keeps 64 checkpoints in the ring state instead of 1,024. That choice found the
+eviction bug within two minutes, and makes every run exercise eviction.

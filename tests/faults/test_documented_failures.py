@@ -1,0 +1,81 @@
+"""Rows of docs/operations.md that random faults are too short or too mild to reach."""
+
+import asyncio
+import signal
+from contextlib import AsyncExitStack
+from dataclasses import replace
+
+import pytest
+
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.simulation.faults.plan import FaultKind
+from ringvet.simulation.faults.scenarios import run_scenario
+from ringvet.simulation.faults.session import FaultSession
+from ringvet.simulation.faults.workload import create_workload_spec
+from tests.faults import patches
+
+OBSERVATION_SECONDS = 6.0
+
+
+@pytest.mark.parametrize("damage", [FaultKind.DISK_OLD, FaultKind.DISK_EMPTY])
+def test_damaged_disk_and_lagging_peer_wait_for_the_up_to_date_replica(tmp_path, damage):
+    async def form_stale_majority(session: FaultSession) -> None:
+        observer, injector = session.observer, session.injector
+        current, damaged, lagging = session.cluster.spec.replica_names
+        await observer.wait_for_turns(2)
+        async with injector.hold_fault(damage, damaged):
+            session.cluster.start(damaged)
+            await observer.wait_for_replicas([damaged])
+            session.cluster.kill(lagging, restart=False)
+            await observer.wait_for_turns(5)
+            session.cluster.kill(current, restart=False)
+        session.cluster.start(lagging)
+        await observer.wait_until(
+            "explanation",
+            lambda: any(
+                "has seen" in item.activity.awaiting for item in observer.statuses.values()
+            ),
+        )
+        await asyncio.sleep(OBSERVATION_SECONDS)
+        assert not any(status.is_ready or status.is_leader for status in observer.statuses.values())
+        session.cluster.start(current)
+        await observer.wait_for_turns(3)
+
+    assert (
+        run_scenario(tmp_path, create_workload_spec(tmp_path), form_stale_majority).violations == []
+    )
+
+
+def test_candidate_is_kept_while_most_banks_are_down(tmp_path):
+    async def stop_most_banks(session: FaultSession) -> None:
+        observer, injector = session.observer, session.injector
+        await observer.wait_for_turns(2)
+        replica = await session.fail_at_step("leader.after_candidate_sealed.train", signal.SIGSTOP)
+        async with AsyncExitStack() as stack:
+            for bank in list(session.cluster.bank_configs)[3:]:
+                await stack.enter_async_context(injector.hold_fault(FaultKind.KILL, bank))
+            injector.send_signal(replica, signal.SIGCONT)
+            attempt = (await session.operator.client.get_state(60)).attempt
+            await asyncio.sleep(OBSERVATION_SECONDS)
+            assert observer.state.attempt.id == attempt.id
+        await observer.wait_for_turns(1)
+        assert attempt.id in observer.state.lineage
+
+    spec = create_workload_spec(tmp_path, replica_count=1, attack_name="no_attack")
+
+    assert run_scenario(tmp_path, spec, stop_most_banks).violations == []
+
+
+def test_bank_that_sends_heartbeats_but_no_steps_is_refused_as_too_slow(tmp_path):
+    async def train_one_lap(session: FaultSession) -> None:
+        await session.observer.wait_until("lap 2", lambda: session.observer.state.slots[0].lap > 1)
+
+    spec = replace(
+        create_workload_spec(tmp_path, replica_count=1, attack_name="no_attack"),
+        timeouts=Timeouts(step_timeout_seconds=2.0),
+        process_initializer=patches.delay_steps_of_one_bank,
+    )
+    report = run_scenario(tmp_path, spec, train_one_lap)
+
+    assert report.violations == []
+    assert report.record_counts["attempt_refused.timeout"] >= 1
