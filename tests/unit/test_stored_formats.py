@@ -35,5 +35,6 @@ def test_export_gives_the_recorded_scores_and_holds_the_stored_end_layers(tmp_pa
     actual, expected = (pl.read_csv(path / "scores.csv") for path in (tmp_path, DIRECTORY))
     assert actual["fraud_score"].to_list() == pytest.approx(list(expected["fraud_score"]), rel=1e-3)
     end_layers = EndLayers(model.config, model.schema.level_counts, seed=b"")
-    end_layers.load_bytes(next(DIRECTORY.glob("end-layers/*.safetensors")).read_bytes())
+    (path,) = DIRECTORY.glob(f"end-layers/{model.release['end_layer_attempt_id']}.*")
+    end_layers.load_bytes(path.read_bytes())
     assert end_layers.to_bytes() == model.end_layers.to_bytes()
