@@ -80,6 +80,21 @@ The per-turn priors were the favourite on paper, and stopped helping once the de
   at the smallest on a data set with many levels, and 0.428 and 0.352 on a wide one. Per-feature
   gains train instead. At the default rate they change PR-AUC by less than 0.005.
 
+## The full preset
+
+One lap of 40 banks on `transactions`, 32 steps of 256 rows a turn, without vetting. All five were stable.
+
+| Learning rate scale | Adam epsilon | PR-AUC |
+|---:|---:|---:|
+| 0.0015 | 1e-8 | 0.736 |
+| **0.004** | **1e-4** | 0.817 |
+| 0.02 | 0.01 | 0.819 |
+| 0.05 | 0.1 | 0.695 |
+| 0.15 | 0.1 | 0.804 |
+
+In the same run the small model reached 0.757, 0.805, 0.798, 0.827 and 0.838 with a cut of 64, 96, 128, 192
+and 224 values, which is why the cut follows the schema.
+
 ## Banks with few fraud rows
 
 Means over 8 seeds of the `rare` stress case: 300 fraud rows in 2 million, in 40 banks.
