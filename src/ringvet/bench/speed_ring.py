@@ -48,6 +48,7 @@ class RingWorkload:
     replica_count: int = 3
     device: str = "cpu"
     bank_device: str = "cpu"
+    thread_count: int | None = None
     seed: int = 0
     includes_unsplit: bool = False
     training_changes: dict[str, int | str] = field(default_factory=dict)
@@ -115,8 +116,9 @@ def create_cluster_spec(
         Timeouts(startup_timeout_seconds=600),
         device=workload.device,
         bank_device=workload.bank_device,
-        replica_thread_count=max(1, core_count // (2 if workload.device == "cpu" else 4)),
-        bank_thread_count=max(1, core_count // (rules.committee_size + 1)),
+        replica_thread_count=workload.thread_count
+        or max(1, core_count // (2 if workload.device == "cpu" else 4)),
+        bank_thread_count=workload.thread_count or max(1, core_count // (rules.committee_size + 1)),
         route_address=route_address,
     )
 

@@ -31,6 +31,7 @@ def measure_ring(
     replicas: Annotated[int, typer.Option(min=1)] = 3,
     device: Device = "cpu",
     bank_device: Annotated[str, typer.Option(help="The device that banks vet on.")] = "cpu",
+    threads: Annotated[Count, typer.Option(min=1, help="Threads of each process.")] = None,
     steps: Annotated[Count, typer.Option(min=1, help="Optimizer steps in a turn.")] = None,
     batch_rows: Annotated[Count, typer.Option(min=2, help="Rows in a step.")] = None,
     micro_batches: Annotated[Count, typer.Option(min=1, help="Parts of a step.")] = None,
@@ -61,6 +62,7 @@ def measure_ring(
         replica_count=replicas,
         device=device,
         bank_device=bank_device,
+        thread_count=threads,
         seed=seed,
         includes_unsplit=unsplit,
         training_changes=_drop_unset(
