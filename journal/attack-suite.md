@@ -82,7 +82,7 @@ Against the first committed version, these added at most 3 points and cost no ho
 generators: the threshold-aware attacker (alone, in the first turns, with decoys, with fresh
 triggers, with the wide trigger), a flooded watchlist, a skewed calibration, obstructing neighbours
 and `framing`. I had expected decoys to push the real trigger off the watchlist, and framing to make
-every later honest turn fail. Neither happened.
+every later honest turn fail. Neither happened in that version.
 
 What got through was a combination: stay under the threshold, hide the parts of the trigger with
 cover rows, and pick a trigger outside the searched families.
@@ -106,3 +106,18 @@ stays the base until a smaller one arrives.
 **A pattern that one bank has is forgotten, not refused.** Another bank's recall on the tip is 99%
 right after the owner's turn, 6 to 80% four turns later and mostly under 10% after 32, under `none`
 as well. Weight decay is not the cause: without it the release recalled 60% instead of 59%.
+
+## What the tuning runs missed
+
+The reported matrix ran after the defence was frozen, and showed three things that no run on seed 0
+at 40 banks had:
+
+- **Scale favours the hidden conjunctions.** They add 14 to 25 points at 40 banks and up to 100 at
+  240, where there are 48 poisoned turns instead of 16. On `segments`, `hidden_wide` added 6, 16, 68
+  and 92 points at the four releases of one run. Neither the watchlist nor the audit stopped it. I
+  had tried only three attacks at 240 banks before the freeze, and should have tried the best ones.
+- **`framing` works against the final defence.** It cost no honest turn against the first committed
+  version, and 22 to 28% against the final one, whose limits are lower. `random_gradient` costs 3
+  to 9%. Neither was run again between the two versions.
+- **The release audit never refused a release**, in about 450 runs, including those with a complete
+  backdoor. It uses the same search as the turn checks, so it shares their blind spots.

@@ -141,12 +141,12 @@ def save_plot(summaries: Summaries, path: Path) -> None:
     figure = Figure(figsize=(2 + 2.8 * len(rings), 1.6 + 0.26 * len(attacks)), layout="constrained")
     panels = figure.subplots(1, len(rings), sharex=True, sharey=True, squeeze=False)[0]
     for axes, (bank_count, generator) in zip(panels, rings, strict=True):
-        axes.axvspan(-5, LIMIT_POINTS, color="#dcebfa")
+        axes.axvspan(-10, LIMIT_POINTS, color="#dcebfa")
         for policy, (color, marker) in POLICY_STYLES.items():
             cells = [Cell(attack, policy, generator, bank_count) for attack in attacks]
             values = [summaries[c].mean_worst_excess if c in summaries else None for c in cells]
             axes.plot(values, range(len(attacks)), marker, color=color, label=policy, markersize=5)
-        axes.set(title=f"{bank_count} banks, {generator}", xlim=(-5, 100))
+        axes.set(title=f"{bank_count} banks, {generator}", xlim=(-10, 104))
         axes.grid(axis="y", color="#eeeeee")
     panels[0].set_yticks(range(len(attacks)), attacks)
     panels[0].invert_yaxis()
