@@ -69,7 +69,14 @@ def get_state(cluster: LocalCluster) -> RingState:
 
 
 def add_lap(cluster: LocalCluster) -> None:
-    run_as_operator(cluster, "consortium", "set-laps", get_state(cluster).lap_count + 1)
+    """Add a whole lap. Extra turns after a failed audit may have begun the laps that follow."""
+    state = get_state(cluster)
+    begun_lap = state.slots[0].lap if not state.is_scheduled(state.slots[0]) else 0
+    is_whole = sum(slot.lap == begun_lap for slot in state.slots) == len(
+        state.list_members(Role.BANK)
+    )
+    lap_count = max(state.lap_count + 1, begun_lap + (not is_whole))
+    run_as_operator(cluster, "consortium", "set-laps", lap_count)
 
 
 def train_lap(cluster: LocalCluster) -> set[str]:
