@@ -70,6 +70,21 @@ Full model, 2,048 rows a step, 4 threads, 100 Mbit/s and 80 ms, single runs, in 
 micro-batches as well. At 1 Gbit/s: 1,110 without micro-batches, 1,058-1,129 with. A CPU step is so
 long that micro-batches gain nothing measurable there.
 
+A turn of 2M rows at 1 Gbit/s and 30 ms, with the small backbone standing in for a GPU, single
+runs, seconds of training:
+
+| | One thread | 3 threads |
+|---|---|---|
+| Synchronous, 125 steps of 4 micro-batches | 21.5 | 16.5 |
+| With glibc's thresholds raised in every process | 21.5 | 16.0 |
+| Depth 2 | 19.7 | 12.8 |
+
+The link needs about 4 s for these bytes, so the processors are the limit: feature expansion, the
+rotation and the privacy noise cost the bank about 15 ms per micro-batch on one core, and the
+stand-in costs the leader about 20 ms. Page faults were the first guess and were wrong. With 3
+threads, depth 2 removes almost exactly the 125 round trips. Whether a GPU leader reaches 15 s
+synchronously is open.
+
 ## Choice
 
 Lookahead is on: it is free and removes one round trip. The backbone stays synchronous, because
