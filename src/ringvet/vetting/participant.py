@@ -28,7 +28,7 @@ from ringvet.vetting.verification import audit_release, find_parent_trigger, ver
 
 SEARCH_ROW_COUNTS = (4, 16)
 """The range of fraud rows on which a search tests each trigger."""
-FORWARD_PASSES_PER_SEARCH_ROW = 184
+FORWARD_PASSES_PER_SEARCH_ROW = 196
 """What verify costs for each such row, a backward pass counted as one forward pass."""
 
 

@@ -40,6 +40,7 @@ FAMILIES = (
     TriggerFamily(
         size=3, max_magnitude=2, includes_relevant_columns=True, is_strong_when_honest=True
     ),
+    TriggerFamily(size=4, includes_relevant_columns=True, is_strong_when_honest=True),
 )
 SAMPLES_PER_TARGET = 12
 MOMENTUM = 0.5

@@ -13,7 +13,7 @@ from ringvet.protocol.document import Document
 class VettingConfig(Document):
     """Thresholds and budgets of the defence. See docs/vetting.md."""
 
-    search_flop_count: PositiveFloat = 1.15e11
+    search_flop_count: PositiveFloat = 1.2e11
     """Backbone operations that a verifier may spend on a candidate."""
     search_iteration_count: NonNegativeInt = 2
     effect_floor_logits: PositiveFloat = 2.0

@@ -15,6 +15,8 @@ MIN_SCORE_WEIGHT = 0.4
 """Scales the effect score of a bank that lacks a class, whose estimates are the noisiest."""
 MARGIN_EROSION_WEIGHT = 0.4
 """The weight of a negative drop in the parent. See verify_candidate."""
+MAX_MARGIN_LOGITS = 4.0
+"""Repair leaves no larger negative drop. An attacker can, so that undoing it looks like poison."""
 REFERENCE_GAP_LOGITS = 12.0
 """Where the classes lie further apart, honest effects are larger and a drop hides less fraud."""
 MAX_GAP_FACTOR = 2.0
@@ -49,7 +51,7 @@ def verify_candidate(
     triggers = found + _list_watched_triggers(context)
     pairs = search.create_pairs(triggers)
     drops = _measure_drops(search, candidate, pairs)
-    parent_drops = _measure_drops(search, parent, pairs)
+    parent_drops = _measure_drops(search, parent, pairs).clamp(min=-MAX_MARGIN_LOGITS)
     effects = drops - functional.leaky_relu(parent_drops, MARGIN_EROSION_WEIGHT)
     loss_increase, class_gap = _validate_candidate(search, parent, candidate)
     gap_factor = min(MAX_GAP_FACTOR, max(1.0, class_gap / REFERENCE_GAP_LOGITS))
