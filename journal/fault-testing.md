@@ -69,12 +69,27 @@ By running:
 None of these broke safety: no run of the unpatched system has shown a lost entry, a fork or an
 unvetted checkpoint. The safety bugs were all in the first table. Faults found crashes and stalls.
 
+## Which code the runs tested
+
+The system was still changing, so no single commit has had every run.
+
+| Run | Commit | Outcome |
+|---|---|---|
+| Long, 5 replicas | 3775c46 | Complete, no violation |
+| Long, 3 replicas | 3775c46 | Crashed after 90 s on the member lookup |
+| The same seed again | d83c90a with a provisional fix of that lookup; ad9fcb0 is the one that landed | Complete, no violation |
+| 340 faults and 1,568 turns, 3 replicas, seed 21 | f0bbb73 | Complete, no violation |
+| Failover times | 3775c46 | In `docs/fault-testing.md` |
+| Separate machines | 239343e (the replacement ran 3775c46), then d83c90a with the provisional fix | Nothing lost |
+| `tests/faults` on 2 cores with 2 workers, except the command-line test and `test_documented_failures.py` | 0c0769f | 40 passed |
+
 ## Time lost to dead banks
 
 With 2 of 20 banks dead, a lap took 13% longer per live bank (0.204 s against 0.231 s, three
 alternating pairs, loaded machine), and the target is 10%. A dead bank is skipped four times a lap,
 and each skip built the vetting history and asked the policy for rollbacks before it appended its
-record. A skip now does neither. The current figure is in `docs/fault-testing.md`.
+record. A skip now does neither. The current figure, in `docs/fault-testing.md`, is from an idle
+machine, so the fix's own gain was not isolated.
 
 ## Separate machines
 
