@@ -46,6 +46,9 @@ was simply longer than the longest family, and it changed nothing. The likely ca
 starts from gradients at random overwrites, where an attacker who trains every part of the trigger to
 do nothing has left no slope to follow.
 
+Six refinement steps instead of two, with the 16-column family, did not help either: 1, 22, 66, 97 on
+seed 0, and 0, 0, 0, 20 on seed 1 (which has no two-step run to compare with).
+
 ## Next
 
 Stop starting from the data side. Ten columns that act only together must be stored in the update, most
