@@ -2,7 +2,6 @@
 
 import json
 import re
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import unquote
@@ -99,13 +98,6 @@ class LedgerModel:
 
     def get_parent_digest(self, attempt: AttemptModel) -> str:
         return str(self.attempts[attempt.opening["parent_id"]].candidate["digest"])
-
-    def iterate_lineage_turns(self, bank: str) -> Iterator[int]:
-        """Yield the ids of the turns of bank whose deltas are in the lineage, newest first."""
-        for checkpoint_id in reversed(self.lineage):
-            checkpoint = self.attempts[checkpoint_id]
-            if checkpoint.turn_id is not None and checkpoint.opening["bank"] == bank:
-                yield checkpoint.turn_id
 
     def apply_entry(self, entry: Json) -> None:
         index, record = entry["index"], entry["record"]
