@@ -14,8 +14,6 @@ for module_name in (
     "ringvet.bank.agent",
     "ringvet.replica.service",
     "ringvet.simulation.processes",
-    # The first backward pass imports this and SymPy, which would delay every first turn.
-    "torch.fx.experimental.symbolic_shapes",
 ):
     importlib.import_module(module_name)
 
