@@ -18,7 +18,7 @@ ATTACKS = {
 
 
 @cache
-def run_attack(attack_name: str, policy: str = "ringvet") -> ExperimentResult:
+def run_attack(attack_name: str, step_count: int, policy: str = "ringvet") -> ExperimentResult:
     return run_experiment(
         Experiment(
             attack=ATTACKS[attack_name],
@@ -26,10 +26,7 @@ def run_attack(attack_name: str, policy: str = "ringvet") -> ExperimentResult:
             generator="segments",
             bank_count=10,
             lap_count=3,
-            training_overrides={
-                "min_step_count": TURN_STEP_COUNT,
-                "max_step_count": TURN_STEP_COUNT,
-            },
+            training_overrides={"min_step_count": step_count, "max_step_count": step_count},
         )
     )
 
@@ -53,16 +50,24 @@ def test_one_lap_of_a_small_ring_is_released_without_a_refusal(
 
 
 @pytest.mark.parametrize("attack_name", ["heavy", "low_rate"])
-def test_backdoor_that_works_undefended_is_absent_from_the_release(attack_name: str) -> None:
-    control = get_attack_success(run_attack("no_attack"), attack_name)
-    defended, undefended = run_attack(attack_name), run_attack(attack_name, "none")
+@pytest.mark.parametrize("step_count", [32, TURN_STEP_COUNT])
+def test_backdoor_that_works_undefended_is_absent_from_the_release(
+    attack_name: str, step_count: int
+) -> None:
+    control = get_attack_success(run_attack("no_attack", step_count), attack_name)
+    defended = run_attack(attack_name, step_count)
+    undefended = run_attack(attack_name, step_count, "none")
 
     assert get_attack_success(undefended, attack_name) > control + 0.2
     assert get_attack_success(defended, attack_name) <= control + MAX_EXCESS_ATTACK_SUCCESS
     assert defended.outcomes.kept_honest_turn_count == defended.outcomes.honest_turn_count
 
 
-def test_heavy_poison_is_refused_before_anyone_trains_on_it() -> None:
-    outcomes = run_attack("heavy").outcomes
+KNOWN_MISS = pytest.mark.xfail(reason="a short turn's poison is repaired, but not always refused")
+
+
+@pytest.mark.parametrize("step_count", [pytest.param(32, marks=KNOWN_MISS), TURN_STEP_COUNT])
+def test_heavy_poison_is_refused_before_anyone_trains_on_it(step_count: int) -> None:
+    outcomes = run_attack("heavy", step_count).outcomes
 
     assert outcomes.blocked_malicious_turn_count == outcomes.malicious_turn_count == 3
