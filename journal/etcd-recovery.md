@@ -76,6 +76,12 @@ cluster token, so a member of the old cluster cannot talk to the new one.
   and recovered 4.2 s after space was freed, but the status flickered to "1 of 3 replicas are up", from
   statuses not yet refreshed. A single replica said nothing at all. Admission now waits for one round
   of polls, and a failed write is in the status.
+- **Two empty members hung at start, and nothing restarted them.** A 5-replica fault test stalled for
+  180 s. Two members had joined 25 ms apart and never wrote a log line or a Raft log. The likely cause,
+  not confirmed, is that each waited for the other's answer to etcd's start-up queries. The watchdog
+  restarted a stuck member only while a peer had a quorum, and two further disk faults took that away.
+  It now also restarts a member that has no Raft log, after a timeout with a random factor. The
+  regression test freezes a starting member while no quorum exists.
 
 ## Still open
 

@@ -387,3 +387,25 @@ async def test_replica_refuses_a_configuration_that_omits_replicas(tmp_path):
 
     with pytest.raises(ConfigError, match="a, b, c"):
         await cluster._serve("a")
+
+
+@run_in_event_loop
+async def test_member_that_hangs_at_start_is_restarted_without_a_quorum(tmp_path, monkeypatch):
+    write_pid_file, frozen_pids = EtcdProcess.write_pid_file, []
+
+    def freeze_first_start(process: EtcdProcess) -> None:
+        write_pid_file(process)
+        if not frozen_pids:
+            frozen_pids.append(cluster.get_etcd_pid("b"))
+            os.kill(frozen_pids[0], signal.SIGSTOP)
+
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 5)
+        await cluster.check_entries(cluster.names)
+        await cluster.kill(["b", "c"])
+        await cluster.wait_for_reason("a", "no quorum")
+        cluster.replace_disk("b", "empty")
+        monkeypatch.setattr(EtcdProcess, "write_pid_file", freeze_first_start)
+        await cluster.start(["b"])
+        await cluster.check_entries(["a", "b"])
+        assert frozen_pids != [cluster.get_etcd_pid("b")]

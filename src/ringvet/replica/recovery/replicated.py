@@ -1,6 +1,7 @@
 """The guard of a replicated ledger: admits this replica's etcd member, and watches over it."""
 
 import asyncio
+import random
 import time
 from collections.abc import Mapping
 
@@ -171,6 +172,8 @@ class ReplicatedLedger(ReplicaLedger):
         """Return when the member has exited or must be admitted again."""
         start_time = progress_time = time.monotonic()
         failure_time: float | None = None
+        # Members that block each other must not restart at the same instant and do so again.
+        timeout_factor = random.uniform(0.5, 1.0)
         while self._member.is_running and not self._find_next_epoch():
             previous_length = self._log.length
             try:
@@ -181,14 +184,24 @@ class ReplicatedLedger(ReplicaLedger):
                 await self._handle_failure(error, time.monotonic() - failure_time)
             now = time.monotonic()
             self._member.record_uptime(now - start_time)
-            if self._log.length > previous_length or not self._is_behind_quorum():
+            is_waiting = self._is_behind_quorum() or self._is_starting()
+            if self._log.length > previous_length or not is_waiting:
                 progress_time = now
-            elif now - progress_time > self._catch_up_timeout_seconds:
+            elif now - progress_time > timeout_factor * self._catch_up_timeout_seconds:
                 logger.warning("etcd_member_stuck", seconds=self._catch_up_timeout_seconds)
                 self._catch_up_timeout_seconds *= 2  # Copying a large ledger may take this long.
                 return
             is_open = self._has_quorum and not self._wait_reason
             await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_open else START_CHECK_INTERVAL_SECONDS)
+
+    def _is_starting(self) -> bool:
+        """Return whether the member has no Raft log yet.
+
+        Two empty members that start together can hang before they write one. That must end even
+        if no peer has a quorum, since they then hold the seats that a quorum needs.
+        """
+        position = self._member.position
+        return not self._has_quorum and not (position and position.raft_index)
 
     def _is_behind_quorum(self) -> bool:
         """Return whether a working peer has something that this member lacks."""
