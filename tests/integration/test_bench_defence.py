@@ -73,5 +73,7 @@ def test_results_are_reported_and_not_recomputed(tmp_path: Path, kind: str) -> N
         "nan_frame": 100,
     }
     assert all(item.kept_turn_share == 100 and item.excess_by_run[0] for item in summaries.values())
-    assert "| nan_frame |" in format_report(tmp_path).replace("**", "")
+    # Real processes sample with secret seeds, so noise in so small a run can make the row bold.
+    report = format_report(tmp_path)
+    assert "| nan_frame |" in (report.replace("**", "") if kind == "cluster" else report)
     save_plot(summaries, tmp_path / "plot.png")

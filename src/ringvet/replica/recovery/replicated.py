@@ -188,7 +188,7 @@ class ReplicatedLedger(ReplicaLedger):
             if self._log.length > previous_length or not is_waiting:
                 progress_time = now
             elif now - progress_time > timeout_factor * self._catch_up_timeout_seconds:
-                logger.warning("etcd_member_stuck", seconds=self._catch_up_timeout_seconds)
+                logger.warning("etcd_member_stuck", seconds=round(now - progress_time, 1))
                 self._catch_up_timeout_seconds *= 2  # Copying a large ledger may take this long.
                 return
             is_open = self._has_quorum and not self._wait_reason
