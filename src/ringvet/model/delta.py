@@ -12,8 +12,9 @@ from torch import Tensor
 from ringvet.errors import RingvetError
 from ringvet.model.buffers import allocate_vector
 from ringvet.model.quantization import BLOCK_SIZE, MAX_STEP, MIN_STEP, ZERO_CODES, Blocks
-from ringvet.model.weights import WEIGHTS_DTYPE, Buffer, Weights, view_buffer
+from ringvet.model.weights import WEIGHTS_DTYPE, Weights, view_buffer
 from ringvet.storage.buffers import allocate_buffer
+from ringvet.storage.files import Buffer
 
 # Magic, format version, bit count, parameter count, scale. The codes and the steps follow.
 _HEADER = struct.Struct("<4sHHQd")

@@ -12,11 +12,10 @@ from ringvet.errors import RingvetError
 from ringvet.model.backbone import create_empty_backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.factory import load_factory, seed_initialization
+from ringvet.storage.files import Buffer
 
 Weights: TypeAlias = Tensor
 """A flat, immutable float16 CPU tensor. Convert it with .float() before any arithmetic."""
-
-Buffer: TypeAlias = bytes | bytearray | memoryview
 
 WEIGHTS_DTYPE = torch.float16
 _MIN_PARALLEL_HASH_BYTES = 16 << 20
