@@ -1,14 +1,77 @@
 """The flags of every command that reads a bank's file."""
 
-from typing import Annotated
+import inspect
+from collections.abc import Callable, Mapping
+from functools import wraps
+from typing import Annotated, Any
 
 import typer
 from pydantic import ValidationError
 
-from ringvet.data.options import InputOptions
+from ringvet.data.options import InputOptions, get_flag_name
 
 _PANEL = "Input format"
+_HELP_TEXTS = {
+    "separator": "Field separator, or 'tab'. Default: from the header.",
+    "decimal_separator": "'.' or ','. Default: from the values.",
+    "encoding": "Text encoding, such as cp1252. Default: UTF-8.",
+    "timestamp_format": "A strftime pattern, such as '%d/%m/%Y %H:%M'.",
+    "time_zone": "The bank's time zone, such as America/Chicago. Times that state UTC or an "
+    "offset, and Unix times, are converted to it.",
+    "missing_values": "Another spelling of a missing value. Repeatable.",
+    "fraud_values": "The label value that marks fraud. Repeatable. Default: 1, true or yes.",
+    "legitimate_values": "The label value of a legitimate row. Repeatable. Default: the one value "
+    "that is not a --fraud-value.",
+}
 
+
+def add_input_flags(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the command's keyword parameter input_flags with one flag per InputOptions field.
+
+    input_flags arrives with only the given flags set, as InputOptions.apply_overrides expects.
+    """
+
+    @wraps(command)
+    def run_command(**arguments: Any) -> None:
+        values = {name: arguments.pop(name) for name in InputOptions.model_fields}
+        command(**arguments, input_flags=_parse_flags(values))
+
+    signature = inspect.signature(command)
+    parameters = [item for item in signature.parameters.values() if item.name != "input_flags"]
+    parameters += map(_create_parameter, InputOptions.model_fields)
+    run_command.__signature__ = signature.replace(parameters=parameters)  # type: ignore[attr-defined]
+    run_command.__annotations__ = {item.name: item.annotation for item in parameters}
+    return run_command
+
+
+def _create_parameter(name: str) -> inspect.Parameter:
+    option = typer.Option(get_flag_name(name), help=_HELP_TEXTS[name], rich_help_panel=_PANEL)
+    is_repeatable = InputOptions.model_fields[name].default == ()
+    annotation = Annotated[list[str] | None if is_repeatable else str | None, option]  # type: ignore[valid-type]
+    return inspect.Parameter(
+        name, inspect.Parameter.KEYWORD_ONLY, default=None, annotation=annotation
+    )
+
+
+def _parse_flags(values: Mapping[str, str | list[str] | None]) -> InputOptions:
+    """An empty flag value selects the field's default, which overrides a stored option."""
+    fields = {
+        name: InputOptions.model_fields[name].default if value in ("", [""]) else value
+        for name, value in values.items()
+        if value is not None
+    }
+    if fields.get("separator") in ("tab", "\\t"):
+        fields["separator"] = "\t"
+    try:
+        return InputOptions.model_validate(fields)
+    except ValidationError as error:
+        cause = error.errors()[0]
+        flag = get_flag_name(str(cause["loc"][0])) if cause["loc"] else None
+        message = cause["msg"].removeprefix("Value error, ")
+        raise typer.BadParameter(message, param_hint=flag) from error
+
+
+# Removed once every command uses add_input_flags.
 Separator = Annotated[
     str | None,
     typer.Option(

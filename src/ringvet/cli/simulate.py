@@ -7,7 +7,8 @@ from typing import Annotated
 
 import typer
 
-from ringvet.cli import input_options
+from ringvet.cli.input_options import add_input_flags
+from ringvet.data.options import InputOptions
 
 Order = StrEnum("Order", ["shuffled", "fixed"])
 PolicyName = StrEnum("PolicyName", ["ringvet", "none", "safesplit", "zorro"])
@@ -30,6 +31,7 @@ def run_demo(
     run_demo(output or Path("runs", time.strftime("demo-%Y%m%d-%H%M%S")), replicas, seed)
 
 
+@add_input_flags
 def simulate(
     data: Annotated[Path, typer.Option(help="Directory with one CSV or Parquet file per bank.")],
     schema: Annotated[Path, typer.Option(help="Schema from `ringvet schema infer`.")],
@@ -56,11 +58,8 @@ def simulate(
             "kill,partition,leader."
         ),
     ] = None,
-    separator: input_options.Separator = None,
-    decimal_separator: input_options.DecimalSeparator = None,
-    encoding: input_options.Encoding = None,
-    timestamp_format: input_options.TimestampFormat = None,
-    missing_values: input_options.MissingValues = None,
+    *,
+    input_flags: InputOptions,
 ) -> None:
     """Train on your own files, with one process for each replica and each bank."""
     from ringvet.data.schema import load_schema
@@ -88,11 +87,8 @@ def simulate(
         policy=policy and policy.value,
         model=model and model.value,
     )
-    file_format = input_options.create_input_options(
-        separator, decimal_separator, encoding, timestamp_format, missing_values
-    )
-    print_warnings(check_bank_files(bank_files, data_schema, file_format))
-    spec = plan_simulation(bank_files, data_schema, input_options=file_format, **options)
+    print_warnings(check_bank_files(bank_files, data_schema, input_flags))
+    spec = plan_simulation(bank_files, data_schema, input_options=input_flags, **options)
     if settings:
         spec = override_spec(output, spec, settings)
     with RunDisplay() as display:

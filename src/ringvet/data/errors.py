@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from ringvet.data.options import get_flag_name
 from ringvet.errors import RingvetError
 
 _MAX_QUOTED_LENGTH = 60
@@ -32,4 +33,5 @@ def quote_text(text: str) -> str:
 
 def describe_option(name: str, value: str) -> str:
     """Return how to set one field of InputOptions, in a configuration file or as a flag."""
-    return f'{name} = "{value}" under [input] in bank.toml (flag: --{name.replace("_", "-")})'
+    toml_value = f'["{value}"]' if name.endswith("_values") else f'"{value}"'
+    return f"{name} = {toml_value} under [input] in bank.toml (flag: {get_flag_name(name)})"

@@ -1,9 +1,11 @@
 """How one bank's file is written, where that cannot be determined from the file itself."""
 
-from typing import Literal
+from typing import Literal, Self
+from zoneinfo import available_timezones
 
-from pydantic import Field, field_validator
+from pydantic import Field, field_validator, model_validator
 
+from ringvet.data.names import normalize_level
 from ringvet.protocol.document import Document
 
 
@@ -16,8 +18,14 @@ class InputOptions(Document):
     encoding: str = "utf-8-sig"
     # A strftime pattern, such as "%d/%m/%Y %H:%M".
     timestamp_format: str | None = None
+    # The IANA name of the bank's local time. Times that state a zone or offset are converted to it.
+    time_zone: str | None = None
     # Spellings of a missing value in addition to names.MISSING_SPELLINGS.
     missing_values: tuple[str, ...] = ()
+    # Label values that replace the built-in spellings. With fraud_values alone, the label column
+    # may hold one other value, which is legitimate.
+    fraud_values: tuple[str, ...] = ()
+    legitimate_values: tuple[str, ...] = ()
 
     @field_validator("encoding")
     @classmethod
@@ -28,5 +36,31 @@ class InputOptions(Document):
             raise ValueError(f'"{encoding}" is not a text encoding that Python knows') from error
         return encoding
 
+    @field_validator("time_zone")
+    @classmethod
+    def validate_time_zone(cls, time_zone: str | None) -> str | None:
+        if time_zone is not None and time_zone not in available_timezones():
+            raise ValueError(
+                f'"{time_zone}" is not an IANA time zone name, such as America/Chicago or UTC'
+            )
+        return time_zone
+
+    @model_validator(mode="after")
+    def validate_label_values(self) -> Self:
+        fraud_keys = set(map(normalize_level, self.fraud_values))
+        for value in self.legitimate_values:
+            if normalize_level(value) in fraud_keys:
+                raise ValueError(f'"{value}" is in both fraud_values and legitimate_values')
+        return self
+
+    def apply_overrides(self, overrides: Self) -> Self:
+        """Return these options with each field replaced that was set explicitly in overrides."""
+        return self.model_copy(update=overrides.model_dump(exclude_unset=True))
+
 
 DEFAULT_INPUT_OPTIONS = InputOptions()
+
+
+def get_flag_name(field_name: str) -> str:
+    """Return the command-line flag of an InputOptions field; a repeatable one is singular."""
+    return "--" + field_name.replace("_values", "_value").replace("_", "-")
