@@ -33,21 +33,32 @@ class FileReader:
             TimestampParser(self.table, name, parts) for name, parts in time_parts.items()
         ]
 
+    def iterate_frames(
+        self, require_label: bool
+    ) -> Iterator[tuple[pl.DataFrame, NDArray[np.float32] | None]]:
+        """Yield (parsed source columns, labels) in file order; labels is None unless required."""
+        names, label = self._schema.source_names, self._schema.label
+        if require_label:
+            for batch in self.table.iterate_batches([*names, label]):
+                yield self._parse_batch(batch), parse_labels(batch, label, self.table.options)
+        else:
+            # Without a label or an identifier, a row of empty fields may be a real transaction.
+            has_only_features = len(self.table.header) == len(names)
+            for batch in self.table.iterate_batches(names, keep_empty_rows=has_only_features):
+                yield self._parse_batch(batch), None
+
     def iterate_labelled_rows(self) -> Iterator[tuple[NDArray[np.float32], NDArray[np.float32]]]:
-        """Yield (rows, labels) in file order."""
-        label = self._schema.label
-        for batch in self.table.iterate_batches([*self._schema.source_names, label]):
-            yield self._encode_batch(batch), parse_labels(batch, label, self.table.options)
+        """Yield (encoded rows, labels) in file order."""
+        for frame, labels in self.iterate_frames(require_label=True):
+            assert labels is not None
+            yield encode_features(frame, self._schema), labels
 
     def iterate_rows(self) -> Iterator[NDArray[np.float32]]:
-        """Yield rows in file order; the label column is not read."""
-        names = self._schema.source_names
-        # Without a label or an identifier, a row of empty fields may be a real transaction.
-        has_only_features = len(self.table.header) == len(names)
-        for batch in self.table.iterate_batches(names, keep_empty_rows=has_only_features):
-            yield self._encode_batch(batch)
+        """Yield encoded rows in file order; the label column is not read."""
+        for frame, _ in self.iterate_frames(require_label=False):
+            yield encode_features(frame, self._schema)
 
-    def _encode_batch(self, batch: RawBatch) -> NDArray[np.float32]:
+    def _parse_batch(self, batch: RawBatch) -> pl.DataFrame:
         columns = [
             *self._number_parser.parse_columns(batch),
             *(parser.parse_column(batch) for parser in self._timestamp_parsers),
@@ -57,4 +68,4 @@ class FileReader:
                 if column.kind == "categorical"
             ),
         ]
-        return encode_features(pl.DataFrame(columns), self._schema)
+        return pl.DataFrame(columns)
