@@ -45,7 +45,7 @@ def find_sentinel(numbers: NDArray[np.float64]) -> Sentinel | None:
     is_candidate = np.isin(values, _CANDIDATES)
     other_values, other_counts = values[~is_candidate], counts[~is_candidate]
     for count, value in sorted(zip(counts[is_candidate], values[is_candidate], strict=True))[::-1]:
-        neighbour_count = other_counts[np.abs(other_values / value - 1) < 0.05].sum()
+        neighbour_count = other_counts[np.abs(other_values / value - 1) < 0.01].sum()
         is_spike = abs(value) >= _MIN_DISTINCTIVE_MAGNITUDE and count >= max(
             _MIN_SPIKE_SHARE * len(numbers), _MIN_SPIKE_RATIO * max(1, neighbour_count)
         )
