@@ -61,6 +61,16 @@ class Policy:
             update.attempt_id: -index / len(newest) for index, update in enumerate(newest) if index
         }
 
+    def check_release(
+        self, history: History, context: bytes, reports: Mapping[str, Report]
+    ) -> str | None:
+        """Return why a release that won its vote must be refused, or None to accept it.
+
+        reports has the panel's verdicts by bank. The vote counts banks that have no fraud to judge
+        with; this check weighs the evidence.
+        """
+        return None
+
     def select_base(self, window: Sequence[WindowEntry]) -> tuple[int, int | None] | None:
         """Return (base id, pruned id), or None to leave both to the risk scores.
 
