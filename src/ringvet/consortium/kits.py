@@ -30,10 +30,12 @@ from ringvet.transport.credentials import (
     PRIVATE_FILE_MODE,
     REPLICA_AUTHORITY_FILE,
     ROOT_FILE,
+    ROSTER_FILE,
     KitError,
     find_pem_blocks,
     read_kit_file,
 )
+from ringvet.transport.roster import ReplicaRoster
 from ringvet.vetting.settings import LearningSettings
 
 KIT_DIRECTORY = Path("kit")
@@ -119,6 +121,8 @@ def write_kit(directory: Path, keys: PrivateKeys, grant: Grant) -> Identity:
         write_atomically(directory / SEED_FILE, seed, PRIVATE_FILE_MODE)
     if grant.charter:
         save_document(grant.charter, directory / CHARTER_FILE)
+        roster = ReplicaRoster(directory / ROSTER_FILE, grant.root_certificate, grant.certificate)
+        roster.add_certificates(grant.charter.certificates)
         _, authority_pem = find_pem_blocks(grant.certificate.encode(), "CERTIFICATE")
         write_atomically(directory / REPLICA_AUTHORITY_FILE, authority_pem)
     key_pem = encode_private_key(keys.tls_key) + encode_private_key(keys.signing_key)

@@ -7,6 +7,7 @@ name binds the role, the name and the Ed25519 key that signs statements.
 
 import re
 import unicodedata
+from datetime import timedelta
 from enum import StrEnum
 from itertools import pairwise
 from typing import Annotated
@@ -15,12 +16,15 @@ from urllib.parse import quote, unquote
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.x509.oid import NameOID
 from pydantic import StringConstraints
 
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Document
 
 MAX_NAME_BYTES = 200
+MAX_CLOCK_SKEW = timedelta(days=1)
+"""How long before its issue a certificate becomes valid."""
 PublicKey = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]
 
 _URI_PATTERN = re.compile(r"urn:ringvet:v1:(\w+):([0-9a-f]{64}):(.+)")
@@ -59,6 +63,23 @@ class Identity(Document):
     """The Ed25519 key that verifies the member's statements."""
     fingerprint: str
     """SHA-256 of the member's certificate."""
+    generation: int = 0
+    """Orders one member's certificates: the Unix time of issue, or more to exceed the last one."""
+    expiry_unix_seconds: int = 0
+
+    def is_newer_than(self, other: "Identity") -> bool:
+        """Return whether the authority issued this certificate after other, to the same member."""
+        is_same_member = (self.name, self.role) == (other.name, other.role)
+        return is_same_member and self.generation > other.generation
+
+    def renews(self, other: "Identity") -> bool:
+        """Return whether this certificate replaces other without an operator's command.
+
+        A command needs a running ring and a valid operator. Neither exists once the certificates
+        have expired, and the ring cannot run once a majority of the replicas have lost their keys.
+        """
+        is_issued_after_expiry = self.generation >= other.expiry_unix_seconds
+        return self.is_newer_than(other) and (self.role is Role.REPLICA or is_issued_after_expiry)
 
 
 def validate_name(name: str, role: Role) -> None:
@@ -103,10 +124,24 @@ def parse_certificate(pem: str) -> Identity:
             raise ValueError(f"unknown URI name {uri!r}")
         role, name = Role(match[1]), unquote(match[3], errors="strict")
         validate_name(name, role)
+        generation = _read_generation(certificate)
     except _DECODING_ERRORS as error:
         raise InvalidCertificateError(f"the certificate names no member: {error}") from error
-    fingerprint = certificate.fingerprint(SHA256()).hex()
-    return Identity(name=name, role=role, public_key=match[2], fingerprint=fingerprint)
+    return Identity(
+        name=name,
+        role=role,
+        public_key=match[2],
+        fingerprint=certificate.fingerprint(SHA256()).hex(),
+        generation=generation,
+        expiry_unix_seconds=int(certificate.not_valid_after_utc.timestamp()),
+    )
+
+
+def _read_generation(certificate: x509.Certificate) -> int:
+    """A certificate that was issued before generations existed has its time of issue."""
+    if qualifiers := certificate.subject.get_attributes_for_oid(NameOID.GENERATION_QUALIFIER):
+        return int(qualifiers[0].value)
+    return int(certificate.not_valid_before_utc.timestamp() + MAX_CLOCK_SKEW.total_seconds())
 
 
 def verify_certificate(pem: str, root_pem: str) -> Identity:

@@ -47,6 +47,7 @@ class Replica:
         self.credentials = Credentials.load(config.kit_directory)
         self.name = self.credentials.identity.name
         charter = load_charter(config.kit_directory)
+        self.credentials.roster.add_certificates(charter.certificates)
         self.settings = LearningSettings.model_validate_json(charter.settings)
         set_thread_count(self.settings.model, config.thread_count)
         self.log = RingLog(charter, self.credentials)

@@ -11,12 +11,14 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from ringvet.errors import RingvetError
 from ringvet.protocol.identity import Identity, InvalidCertificateError, verify_certificate
+from ringvet.transport.roster import ReplicaRoster
 
 # One file holds the TLS key, the signing key and the certificate chain, in that order, so that a
 # single rename rotates all three. etcd reads the first key and every certificate from it.
 IDENTITY_FILE = "identity.pem"
 ROOT_FILE = "root.pem"
 REPLICA_AUTHORITY_FILE = "replica-authority.pem"
+ROSTER_FILE = "replica-certificates.json"
 PRIVATE_FILE_MODE = 0o600
 
 
@@ -51,6 +53,7 @@ class Credentials:
     root_pem: str
     tls_key_pem: bytes = field(repr=False)
     signing_key: Ed25519PrivateKey = field(repr=False)
+    roster: ReplicaRoster = field(repr=False)
 
     @classmethod
     def load(cls, directory: Path) -> Self:
@@ -69,7 +72,8 @@ class Credentials:
             or signing_key.public_key().public_bytes_raw().hex() != identity.public_key
         ):
             raise KitError(f"{path}: the signing key does not match the certificate")
-        return cls(directory, identity, certificate_pem, root_pem, tls_key_pem, signing_key)
+        roster = ReplicaRoster(directory / ROSTER_FILE, root_pem, certificate_pem)
+        return cls(directory, identity, certificate_pem, root_pem, tls_key_pem, signing_key, roster)
 
     @property
     def identity_path(self) -> Path:
