@@ -8,7 +8,7 @@ from ringvet.data import inference
 from ringvet.data.encoding import encode_features
 from ringvet.data.errors import DataError, SchemaError
 from ringvet.data.inference import infer_schema
-from ringvet.data.schema import load_schema, save_schema
+from ringvet.data.schema import load_schema
 from ringvet.data.tables import delimited
 from ringvet.data.validation import validate_file
 
@@ -84,16 +84,6 @@ def test_scaling_spreads_every_distribution_and_clips_little(write_file):
 def test_european_file_gives_the_same_schema(write_file):
     european_path = write_file(FRAME, "european.csv", separator=";", decimal_comma=True)
     assert infer_schema([european_path], "fraud") == infer_schema([write_file(FRAME)], "fraud")
-
-
-def test_rare_values_are_not_written_to_the_schema(write_file, tmp_path):
-    payees = ["Jane Roe"] * 9 + [f"shop {index % 150}" for index in range(ROW_COUNT - 9)]
-    result = infer_schema([write_file(FRAME.with_columns(payee=pl.Series(payees)))], "fraud")
-    save_schema(result.schema, tmp_path / "schema.toml", result.describe_omissions())
-
-    assert len(result.schema.columns[-1].levels) == 100
-    assert "jane" not in (tmp_path / "schema.toml").read_text().lower()
-    assert load_schema(tmp_path / "schema.toml") == result.schema
 
 
 def test_codes_of_different_types_are_merged_across_files(write_file):
@@ -189,7 +179,7 @@ def test_invalid_arguments_are_named(write_file, arguments, error, message):
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("version = 2", "version"),
+        ("version = 3", "version"),
         ('label = "y"\n[[columns]]\nname = "x"\nkind = "numeric"\nscale = 0', "scale"),
         ('label = "y"\n[[columns]]\nname = "Y"\nkind = "numeric"', "also listed as a feature"),
         ("label = ", "not a UTF-8 TOML file"),

@@ -8,10 +8,15 @@ from datetime import timedelta
 from ringvet.consortium.authority import DEFAULT_VALIDITY, Authority
 from ringvet.consortium.config import ReplicaAddress
 from ringvet.consortium.documents import EnrolmentError, Grant, SigningRequest
+from ringvet.data.schema import SIZE_ADVICE
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.validation import MINIMUM_BANK_COUNT
+from ringvet.storage.ledger import MAX_ENTRY_BYTES
+
+MAX_CHARTER_BYTES = MAX_ENTRY_BYTES - 4096
+"""The charter is one ledger entry, which also has a header and a signature."""
 
 
 def validate_founders(requests: Sequence[SigningRequest]) -> None:
@@ -27,6 +32,15 @@ def validate_founders(requests: Sequence[SigningRequest]) -> None:
         value, count = Counter(values).most_common(1)[0]
         if count > 1:
             raise EnrolmentError(f"{count} members have the {key} {value!r}; each needs its own")
+
+
+def _validate_charter_size(charter: Charter) -> None:
+    byte_count = len(charter.to_bytes())
+    if byte_count > MAX_CHARTER_BYTES:
+        raise EnrolmentError(
+            f"the schema is too large: with the members' certificates it takes {byte_count:,} "
+            f"bytes in the ledger, and the limit is {MAX_CHARTER_BYTES:,}. {SIZE_ADVICE}"
+        )
 
 
 def found_consortium(
@@ -48,6 +62,7 @@ def found_consortium(
         settings=settings_json,
         seed=seed,
     )
+    _validate_charter_size(charter)
     replicas = [
         ReplicaAddress(name=request.name, address=request.address)
         for request in requests

@@ -28,6 +28,8 @@ def encode_column(values: pl.Series, column: Column) -> NDArray[Any]:
     return _scale_numbers(values.cast(pl.Float64).to_numpy(), column)
 
 
+# An overflow gives an infinity of the right sign, which is then clipped.
+@np.errstate(over="ignore")
 def _scale_numbers(values: NDArray[np.float64], column: ScaledColumn) -> NDArray[np.float64]:
     if column.log_threshold:
         values = np.arcsinh(values / column.log_threshold)

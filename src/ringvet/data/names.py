@@ -36,6 +36,12 @@ def normalize_level(value: object) -> str:
     return text
 
 
+def normalize_decimal_level(value: object) -> str:
+    """Return normalize_level(value), but read "742.000" as 742 instead of 742000."""
+    match = _INTEGER_CODE.fullmatch(_normalize_text(str(value)))
+    return match[1] + match[2] if match else normalize_level(value)
+
+
 def _normalize_text(text: str) -> str:
     visible_text = _INVISIBLE_CHARACTERS.sub("", unicodedata.normalize("NFKC", text))
     return " ".join(visible_text.casefold().split())

@@ -1,28 +1,27 @@
 """Inference of a schema from a bounded sample of each file."""
 
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
-import polars as pl
-
-from ringvet.data.encoding import encode_column
-from ringvet.data.errors import DataError, SchemaError
-from ringvet.data.inference.kinds import Kind, Omission, classify_column
+from ringvet.data.errors import DataError, SchemaError, quote_text
+from ringvet.data.inference.choices import Kind, Omission, collect_choices
+from ringvet.data.inference.features import FeatureFitter, Features
+from ringvet.data.inference.kinds import classify_column
 from ringvet.data.inference.samples import FileSample, sample_file
-from ringvet.data.inference.scaling import fit_numeric_column
-from ringvet.data.inference.vocabulary import VocabularyLimits, fit_categorical_column
+from ringvet.data.inference.vocabulary import VocabularyLimits
 from ringvet.data.names import normalize_name
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
-from ringvet.data.parsing.numbers import NumberParser
-from ringvet.data.parsing.timestamps import TimestampParser
-from ringvet.data.schema import Column, Schema, create_time_columns
+from ringvet.data.schema import Schema, validate_schema_size
 from ringvet.data.tables import open_table
+from ringvet.data.tables.base import Table
 
 SAMPLE_ROW_COUNT = 200_000
-_MIN_FILE_SAMPLE_ROW_COUNT = 200
+SAMPLE_CELL_COUNT = 5_000_000
+"""Bounds the memory that the sample of a wide file takes."""
+MAX_SCHEMA_BYTES = 3 << 19
+"""Leaves a quarter of the ledger's first entry to the members' certificates."""
+_MIN_FILE_SAMPLE_ROW_COUNT = 50
 _DEFAULT_LIMITS = VocabularyLimits()
 
 
@@ -32,11 +31,14 @@ class InferredSchema:
 
     schema: Schema
     omissions: dict[str, Omission]
+    level_origins: dict[str, str]
+    """For each column that lists levels, why they may be in the schema."""
+    warnings: list[str]
     row_count: int
     fraud_count: int
 
     def describe_omissions(self) -> list[str]:
-        return [f'Left out "{name}": {item.reason}.' for name, item in self.omissions.items()]
+        return [omission.describe(name) for name, omission in self.omissions.items()]
 
 
 def infer_schema(
@@ -45,98 +47,95 @@ def infer_schema(
     *,
     categorical: Sequence[str] = (),
     numeric: Sequence[str] = (),
+    times: Sequence[str] = (),
     excluded: Sequence[str] = (),
+    shared: Sequence[str] = (),
     limits: VocabularyLimits = _DEFAULT_LIMITS,
     options: InputOptions = DEFAULT_INPUT_OPTIONS,
 ) -> InferredSchema:
-    """Return a schema for the columns that all of paths have, in the order of the first."""
-    tables = [open_table(path, options, [label, *categorical, *numeric]) for path in paths]
+    """Return a schema for the columns that all of paths have, in the order of the first.
+
+    It holds no value from the files, except public codes and values of the columns in shared.
+    """
+    required_names = [label, *categorical, *numeric, *times, *shared]
+    tables = [open_table(path, options, required_names) for path in paths]
     names = {normalize_name(name): name for table in tables[::-1] for name in table.header}
     keys = dict.fromkeys(normalize_name(name) for table in tables for name in table.header)
-    choices = _collect_choices(label, categorical, numeric, excluded)
+    label = names.get(normalize_name(label), label)
+    groups: dict[Kind | Omission, Sequence[str]] = {
+        Kind.CATEGORICAL: categorical,
+        Kind.NUMERIC: numeric,
+        Kind.TIMESTAMP: times,
+        Omission("named by --exclude"): excluded,
+    }
+    choices = collect_choices(label, groups, shared)
     if unknown := [name for name in excluded if normalize_name(name) not in keys]:
         raise SchemaError(f'--exclude "{unknown[0]}": no file has this column.')
     omissions: dict[str, Omission] = {}
     for table in tables:
-        table.find_columns([label, *categorical, *numeric])
+        table.find_columns(required_names)
         for key in keys.keys() - set(map(normalize_name, table.header)):
             omissions.setdefault(key, Omission(f"{table.path.name} does not have it"))
     omissions |= {key: choice for key, choice in choices.items() if isinstance(choice, Omission)}
-    candidates = [
-        names[key] for key in keys if key and key not in omissions and key != normalize_name(label)
-    ]
-    quota = max(_MIN_FILE_SAMPLE_ROW_COUNT, SAMPLE_ROW_COUNT // len(tables))
-    samples = [item for table in tables if (item := sample_file(table, candidates, label, quota))]
-    if not samples:
-        raise DataError(f"{', '.join(map(str, paths))}: no data rows.")
-    kinds = {
-        name: choices.get(normalize_name(name)) or classify_column(name, samples)
-        for name in candidates
-    }
-    numbers = _parse_numbers([name for name in kinds if kinds[name] is Kind.NUMERIC], samples)
-    columns: list[Column] = []
-    for name, kind in kinds.items():
-        result: Sequence[Column] | Omission
-        if isinstance(kind, Omission):
-            result = kind
-        elif kind is Kind.NUMERIC:
-            result = fit_numeric_column(numbers[name], is_required=normalize_name(name) in choices)
-        elif kind is Kind.CATEGORICAL:
-            result = fit_categorical_column(name, samples, limits, normalize_name(name) in choices)
+    candidates = [key for key in keys if key and key not in omissions and names[key] != label]
+    samples = _sample_files(tables, [names[key] for key in candidates], label)
+    shared_keys = set(map(normalize_name, shared))
+    kinds: dict[str, Kind] = {}
+    for key in candidates:
+        kind = choices.get(key) or classify_column(names[key], samples)
+        if isinstance(kind, Kind) or key in shared_keys:
+            kinds[names[key]] = kind if isinstance(kind, Kind) else Kind.CATEGORICAL
         else:
-            result = _fit_time_columns(name, samples)
+            omissions[key] = kind
+    fitter = FeatureFitter(samples, label, kinds, choices.keys(), shared_keys, limits)
+    features: dict[str, Features] = {}
+    for name in kinds:
+        result = fitter.fit_features(name)
         if isinstance(result, Omission):
             omissions[normalize_name(name)] = result
         else:
-            columns.extend(result)
+            features[name] = result
     named_omissions = {names[key]: omissions[key] for key in keys if key and key in omissions}
-    if not columns:
-        reasons = "".join(f' "{name}": {item.reason}.' for name, item in named_omissions.items())
-        raise SchemaError(f"no column is usable as a feature.{reasons}")
+    return _assemble_result(label, features, named_omissions, samples)
+
+
+def _sample_files(tables: Sequence[Table], names: Sequence[str], label: str) -> list[FileSample]:
+    row_count = min(SAMPLE_ROW_COUNT, SAMPLE_CELL_COUNT // (len(names) + 1))
+    quota = max(_MIN_FILE_SAMPLE_ROW_COUNT, row_count // len(tables))
+    samples = [item for table in tables if (item := sample_file(table, names, label, quota))]
+    if not samples:
+        raise DataError(f"{', '.join(str(table.path) for table in tables)}: no data rows.")
+    return samples
+
+
+def _assemble_result(
+    label: str,
+    features: dict[str, Features],
+    omissions: dict[str, Omission],
+    samples: Sequence[FileSample],
+) -> InferredSchema:
+    if not features:
+        reasons = [omission.describe(name) for name, omission in list(omissions.items())[:10]]
+        raise SchemaError(" ".join(["no column is usable as a feature.", *reasons]))
+    columns = tuple(column for item in features.values() for column in item.columns)
+    if duplicates := [item.name for item in columns if item.source != item.name in features]:
+        raise SchemaError(
+            f"column {quote_text(duplicates[0])} has the name of a feature that is derived from "
+            "a timestamp. Rename it, or leave it out with --exclude."
+        )
+    categories = [column for column in columns if column.kind == "categorical"]
+    has_buckets = any(column.bucket_count for column in categories)
+    schema = Schema(version=2 if has_buckets else 1, label=label, columns=columns)
+    validate_schema_size(schema, "the schema", MAX_SCHEMA_BYTES)
     return InferredSchema(
-        Schema(label=names[normalize_name(label)], columns=tuple(columns)),
-        named_omissions,
+        schema,
+        omissions,
+        {item.name: features[item.name].level_origin for item in categories if item.levels},
+        [
+            f"column {quote_text(name)}: {warning}."
+            for name, item in features.items()
+            for warning in item.warnings
+        ],
         row_count=sum(sample.row_count for sample in samples),
         fraud_count=sum(sample.fraud_count for sample in samples),
     )
-
-
-def _collect_choices(
-    label: str, categorical: Sequence[str], numeric: Sequence[str], excluded: Sequence[str]
-) -> dict[str, Kind | Omission]:
-    groups: list[tuple[Sequence[str], Kind | Omission]] = [
-        (categorical, Kind.CATEGORICAL),
-        (numeric, Kind.NUMERIC),
-        (excluded, Omission("named by --exclude")),
-    ]
-    counts = Counter(key for group, _ in groups for key in set(map(normalize_name, group)))
-    counts[normalize_name(label)] += 1
-    [(key, count)] = counts.most_common(1)
-    if count > 1:
-        raise SchemaError(
-            f'column "{key}" is named by more than one of --label, --categorical, --numeric '
-            "and --exclude."
-        )
-    return {normalize_name(name): choice for group, choice in groups for name in group}
-
-
-def _parse_numbers(names: Sequence[str], samples: Sequence[FileSample]) -> pl.DataFrame:
-    return pl.concat(
-        pl.DataFrame(NumberParser(sample.table, names).parse_columns(sample.batch))
-        for sample in samples
-    )
-
-
-def _fit_time_columns(name: str, samples: Sequence[FileSample]) -> Sequence[Column] | Omission:
-    timestamps = pl.concat(
-        TimestampParser(sample.table, name, parts=())
-        .parse_column(sample.batch)
-        .dt.cast_time_unit("ms")
-        for sample in samples
-    ).drop_nulls()
-    columns = [
-        column
-        for column in create_time_columns(name)
-        if len(np.unique(encode_column(timestamps, column))) > 1
-    ]
-    return columns or Omission("its time of day and its weekday are constant")

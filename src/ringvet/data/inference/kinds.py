@@ -1,13 +1,13 @@
 """Deciding from a column's name and sampled values what kind of feature it is, if any."""
 
-import re
 from collections.abc import Sequence
-from dataclasses import dataclass
-from enum import Enum, auto
 
 import numpy as np
 import polars as pl
 
+from ringvet.data.inference.choices import Kind, Omission
+from ringvet.data.inference.column_names import ColumnName
+from ringvet.data.inference.public_codes import is_merchant_category_code
 from ringvet.data.inference.samples import FileSample
 from ringvet.data.names import BOOLEAN_SPELLINGS, normalize_level
 from ringvet.data.parsing.numbers import match_numbers, match_numbers_with_units
@@ -22,126 +22,155 @@ from ringvet.data.parsing.timestamps import (
 _MAX_CODE_COUNT = 40
 # Above this share of parsable values, the others are errors, not categories.
 _MIN_PARSABLE_SHARE = 0.8
+_MAX_PATTERN_ROW_COUNT = 2000
 _MIN_LONG_IDENTIFIER_DIGITS = 8
+# A 64-bit hash nearly always has this many digits, and a card number usually has 16.
+_MIN_HASH_DIGITS = 17
+_MIN_CARD_DIGITS = 13
+_MIN_MERCHANT_CATEGORY_COUNT = 5
+_OCTET = "(?:25[0-5]|2[0-4][0-9]|1?[0-9]?[0-9])"
+_ADDRESS_PATTERN = rf"^{_OCTET}(?:\.{_OCTET}){{3}}$|^[^@ ]+@[^@ ]+\.[a-z]+$"
+_COMPACT_TIME_PATTERN = r"^(?:19|20)[0-9]{2}[01][0-9][0-3][0-9](?:[0-9]{4,13})$"
 
-_IDENTIFIER_WORDS = frozenset(
-    {"id", "uuid", "guid", "key", "ref", "reference", "number", "num", "no", "nr", "nbr", "index"}
-    | {"idx", "pan", "iban", "ssn", "hash", "token", "name", "email", "phone", "address"}
-)
-_OWNER_WORDS = frozenset({"bank", "institution", "customer", "client", "user", "account", "card"})
-_RECORD_WORDS = frozenset({"txn", "transaction", "order", "row", "record", "serial"})
-_CODE_WORDS = frozenset(
-    {"code", "mcc", "zip", "zipcode", "postcode", "type", "category", "country", "currency"}
-    | {"region", "channel", "status"}
-)
-_QUANTITY_WORDS = frozenset(
-    {"amount", "amt", "balance", "price", "value", "total", "sum", "limit", "count", "cents"}
-    | {"fee", "income", "risk", "score", "distance", "days", "age"}
-)
-_MEASURE_PREFIXES = frozenset({"num", "number", "n", "is", "has"})
-_TIME_WORDS = frozenset({"time", "timestamp", "ts", "date", "datetime", "epoch", "unix", "at"})
-_BIRTH_WORDS = frozenset({"dob", "birth", "birthday", "birthdate"})
-
-
-class Kind(Enum):
-    NUMERIC = auto()
-    CATEGORICAL = auto()
-    TIMESTAMP = auto()
-
-
-@dataclass(frozen=True)
-class Omission:
-    """Why a column is not a feature."""
-
-    reason: str
+_PERSONAL_DETAIL = Omission("it looks like a personal detail", "--categorical")
+_IDENTIFIER = Omission("its name and values are those of an identifier", "--categorical")
+_UNKNOWN_TIME = Omission("it looks like a time in an unknown format", "--timestamp-format")
 
 
 def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission:
     """Return the kind of feature that column name is, or why it is none."""
     if any(sample.batch.frame[name].dtype.is_nested() for sample in samples):
         return Omission("it holds lists or structs")
-    texts = [strip_text(sample.get_values(name)) for sample in samples]
-    values = pl.concat(texts).drop_nulls()
+    if all(sample.batch.frame[name].is_null().all() for sample in samples):
+        return Omission("every value is missing")
+    raw_values = pl.concat(sample.get_values(name).cast(pl.String) for sample in samples)
+    values = strip_text(raw_values).drop_nulls()
     if values.is_empty():
         return Omission("every value is missing")
-    words = _split_words(name)
+    column_name = ColumnName.parse(name)
+    if column_name.is_label_detail:
+        return Omission("it describes the label", "--time, --numeric or --categorical")
+    if _is_timestamp(column_name, values):
+        is_birth_date = column_name.is_birth_date
+        return Omission("it is a date of birth", "--time") if is_birth_date else Kind.TIMESTAMP
+    if _get_share(_thin_values(values).str.contains(_ADDRESS_PATTERN)) >= _MIN_PARSABLE_SHARE:
+        return _PERSONAL_DETAIL
     distinct_values = values.unique()
     is_varied = len(distinct_values) > min(_MAX_CODE_COUNT, len(values) / 2)
-    if _is_timestamp(words, values):
-        return Omission("it is a date of birth") if _BIRTH_WORDS & set(words) else Kind.TIMESTAMP
-    is_number = match_numbers(values)
-    has_fractions = _has_fractions(values.filter(is_number))
-    # Such as risk_index or num_cards_at_address.
-    is_measure = has_fractions or bool((_QUANTITY_WORDS | _MEASURE_PREFIXES) & set(words[:-1]))
-    is_entity = len(words) == 1 and words[0] in _OWNER_WORDS | _RECORD_WORDS
-    if (is_entity or _is_identifier_word(words[-1])) and not is_measure:
-        if _CODE_WORDS & set(words):
-            return Kind.CATEGORICAL
-        if is_varied or (words[-1] == "id" and len(words) == 2 and words[0] in _OWNER_WORDS):
-            return Omission("its name and values are those of an identifier")
-        if words[-1] in ("id", "key"):
-            return Kind.CATEGORICAL
     if not is_varied and all(
         normalize_level(item) in BOOLEAN_SPELLINGS for item in distinct_values
     ):
+        is_identifier = column_name.is_owner and column_name.has_identifier_suffix
+        return _IDENTIFIER if is_identifier else Kind.NUMERIC
+    numbers = distinct_values.filter(match_numbers(distinct_values))
+    if not _has_fractions(numbers):
+        if column_name.is_personal_detail:
+            return _PERSONAL_DETAIL
+        if kind := _classify_key(column_name, is_varied, len(distinct_values) / len(values)):
+            return kind
+    if not _is_mostly_numeric(column_name, values, numbers, is_varied):
+        return _UNKNOWN_TIME if column_name.is_date and is_varied else Kind.CATEGORICAL
+    if _has_fractions(numbers) or len(numbers) < _MIN_PARSABLE_SHARE * len(distinct_values):
         return Kind.NUMERIC
-    # A value with a unit is counted as a number, so that reading it names the row and the fix.
-    is_quantity = is_number | match_numbers_with_units(values)
-    quantity_share = max(
-        _get_share(is_quantity), values.filter(is_quantity).n_unique() / len(distinct_values)
+    return _classify_integers(name, numbers, is_varied, samples)
+
+
+def _classify_key(
+    name: ColumnName, is_varied: bool, distinct_share: float
+) -> Kind | Omission | None:
+    """Return the result for a column whose name marks it as an identifier."""
+    if name.is_owner and (is_varied or name.words[-1] == "id"):
+        # The name "device" alone fits a model of phone, which is a category.
+        return None if name.words == ("device",) else _IDENTIFIER
+    # A txn_num whose values repeat is a count.
+    if name.is_record and is_varied and distinct_share > 0.5:
+        return _IDENTIFIER
+    if name.has_identifier_suffix and not name.is_quantity:
+        return _IDENTIFIER if is_varied and not name.is_code else Kind.CATEGORICAL
+    return None
+
+
+def _is_mostly_numeric(
+    name: ColumnName, values: pl.Series, numbers: pl.Series, is_varied: bool
+) -> bool:
+    """A value with a unit counts as a number, so that reading it names the row and the fix."""
+    others = values.filter(~values.is_in(numbers.implode()))
+    if others.is_empty():
+        return True
+    has_currency = others.str.contains(r"\p{Sc}").all()
+    texts = others.filter(~match_numbers_with_units(others))
+    if not is_varied:
+        return texts.is_empty() and (has_currency or name.is_quantity)
+    text_share = min(len(texts) / len(values), texts.n_unique() / values.n_unique())
+    return text_share <= 1 - _MIN_PARSABLE_SHARE and not (name.is_code and not name.is_quantity)
+
+
+def _classify_integers(
+    name: str, numbers: pl.Series, is_varied: bool, samples: Sequence[FileSample]
+) -> Kind | Omission:
+    """numbers holds the distinct values, as text."""
+    column_name = ColumnName.parse(name)
+    if column_name.is_quantity:
+        is_code = column_name.has_code_suffix and not is_varied and "per" not in column_name.words
+        return Kind.CATEGORICAL if is_code else Kind.NUMERIC
+    if column_name.is_time and numbers.str.contains(_COMPACT_TIME_PATTERN).all():
+        return _UNKNOWN_TIME
+    digit_counts = _extract_digits(numbers.filter(~numbers.str.contains("e"))).str.len_bytes()
+    digit_count = np.median(digit_counts) if len(digit_counts) else 0
+    is_long = digit_count >= _MIN_CARD_DIGITS or (
+        digit_counts.n_unique() == 1 and digit_count >= _MIN_LONG_IDENTIFIER_DIGITS
     )
-    if quantity_share < _MIN_PARSABLE_SHARE or (not is_varied and not is_number.all()):
+    if column_name.is_code or digit_count >= _MIN_HASH_DIGITS:
         return Kind.CATEGORICAL
-    if has_fractions:
-        return Kind.NUMERIC
-    if words[-1] in _CODE_WORDS and not is_measure:
-        return Kind.CATEGORICAL
-    if _QUANTITY_WORDS & set(words):
-        return Kind.NUMERIC
-    if is_varied and _is_integer_identifier(texts, samples):
-        return Omission("its values are those of a row number or an account number")
-    return Kind.NUMERIC
-
-
-def _split_words(name: str) -> list[str]:
-    spaced_name = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", name)
-    return re.findall(r"[^\W\d_]+", spaced_name.casefold()) or [""]
-
-
-def _is_identifier_word(word: str) -> bool:
-    has_id_suffix = word.endswith("id") and not word.endswith(("paid", "bid", "valid", "liquid"))
-    return has_id_suffix or word in _IDENTIFIER_WORDS
+    if is_varied and (is_long or _is_row_number(name, samples)):
+        return Omission("its values are those of a row number or an account number", "--numeric")
+    has_leading_zeros = numbers.str.contains("^0[0-9]").any() and not column_name.is_time
+    is_merchant_category = len(numbers) >= _MIN_MERCHANT_CATEGORY_COUNT and all(
+        is_merchant_category_code(normalize_level(item)) for item in numbers
+    )
+    is_code = is_long or has_leading_zeros or is_merchant_category
+    return Kind.CATEGORICAL if is_code else Kind.NUMERIC
 
 
 def _get_share(matches: pl.Series) -> float:
     return float(matches.sum()) / len(matches)
 
 
-def _is_timestamp(words: list[str], values: pl.Series) -> bool:
-    head = values.gather_every(1 + len(values) // 5000)
+def _thin_values(values: pl.Series) -> pl.Series:
+    return values.gather_every(1 + len(values) // _MAX_PATTERN_ROW_COUNT)
+
+
+def _is_timestamp(name: ColumnName, values: pl.Series) -> bool:
+    head = _thin_values(values)
+    is_number = match_numbers(head)
+    if not name.is_time and is_number.all():
+        return False
     is_match = match_timestamps(head)
-    if _TIME_WORDS & set(words):
+    if name.is_time:
         is_match |= convert_epoch_times(head).is_not_null()
-        if words[-1] in ("date", "datetime", "timestamp"):
+        if name.is_date:
             is_match |= convert_serial_dates(head).is_not_null()
     else:
-        is_match &= ~match_numbers(head)
+        is_match &= ~is_number
     return _get_share(is_match) >= _MIN_PARSABLE_SHARE
 
 
 def _has_fractions(numbers: pl.Series) -> bool:
     """Return whether a value has decimals other than zeros or a possible thousands group."""
     is_grouped = numbers.str.contains(r"^-?[1-9][0-9]{0,2}(?:[.,][0-9]{3})+$")
-    return bool((numbers.str.contains(r"[.,][0-9]*[1-9][0-9]*$") & ~is_grouped).any())
+    has_decimals = numbers.str.contains(r"[.,][0-9]*[1-9][0-9]*(?:$|e)|e-")
+    return bool((has_decimals & ~is_grouped).any())
 
 
-def _is_integer_identifier(texts: Sequence[pl.Series], samples: Sequence[FileSample]) -> bool:
+def _extract_digits(text: pl.Series) -> pl.Series:
+    return text.str.replace(r"[.,]0{1,2}$", "").str.replace_all("[^0-9]", "")
+
+
+def _is_row_number(name: str, samples: Sequence[FileSample]) -> bool:
     """Judge the largest sample: row numbers restart in each file."""
-    text, sample = max(zip(texts, samples, strict=True), key=lambda pair: pair[0].count())
-    digits = text.drop_nulls().str.replace(r"[.,]0{1,2}$", "").str.replace_all("[^0-9]", "")
-    lengths = digits.str.len_bytes()
-    if lengths.n_unique() == 1 and lengths[0] >= _MIN_LONG_IDENTIFIER_DIGITS:
-        return True
+    sample = max(samples, key=lambda item: item.batch.frame[name].count())
+    text = strip_text(sample.get_values(name))
+    digits = _extract_digits(text.drop_nulls())
     if digits.n_unique() < len(digits) or len(digits) < 3:
         return False
     # Distinct integers that fill their range, or rise in step with the row number.

@@ -1,13 +1,17 @@
-"""A uniform sample of a file's rows, taken in one pass."""
+"""A sample of a file's rows, uniform within each class and taken in one pass."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from ringvet.data.parsing.text import get_values, parse_labels
 from ringvet.data.tables.base import RawBatch, Table
+
+# Fraud is sampled separately: a uniform sample of a large file would miss its tails.
+_CLASS_SHARES = np.array([0.8, 0.2])
 
 
 @dataclass(frozen=True)
@@ -16,6 +20,7 @@ class FileSample:
 
     table: Table
     batch: RawBatch
+    is_fraud: NDArray[np.bool_]
     row_count: int
     fraud_count: int
 
@@ -24,34 +29,38 @@ class FileSample:
 
 
 def sample_file(table: Table, names: Sequence[str], label: str, quota: int) -> FileSample | None:
-    """Return about quota rows, or None if the file has none. Every label is validated."""
+    """Return at most about quota rows, or None if the file has none. Every label is validated."""
     rng = np.random.default_rng(0)
     parts: list[pl.DataFrame] = []
-    row_count = fraud_count = 0
-    priority_limit = 1.0
+    class_counts = np.zeros(2, dtype=np.int64)
     for batch in table.iterate_batches([*names, label]):
-        row_count += batch.frame.height
-        fraud_count += int(parse_labels(batch, label, table.options).sum())
+        is_fraud = parse_labels(batch, label, table.options) > 0
+        class_counts += np.bincount(is_fraud, minlength=2)
         # Keeping the rows below a falling limit on a random priority leaves a uniform sample.
-        priority_limit = min(1.0, quota / row_count)
+        legitimate_limit, fraud_limit = quota * _CLASS_SHARES / np.maximum(1, class_counts)
+        is_kept = pl.col("priority") < pl.when("is_fraud").then(fraud_limit).otherwise(
+            legitimate_limit
+        )
         part = pl.DataFrame(
             {
                 "fields": batch.frame.to_struct(),
                 "row_number": batch.row_numbers,
+                "is_fraud": is_fraud,
                 "priority": rng.random(batch.frame.height),
             }
         )
-        parts.append(_compact_rows(part, priority_limit))
+        parts.append(_compact_rows(part.filter(is_kept)))
         if sum(map(len, parts)) > 1.25 * quota:
-            parts = [_compact_rows(part, priority_limit) for part in parts]
+            for index, part in enumerate(parts):
+                parts[index] = _compact_rows(part.filter(is_kept))
     if not parts:
         return None
-    rows = pl.concat(parts).filter(pl.col("priority") < priority_limit)
+    rows = pl.concat(parts).filter(is_kept)
     batch = RawBatch(table.path, rows["fields"].struct.unnest(), rows["row_number"].to_numpy())
-    return FileSample(table, batch, row_count, fraud_count)
+    row_count, fraud_count = int(class_counts.sum()), int(class_counts[1])
+    return FileSample(table, batch, rows["is_fraud"].to_numpy(), row_count, fraud_count)
 
 
-def _compact_rows(rows: pl.DataFrame, priority_limit: float) -> pl.DataFrame:
-    """Filter rows and copy their text, which otherwise keeps the whole block's buffers alive."""
-    kept_rows = rows.filter(pl.col("priority") < priority_limit)
-    return pl.read_ipc(kept_rows.write_ipc(None, compat_level=pl.CompatLevel.oldest()).getvalue())
+def _compact_rows(rows: pl.DataFrame) -> pl.DataFrame:
+    """Copy the text of rows, which otherwise keeps the whole block's buffers alive."""
+    return pl.read_ipc(rows.write_ipc(None, compat_level=pl.CompatLevel.oldest()).getvalue())

@@ -1,4 +1,7 @@
-"""Robust scaling of numeric columns, rounded so that it does not reveal any single value."""
+"""Scaling of numeric columns (journal/numeric-scaling.md).
+
+The parameters are rounded to a fixed grid, so that none of them is a value from the file.
+"""
 
 import math
 
@@ -6,23 +9,64 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from ringvet.data.inference.kinds import Omission
-from ringvet.data.schema import NumericColumn
+from ringvet.data.columns import NumericColumn
+from ringvet.data.inference.choices import Omission
+from ringvet.data.sentinels import find_sentinel
 
 # The 99th percentile of absolute deviations over their median is 3.8 for a normal distribution.
 _MAX_LINEAR_TAIL_RATIO = 7.0
 # The 99th percentile of absolute deviations is encoded as at most this; clipping is at 4.
 _ENCODED_TAIL = 3.0
+# This quantile of the fraud rows' deviations is encoded as at most _ENCODED_FRAUD_TAIL.
+_FRAUD_TAIL_QUANTILE = 0.95
+_ENCODED_FRAUD_TAIL = 2.0
+# A scale any wider would flatten the usual values.
+_MAX_WIDENING = 4.0
+_CENTER_DIGIT_COUNT = 2
+# Differences, ratios and squares of numbers within these magnitudes are finite.
+_MAGNITUDE_RANGE = (1e-100, 1e100)
 
 
-def fit_numeric_column(values: pl.Series, is_required: bool) -> list[NumericColumn] | Omission:
-    """Return the scaling of parsed values; a constant column is kept only if is_required."""
-    numbers = values.filter(values.is_finite()).to_numpy()
+def fit_numeric_column(
+    values: pl.Series, is_fraud: NDArray[np.bool_], is_required: bool, is_shared: bool
+) -> tuple[NumericColumn, list[str]] | Omission:
+    """Return the scaling of parsed values, and warnings. Constants are kept only if is_required."""
+    is_finite = np.isfinite(values.to_numpy())
+    numbers, is_fraud = values.to_numpy()[is_finite], is_fraud[is_finite]
+    numbers = np.clip(numbers, -_MAGNITUDE_RANGE[1], _MAGNITUDE_RANGE[1])
+    numbers[np.abs(numbers) < _MAGNITUDE_RANGE[0]] = 0
     if len(numbers) == 0 or numbers.min() == numbers.max():
         if len(numbers) in (0, len(values)) and not is_required:
             return Omission("it is constant")
         # Whether the value is missing still carries information.
-        return [NumericColumn(name=values.name)]
+        return NumericColumn(name=values.name), []
+    warnings = []
+    if sentinel := find_sentinel(numbers):
+        warnings.append(sentinel.describe(len(values)))
+        is_other = numbers != sentinel.value
+        if len(np.unique(numbers[is_other])) > 1:
+            numbers, is_fraud = numbers[is_other], is_fraud[is_other]
+    column = _fit_scaling(values.name, numbers, is_fraud)
+    if not is_shared:
+        center = _round_significant(column.center, _CENTER_DIGIT_COUNT)
+        offset = abs(column.compress_value(center) - column.compress_value(column.center))
+        if offset > 2 * column.scale:
+            warnings.append(
+                "its values differ only in digits that the schema does not reveal, so it is "
+                "encoded coarsely; if it holds no personal data, name it with --share"
+            )
+        scale = max(column.scale, _round_significant(offset, 1))
+        column = column.model_copy(update={"center": center, "scale": scale})
+    return column, warnings
+
+
+def _fit_scaling(
+    name: str, numbers: NDArray[np.float64], is_fraud: NDArray[np.bool_]
+) -> NumericColumn:
+    fraud_numbers = numbers[is_fraud]
+    # The sample has more than its share of fraud, so the other rows describe the usual values.
+    if len(np.unique(numbers[~is_fraud])) > 1:
+        numbers = numbers[~is_fraud]
     median = float(np.quantile(numbers, 0.5, method="lower"))
     deviations = _get_deviations(numbers, median)
     typical_deviation, tail_deviation = np.quantile(deviations, [0.5, 0.99])
@@ -33,15 +77,17 @@ def fit_numeric_column(values: pl.Series, is_required: bool) -> list[NumericColu
         # Around zero a signed column stays linear, so that its two halves do not separate.
         share = 0.5 if np.quantile(numbers, 0.05) < 0 else 0.05
         log_threshold = _round_significant(float(np.quantile(magnitudes, share)), 1)
-        compressed = np.arcsinh(numbers / log_threshold)
-        deviations = _get_deviations(compressed, float(np.arcsinh(median / log_threshold)))
+        numbers, fraud_numbers = (np.arcsinh(x / log_threshold) for x in (numbers, fraud_numbers))
+        median = float(np.quantile(numbers, 0.5, method="lower"))
+        deviations = _get_deviations(numbers, median)
         tail_deviation = np.quantile(deviations, 0.99)
     capped_deviations = np.minimum(deviations / tail_deviation, 1.0)
-    relative_scale = max(math.sqrt(np.mean(capped_deviations**2)), 1 / _ENCODED_TAIL)
-    scale = _round_significant(relative_scale * tail_deviation, 2)
-    return [
-        NumericColumn(name=values.name, center=center, scale=scale, log_threshold=log_threshold)
-    ]
+    scale = max(math.sqrt(np.mean(capped_deviations**2)), 1 / _ENCODED_TAIL) * tail_deviation
+    if len(fraud_numbers):
+        fraud_tail = np.quantile(np.abs(fraud_numbers - median), _FRAUD_TAIL_QUANTILE)
+        scale = np.clip(fraud_tail / _ENCODED_FRAUD_TAIL, scale, _MAX_WIDENING * scale)
+    scale = _round_significant(scale, 2)
+    return NumericColumn(name=name, center=center, scale=scale, log_threshold=log_threshold)
 
 
 def _get_deviations(numbers: NDArray[np.float64], median: float) -> NDArray[np.float64]:

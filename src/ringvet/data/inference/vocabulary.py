@@ -1,57 +1,130 @@
-"""Choosing the levels of a categorical column."""
+"""Choosing the levels and the hash buckets of a categorical column (journal/schema-privacy.md)."""
 
 from collections import Counter
-from collections.abc import Sequence
 from dataclasses import dataclass
 
+import numpy as np
 import polars as pl
 
-from ringvet.data.inference.kinds import Omission
-from ringvet.data.inference.samples import FileSample
-from ringvet.data.names import BOOLEAN_SPELLINGS, MISSING_SPELLINGS, normalize_level
-from ringvet.data.schema import CategoricalColumn
+from ringvet.data.columns import HASH_BYTES, HASH_SEED_COUNT, CategoricalColumn, hash_level
+from ringvet.data.inference.choices import Omission
+from ringvet.data.inference.public_codes import find_public_vocabulary
+from ringvet.data.names import (
+    BOOLEAN_SPELLINGS,
+    MISSING_SPELLINGS,
+    normalize_decimal_level,
+    normalize_level,
+)
 
-_MIN_COVERED_SHARE = 0.2
-# Also real categories (North America, no authentication), if the file has other missing values.
+DEFAULT_MAX_LEVEL_COUNT = 128
+# Without max_level_count, columns share this many levels and buckets, which bounds the head.
+_DEFAULT_TOTAL_LEVEL_COUNT = 2048
+_MIN_BUCKET_COUNT = 8
+_MIN_REPEAT_COUNT = 3
+_MIN_REPEATED_SHARE = 0.2
+# Below this share of rows, a list of levels is followed by buckets for the other values.
+_MIN_LISTED_SHARE = 0.95
+_MAX_SEPARATED_VALUE_COUNT = 1024
+# Also real categories (North America, no authentication), if the column has other missing values.
 _POSSIBLE_LEVELS = frozenset({"na", "none"})
 
 
 @dataclass(frozen=True)
 class VocabularyLimits:
-    """The schema is shared with every bank, so a value in few rows is never written to it."""
+    """max_level_count limits a column's levels, and likewise its buckets."""
 
-    max_level_count: int = 100
+    max_level_count: int | None = None
     min_level_row_count: int = 10
 
+    def get_level_limit(self, column_count: int) -> int:
+        """Return the limit for each of column_count categorical columns."""
+        share = max(2, _DEFAULT_TOTAL_LEVEL_COUNT // column_count)
+        return self.max_level_count or min(DEFAULT_MAX_LEVEL_COUNT, share)
 
-def fit_categorical_column(
-    name: str, samples: Sequence[FileSample], limits: VocabularyLimits, is_required: bool
-) -> list[CategoricalColumn] | Omission:
-    """Return the most frequent levels, sorted so that their order does not reveal frequency."""
+
+@dataclass(frozen=True)
+class LevelCounts:
+    """The sampled rows of each normalized value that is not missing."""
+
+    name: str
+    counts: Counter[str]
+    row_count: int
+    is_title_case: bool
+
+    def find_omission(self) -> Omission | None:
+        if list(self.counts.values()) == [self.row_count]:
+            return Omission("it is constant")
+        repeated_count = sum(count for count in self.counts.values() if count >= _MIN_REPEAT_COUNT)
+        if repeated_count < _MIN_REPEATED_SHARE * self.counts.total():
+            reason = "its values rarely repeat, as in an identifier or free text"
+            return Omission(reason, "--categorical")
+        return None
+
+
+def count_levels(values: pl.Series) -> LevelCounts:
+    """Count text values under the keys by which CategoricalColumn looks them up."""
+    spellings = values.alias("value").value_counts()
+    has_decimals = spellings["value"].str.contains(r"[0-9][.,]000\s*$")
+    normalize = normalize_decimal_level if has_decimals.all() else normalize_level
     counts: Counter[str] = Counter()
-    for sample in samples:
-        counts += _count_levels(sample.get_values(name))
+    for value, count in spellings.iter_rows():
+        counts[normalize(value or "")] += count
+    missing_spellings = MISSING_SPELLINGS - _POSSIBLE_LEVELS if "" in counts else MISSING_SPELLINGS
+    if "na" in counts:
+        vocabulary = find_public_vocabulary(counts.keys() - MISSING_SPELLINGS)
+        if vocabulary and vocabulary.contains("na"):
+            missing_spellings -= {"na"}
+    counts = Counter({key: count for key, count in counts.items() if key not in missing_spellings})
     if counts.keys() <= BOOLEAN_SPELLINGS.keys() and len(counts) > 2:
         spelling_counts, counts = counts, Counter()
         for spelling, count in spelling_counts.items():
             counts["true" if BOOLEAN_SPELLINGS[spelling] else "false"] += count
-    ranked = sorted(counts, key=lambda level: (-counts[level], level))[: limits.max_level_count]
-    levels = sorted(level for level in ranked if counts[level] >= limits.min_level_row_count)
-    if not is_required:
-        if list(counts.values()) == [sum(sample.batch.frame.height for sample in samples)]:
-            return Omission("it is constant")
-        covered_share = sum(counts[level] for level in levels) / max(1, counts.total())
-        if covered_share < _MIN_COVERED_SHARE:
-            return Omission(
-                f"its frequent values cover only {covered_share:.0%} of the rows, as in an "
-                "identifier or free text"
-            )
-    return [CategoricalColumn(name=name, levels=tuple(levels))]
+    is_title_case = spellings["value"].str.contains(r"^\s*\p{Lu}\p{Ll}{1,2}\s*$").any()
+    return LevelCounts(values.name, counts, len(values), is_title_case)
 
 
-def _count_levels(values: pl.Series) -> Counter[str]:
-    counts: Counter[str] = Counter()
-    for value, count in values.cast(pl.String).alias("value").value_counts().iter_rows():
-        counts[normalize_level(value or "")] += count
-    missing_spellings = MISSING_SPELLINGS - _POSSIBLE_LEVELS if "" in counts else MISSING_SPELLINGS
-    return Counter({key: count for key, count in counts.items() if key not in missing_spellings})
+def fit_categorical_column(
+    sample: LevelCounts, level_limit: int, min_level_row_count: int, is_shared: bool
+) -> tuple[CategoricalColumn, str]:
+    """Return the column, and why its levels may be written to the schema."""
+    counts = sample.counts
+    ranked = sorted(counts, key=lambda level: (-counts[level], level))
+    if is_shared:
+        origin = "--share"
+        levels = [level for level in ranked if counts[level] >= min_level_row_count]
+    elif vocabulary := find_public_vocabulary(
+        counts.keys() - _POSSIBLE_LEVELS, sample.is_title_case
+    ):
+        origin = vocabulary.name
+        levels = [
+            level
+            for level in ranked
+            if counts[level] >= min_level_row_count and vocabulary.contains(level)
+        ]
+    else:
+        origin, levels = "spellings of no value", []
+    # Unless it is listed, a possible level is read as missing.
+    listed = {*levels[:level_limit], *(_POSSIBLE_LEVELS & counts.keys())}
+    # The levels are sorted, so that their order does not reveal their frequency.
+    column = CategoricalColumn(name=sample.name, levels=tuple(sorted(listed)))
+    if levels and sum(counts[level] for level in listed) >= _MIN_LISTED_SHARE * counts.total():
+        return column, origin
+    unlisted = {level: counts[level] for level in ranked if level not in listed}
+    # A power of two reveals the number of values only within a factor of two.
+    bucket_count = max(_MIN_BUCKET_COUNT, 1 << (2 * len(unlisted) - 1).bit_length())
+    bucket_count = min(level_limit, bucket_count)
+    update = {"bucket_count": bucket_count, "hash_seed": _choose_hash_seed(unlisted, bucket_count)}
+    return column.model_copy(update=update), origin
+
+
+def _choose_hash_seed(ranked_counts: dict[str, int], bucket_count: int) -> int:
+    """Return the seed under which the fewest rows share a bucket with a more frequent value."""
+    levels = list(ranked_counts)[:_MAX_SEPARATED_VALUE_COUNT]
+    digests = b"".join(hash_level(level).digest(HASH_BYTES * HASH_SEED_COUNT) for level in levels)
+    hashes = np.frombuffer(digests, "<u4").astype(np.int64).reshape(-1, HASH_SEED_COUNT)
+    counts = np.array([ranked_counts[level] for level in levels])
+    separated_row_counts = [
+        counts[np.unique(buckets, return_index=True)[1]].sum()
+        for buckets in hashes.T % min(bucket_count, 1 << 8 * HASH_BYTES)
+    ]
+    return int(np.argmax(separated_row_counts))

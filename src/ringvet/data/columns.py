@@ -1,0 +1,168 @@
+"""The kinds of feature column, and the encoding of one value of each."""
+
+import math
+import re
+from collections import Counter
+from collections.abc import Iterable
+from itertools import count
+from typing import Annotated, Literal, Self
+
+from blake3 import blake3
+from pydantic import Field, NonNegativeInt, PositiveFloat, PositiveInt, model_validator
+
+from ringvet.data.names import (
+    BOOLEAN_SPELLINGS,
+    MISSING_SPELLINGS,
+    normalize_decimal_level,
+    normalize_level,
+)
+from ringvet.protocol.document import Document
+
+ENCODED_LIMIT = 4.0
+MISSING_INDEX = 0
+UNSEEN_INDEX = 1
+FIRST_LEVEL_INDEX = 2
+HASH_SEED_COUNT = 256
+HASH_BYTES = 4
+# math.sinh overflows above 710.
+_MAX_EXPONENT = 700.0
+
+RawValue = float | int | str | None
+
+
+class ScaledColumn(Document):
+    """A feature whose value is a number."""
+
+    name: str = Field(min_length=1)
+    center: float = 0.0
+    scale: PositiveFloat = 1.0
+    log_threshold: PositiveFloat | None = None
+
+    def compress_value(self, value: float) -> float:
+        """Return f(value), which is linear below log_threshold and logarithmic above it."""
+        return math.asinh(value / self.log_threshold) if self.log_threshold else value
+
+    def encode_value(self, raw_value: RawValue) -> float:
+        if raw_value is None or math.isnan(float(raw_value)):
+            return math.nan
+        offset = self.compress_value(float(raw_value)) - self.compress_value(self.center)
+        return max(-ENCODED_LIMIT, min(ENCODED_LIMIT, offset / self.scale))
+
+    def describe_value(self, encoded_value: float) -> str:
+        if math.isnan(encoded_value):
+            return f"{self.name} is missing"
+        clipped = max(-ENCODED_LIMIT, min(ENCODED_LIMIT, encoded_value))
+        value = clipped * self.scale + self.compress_value(self.center)
+        if self.log_threshold:
+            value = math.sinh(max(-_MAX_EXPONENT, min(_MAX_EXPONENT, value))) * self.log_threshold
+        relation = {ENCODED_LIMIT: ">=", -ENCODED_LIMIT: "<="}.get(clipped, "=")
+        text = f"{value:.0f}" if 1000 <= abs(value) < 1e15 else f"{value:.4g}"
+        return f"{self.name} {relation} {text}"
+
+
+class NumericColumn(ScaledColumn):
+    """A number, or a true/false value read as 1/0."""
+
+    kind: Literal["numeric"] = "numeric"
+
+    @property
+    def source(self) -> str:
+        return self.name
+
+
+class TimeColumn(ScaledColumn):
+    """One part of the wall-clock time in the timestamp column named source."""
+
+    kind: Literal["time"] = "time"
+    source: str = Field(min_length=1)
+    part: Literal["hour", "weekday"]
+
+
+class CategoricalColumn(Document):
+    """A value from levels. Any other is unseen or, if bucket_count is set, hashed to a bucket."""
+
+    kind: Literal["categorical"] = "categorical"
+    name: str = Field(min_length=1)
+    levels: tuple[str, ...] = ()
+    bucket_count: PositiveInt | None = None
+    hash_seed: Annotated[NonNegativeInt, Field(lt=HASH_SEED_COUNT)] | None = None
+
+    @model_validator(mode="after")
+    def validate_levels(self) -> Self:
+        require_unique(map(normalize_level, self.levels), f'column "{self.name}": level')
+        return self
+
+    @property
+    def source(self) -> str:
+        return self.name
+
+    @property
+    def first_bucket_index(self) -> int:
+        return FIRST_LEVEL_INDEX + len(self.levels)
+
+    @property
+    def index_count(self) -> int:
+        return self.first_bucket_index + (self.bucket_count or 0)
+
+    def encode_values(self, raw_values: Iterable[object]) -> list[float]:
+        """Return the index of each value. A listed level overrides a missing spelling."""
+        indexes = dict.fromkeys(MISSING_SPELLINGS, MISSING_INDEX)
+        levels = dict(zip(map(normalize_level, self.levels), count(FIRST_LEVEL_INDEX)))
+        if levels.keys() <= BOOLEAN_SPELLINGS.keys():
+            truth_indexes = {BOOLEAN_SPELLINGS[level]: index for level, index in levels.items()}
+            for spelling, truth in BOOLEAN_SPELLINGS.items():
+                if truth in truth_indexes:
+                    indexes[spelling] = truth_indexes[truth]
+        indexes.update(levels)
+
+        def find_index(value: object) -> int:
+            key = "" if value is None else normalize_level(value)
+            if key not in indexes and key.endswith("000"):
+                key = normalize_decimal_level(value)
+            return indexes[key] if key in indexes else self._encode_unlisted_key(key)
+
+        return [float(find_index(value)) for value in raw_values]
+
+    def _encode_unlisted_key(self, key: str) -> int:
+        if self.bucket_count is None:
+            return UNSEEN_INDEX
+        digest = hash_level(key).digest(HASH_BYTES, seek=HASH_BYTES * (self.hash_seed or 0))
+        return self.first_bucket_index + int.from_bytes(digest, "little") % self.bucket_count
+
+    def encode_value(self, raw_value: RawValue) -> float:
+        return self.encode_values([raw_value])[0]
+
+    def describe_value(self, encoded_value: float) -> str:
+        index = round(encoded_value)
+        if index == MISSING_INDEX:
+            return f"{self.name} is missing"
+        if index == UNSEEN_INDEX:
+            return f"{self.name} is an unlisted value"
+        if index >= self.first_bucket_index:
+            return f"{self.name} is in hash bucket {index - self.first_bucket_index}"
+        return f"{self.name} = {self.levels[index - FIRST_LEVEL_INDEX]}"
+
+
+Column = Annotated[NumericColumn | CategoricalColumn | TimeColumn, Field(discriminator="kind")]
+
+
+def hash_level(key: str) -> blake3:
+    """Return the hasher of a normalized level. Seed i selects the i-th HASH_BYTES of its output.
+
+    Trailing groups of zeros are dropped, so "5.000" shares a bucket with both 5 and 5000.
+    """
+    return blake3(re.sub(r"^(\d+?)(?:000)+$", r"\1", key).encode())
+
+
+def create_time_columns(source: str) -> tuple[TimeColumn, TimeColumn]:
+    """Return the hour and weekday features of the timestamp column named source."""
+    return (
+        TimeColumn(name=f"{source}.hour", source=source, part="hour", center=12, scale=6),
+        TimeColumn(name=f"{source}.weekday", source=source, part="weekday", center=4, scale=2),
+    )
+
+
+def require_unique(values: Iterable[str], description: str) -> None:
+    for value, total in Counter(values).items():
+        if total > 1:
+            raise ValueError(f'{description} "{value}" is listed {total} times (case is ignored)')

@@ -1,0 +1,104 @@
+"""Fitting the features of each sampled column, given its kind."""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import polars as pl
+
+from ringvet.data.columns import Column, create_time_columns
+from ringvet.data.encoding import encode_column
+from ringvet.data.inference.choices import Kind, Omission
+from ringvet.data.inference.label_copies import LabelCopyDetector
+from ringvet.data.inference.samples import FileSample
+from ringvet.data.inference.scaling import fit_numeric_column
+from ringvet.data.inference.vocabulary import VocabularyLimits, count_levels, fit_categorical_column
+from ringvet.data.names import normalize_name
+from ringvet.data.parsing.numbers import NumberParser
+from ringvet.data.parsing.timestamps import TimestampParser
+
+
+@dataclass(frozen=True)
+class Features:
+    """What one column contributes. level_origin says why its levels may be in the schema."""
+
+    columns: Sequence[Column]
+    warnings: Sequence[str] = ()
+    level_origin: str = ""
+
+
+class FeatureFitter:
+    """required_keys and shared_keys are the normalized names that the user chose or shared."""
+
+    def __init__(
+        self,
+        samples: Sequence[FileSample],
+        label: str,
+        kinds: Mapping[str, Kind],
+        required_keys: Collection[str],
+        shared_keys: Collection[str],
+        limits: VocabularyLimits,
+    ) -> None:
+        self._samples, self._kinds, self._limits = samples, kinds, limits
+        self._required_keys, self._shared_keys = {*required_keys, *shared_keys}, shared_keys
+        self._is_fraud = np.concatenate([sample.is_fraud for sample in samples])
+        self._detector = LabelCopyDetector(label, samples)
+        categorical_count = list(kinds.values()).count(Kind.CATEGORICAL)
+        self._level_limit = limits.get_level_limit(max(1, categorical_count))
+        numeric_names = [name for name, kind in kinds.items() if kind is Kind.NUMERIC]
+        self._numbers = pl.concat(
+            pl.DataFrame(NumberParser(sample.table, numeric_names).parse_columns(sample.batch))
+            for sample in samples
+        )
+
+    def fit_features(self, name: str) -> Features | Omission:
+        """Return the features of column name, or why it has none."""
+        kind, key = self._kinds[name], normalize_name(name)
+        is_required, is_shared = key in self._required_keys, key in self._shared_keys
+        result: Features | Omission
+        if kind is Kind.NUMERIC:
+            values = self._numbers[name].fill_nan(None)
+            fit = fit_numeric_column(values, self._is_fraud, is_required, is_shared)
+            result = fit if isinstance(fit, Omission) else Features([fit[0]], fit[1])
+        elif kind is Kind.CATEGORICAL:
+            values = pl.concat(sample.get_values(name).cast(pl.String) for sample in self._samples)
+            result = self._fit_levels(values, is_required, is_shared)
+        else:
+            timestamps = self._parse_timestamps(name)
+            result = _fit_time_columns(name, timestamps.drop_nulls())
+            values = timestamps.is_null().alias(name)
+        if isinstance(result, Omission) or not (match := self._detector.find_match(values)):
+            return result
+        if match.is_copy and key not in self._required_keys:
+            reason = f"{match.description}, so it is probably not known at scoring time"
+            return Omission(reason, kind.value)
+        warning = f"{match.description}; unless it is known before the label is, use --exclude"
+        return Features(result.columns, [*result.warnings, warning], result.level_origin)
+
+    def _fit_levels(
+        self, values: pl.Series, is_required: bool, is_shared: bool
+    ) -> Features | Omission:
+        counts = count_levels(values)
+        if not is_required and (omission := counts.find_omission()):
+            return omission
+        column, origin = fit_categorical_column(
+            counts, self._level_limit, self._limits.min_level_row_count, is_shared
+        )
+        return Features([column], level_origin=origin)
+
+    def _parse_timestamps(self, name: str) -> pl.Series:
+        return pl.concat(
+            TimestampParser(sample.table, name, parts=())
+            .parse_column(sample.batch)
+            .dt.cast_time_unit("ms")
+            for sample in self._samples
+        )
+
+
+def _fit_time_columns(name: str, timestamps: pl.Series) -> Features | Omission:
+    columns = [
+        column
+        for column in create_time_columns(name)
+        if len(np.unique(encode_column(timestamps, column))) > 1
+    ]
+    return Features(columns) if columns else Omission("its time of day and weekday are constant")
