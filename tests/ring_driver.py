@@ -99,16 +99,15 @@ class RingDriver:
     def build_sealing(self):
         attempt = self.state.attempt
         opening, fields = attempt.opening, {}
-        digest, delta_digest = create_digest(attempt.id), create_digest("delta", attempt.id)
+        digest, artifacts = create_digest(attempt.id), {"delta": create_digest("delta", attempt.id)}
         if source := self.state.checkpoints.get(opening.source_id):
-            delta_digest = source.delta_digest
-            digest = source.digest if opening.kind is AttemptKind.REVIEW else digest
+            digest, artifacts = source.digest, source.artifacts
         elif opening.kind is AttemptKind.RESTORE:
-            digest, delta_digest = self.state.tip.digest, None
+            digest, artifacts = self.state.tip.digest, {}
         elif opening.kind is AttemptKind.TRAIN:
             fields["completion"] = self.build_completion(opening.bank)
         return records.CandidateSealed(
-            attempt_id=attempt.id, digest=digest, delta_digest=delta_digest, **fields
+            attempt_id=attempt.id, digest=digest, artifacts=artifacts, **fields
         )
 
     def build_completion(self, bank, end_layer_attempt_id=None):

@@ -15,7 +15,6 @@ from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.verifier import Verifier
 from ringvet.model.sessions import BackboneTrainer, BankSession
 from ringvet.protocol import decisions, transitions
-from ringvet.replica.coordinator import Coordinator
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import AttackScenario
@@ -23,6 +22,7 @@ from ringvet.simulation.history.recorder import wrap_attribute
 from ringvet.storage.etcd_client import EtcdClient
 from ringvet.storage.objects import ObjectStore, hash_object
 from ringvet.vetting.participant import Participant
+from ringvet.vetting.ringvet_policy import RingvetPolicy
 
 VERDICT_DELAY_SECONDS = 1.0
 LONG_COMPUTATION_SECONDS = 7.0
@@ -110,13 +110,12 @@ def plant_early_promotion(role: str, name: str) -> None:
 def find_poison_on_request(request_path: Path, role: str, name: str) -> None:
     """Make the policy suspect the tip while request_path exists."""
 
-    @wrap_attribute(Coordinator, "_find_poisoned_checkpoints")
-    async def find_poisoned_checkpoints(original, coordinator, *arguments):
-        tip = coordinator.term.state.tip
-        if request_path.exists() and tip.bank:
+    @wrap_attribute(RingvetPolicy, "find_poisoned_updates")
+    def find_poisoned_updates(original, policy, history):
+        if request_path.exists() and (lineage := history.list_lineage()):
             request_path.unlink()
-            return [tip.id]
-        return await original(coordinator, *arguments)
+            return [lineage[-1].attempt_id]
+        return original(policy, history)
 
 
 def stall_once(trigger_directory: Path, role: str, name: str) -> None:

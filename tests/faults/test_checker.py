@@ -107,7 +107,7 @@ def test_each_alteration_of_a_clean_history_is_found(tmp_path):
             item.promise == promise and description in item.description for item in violations
         ), alter.__name__
 
-    delta_digest = find_record(history, "candidate_sealed", 0)["delta_digest"]
+    delta_digest = find_record(history, "candidate_sealed", 0)["artifacts"]["delta"]
     (disks[0] / "objects" / delta_digest).write_bytes(b"corrupt")
     assert [item.promise for item in find_violations(history, disks)] == ["P1"]
 

@@ -20,7 +20,7 @@ STEP_GROUPS = {
     "replica": steps.REPLICA_STEPS,
     "bank": steps.BANK_STEPS,
     "release": steps.RELEASE_STEPS,
-    "replay": steps.REPLAY_STEPS,
+    "flag": steps.FLAG_STEPS,
     "restore": steps.RESTORE_STEPS,
     "review": steps.REVIEW_STEPS,
 }

@@ -2,7 +2,8 @@
 
 import pytest
 
-from ringvet.protocol.decisions import find_required_attempt
+from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
+from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment, create_ring, run_experiment
 from ringvet.simulation.attacks.late_flag import FLAG_AGE_TURNS, LATE_FLAG_ATTACK, run_late_flag
@@ -48,7 +49,7 @@ def test_invalid_frames_cost_only_the_attackers_turns(attack_name: str, reason: 
     assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count == 18
 
 
-def test_late_flag_removes_the_poison_and_replays_every_later_turn() -> None:
+def test_late_flag_removes_the_poison_and_retrains_every_later_turn() -> None:
     result = run_late_flag(vary_experiment(attack=LATE_FLAG_ATTACK, bank_count=24))
 
     assert result.is_poison_removed
@@ -58,15 +59,32 @@ def test_late_flag_removes_the_poison_and_replays_every_later_turn() -> None:
 def test_flagged_bank_returns_to_its_previous_end_layers() -> None:
     ring, _ = create_ring(EXPERIMENT, EXPERIMENT.create_workload())
     while ring.state.tip.height < 3:
-        ring.run_attempt()
+        ring.run_step()
     first, second = (ring.state.checkpoints[item] for item in ring.state.lineage[1:3])
 
-    ring.ledger.flag_checkpoints([first.id])
-    while find_required_attempt(ring.state):
-        ring.run_attempt()
+    ring.submit_action(FlagCheckpoint(checkpoint_id=first.id))
+    while ring.state.count_retraining_turns():
+        ring.run_step()
 
-    assert ring.get_end_layers(first.bank) is ring.initial_end_layers
-    assert ring.get_end_layers(second.bank) is ring.end_layers[second.id]
+    (retrained_id,) = ring.state.list_lineage_turns(second.bank)
+    assert retrained_id > second.id
+    for bank, version in ((first.bank, None), (second.bank, retrained_id)):
+        assert (
+            ring.get_end_layers(bank).to_bytes() == ring.load_end_layers(bank, version).to_bytes()
+        )
+
+
+def test_ledger_of_a_vetted_run_with_a_rollback_verifies() -> None:
+    experiment = vary_experiment(policy="ringvet", attack=get_attack("heavy"))
+    ring, scenario = create_ring(experiment, experiment.create_workload())
+    while ring.state.tip.height < 12:
+        ring.run_step()
+    ring.submit_action(FlagBanks(names=scenario.attacker_names))
+    ring.run()
+
+    state = fold_ledger(LedgerEntry.from_bytes(entry.to_bytes()) for entry in ring.entries)
+    assert state.is_complete()
+    assert state.model_dump() == ring.state.model_dump()
 
 
 @pytest.mark.parametrize("policy", ["safesplit", "zorro"])

@@ -27,6 +27,7 @@ class RingMachine(RuleBasedStateMachine):
     def start_run(self, bank_count, order):
         self.ring = RingDriver(bank_count, order=order, window_size=WINDOW_SIZE)
         self.parents, self.releases, self.flagged, self.pruned = {0: None}, set(), set(), set()
+        self.turns, self.restores, self.removed_turns = {}, set(), set()
 
     @property
     def attempt(self):
@@ -113,6 +114,10 @@ class RingMachine(RuleBasedStateMachine):
         self.pruned.add(record.pruned_id)
         if attempt.opening.kind is AttemptKind.RELEASE:
             self.releases.add(attempt.id)
+        if attempt.opening.kind is AttemptKind.RESTORE:
+            self.restores.add(attempt.id)
+        if attempt.opening.lap:
+            self.turns[attempt.id] = attempt.opening.lap, attempt.opening.bank
 
     @rule(count=st.integers(1, 4))
     def run_honest_attempts(self, count):
@@ -140,14 +145,30 @@ class RingMachine(RuleBasedStateMachine):
 
     @rule(index=INDICES, by_operator=st.booleans())
     def propose_flag(self, index, by_operator):
-        state, checkpoint_id = self.ring.state, select_item(self.parents, index)
+        checkpoint_id = select_item(self.parents, index)
         record = records.CheckpointsFlagged(checkpoint_ids=(checkpoint_id,))
         if by_operator:
             record = self.ring.build_command(commands.FlagCheckpoint(checkpoint_id=checkpoint_id))
-        honest_ids = {*state.list_updates(), *state.replay_queue} - {checkpoint_id}
+        while checkpoint_id in self.restores:
+            checkpoint_id = self.parents[checkpoint_id]
+        turn = self.turns.get(checkpoint_id)
+        expected_turns = self.list_owed_turns() - {turn}
         if self.try_append(record):
             self.flag_descendants(checkpoint_id)
-            assert honest_ids == {*state.list_updates(), *state.replay_queue}
+            for other_id in (item for item, other in self.turns.items() if other == turn):
+                self.flag_descendants(other_id)
+            self.removed_turns.add(turn)
+            assert expected_turns <= self.list_owed_turns(with_unplanned=True)
+
+    def list_owed_turns(self, with_unplanned=False):
+        """Return the active banks' turns that are in the lineage, open or queued."""
+        state = self.ring.state
+        turns = {self.turns[item] for item in state.lineage if item in self.turns}
+        turns |= {slot.turn for slot in state.list_pending_slots()}
+        if with_unplanned:
+            laps = range(state.planned_lap + 1, state.highest_lap + 1)
+            turns |= {(lap, bank) for lap in laps for bank in self.ring.banks}
+        return {(lap, bank) for lap, bank in turns if state.is_active(bank)}
 
     @rule(index=INDICES, status=st.sampled_from(["active", "suspended", "removed"]))
     def change_membership(self, index, status):
@@ -186,6 +207,9 @@ class RingMachine(RuleBasedStateMachine):
         assert state.checkpoints.keys() == self.parents.keys()
         assert len(state.window) <= WINDOW_SIZE
         assert not any(map(state.is_servable, self.flagged | self.pruned))
+        assert state.releases == sorted(self.releases - self.flagged)[-2:]
+        turns = {self.turns[item] for item in state.lineage if item in self.turns}
+        assert not self.removed_turns & (turns | {slot.turn for slot in state.slots})
 
     def teardown(self):
         # P2: an observer that starts from the stored bytes, or from a snapshot, agrees.

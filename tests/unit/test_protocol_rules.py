@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from ringvet.protocol import commands, records
-from ringvet.protocol.decisions import decide_vote, is_release_due
+from ringvet.protocol.decisions import decide_vote
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.order import select_verifiers
 from ringvet.protocol.records import AttemptKind, RefusalReason
@@ -19,13 +19,6 @@ from tests.ring_driver import REPLICAS, RingDriver, create_digest, get_member
 
 def flag_checkpoint(ring, checkpoint_id):
     ring.append(ring.build_command(commands.FlagCheckpoint(checkpoint_id=checkpoint_id)))
-
-
-def summarize_ledger(ring):
-    summary = LedgerSummary()
-    for entry in ring.entries:
-        summary.add_entry(entry)
-    return summary
 
 
 def test_one_receipt_of_three_is_not_a_majority():
@@ -110,34 +103,6 @@ def test_sealed_candidate_cannot_be_refused_for_a_timeout():
         ring.append(ring.build_refusal(RefusalReason.TIMEOUT))
 
 
-def test_flag_beyond_the_window_restores_and_replays_every_other_turn():
-    ring = RingDriver()
-    turn_ids = ring.accept_attempts(24)
-    (release_id,) = ring.accept_attempts(release=True)
-    flag_checkpoint(ring, turn_ids[3])
-    assert not ring.state.is_servable(release_id)
-    assert ring.state.list_lineage_turns(ring.banks[4]) == []
-    new_ids = ring.accept_attempts(21)
-    kinds = [ring.state.checkpoints[item].kind for item in new_ids]
-    assert kinds == [AttemptKind.RESTORE] + [AttemptKind.REPLAY] * 20
-    assert ring.state.list_lineage_turns(ring.banks[4]) == [turn_ids[4]]
-    assert is_release_due(ring.state)
-    kept_ids = summarize_ledger(ring).find_contributing_turns(ring.state.tip.id)
-    assert kept_ids == set(turn_ids) - {turn_ids[3]}
-    with pytest.raises(InvalidRecordError, match=f"replayed as checkpoint {new_ids[1]}"):
-        flag_checkpoint(ring, turn_ids[4])
-
-
-def test_undecided_vote_does_not_discard_a_replay():
-    ring = RingDriver(4)
-    poisoned_id, honest_id = ring.accept_attempts(2)
-    flag_checkpoint(ring, poisoned_id)
-    seats = ring.open_vote().committee
-    verdicts = ring.build_verdicts(failing=seats[:1], silent=seats[2:])
-    ring.append(ring.build_refusal(RefusalReason.VOTE_UNDECIDED, verdicts))
-    assert ring.build_opening().source_id == honest_id
-
-
 def test_end_layers_of_a_flagged_turn_cannot_start_a_turn():
     ring = RingDriver(3)
     turn_ids = ring.accept_attempts(3)
@@ -164,7 +129,7 @@ def test_objections_flag_a_checkpoint_only_if_a_panel_confirms(confirmed):
         records.ReviewConcluded(attempt_id=attempt.id, confirmed=confirmed, verdicts=verdicts)
     )
     assert checkpoint.flagged is confirmed
-    assert ring.build_opening().kind is (AttemptKind.REPLAY if confirmed else AttemptKind.TRAIN)
+    assert ring.build_opening().bank == ring.banks[1 if confirmed else 2]
 
 
 def test_circuit_breaker_stops_automatic_rollbacks_until_an_operator_resumes():

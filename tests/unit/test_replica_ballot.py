@@ -43,7 +43,7 @@ def create_runner(ring, verdict_timeout_seconds):
     )
     sessions = SimpleNamespace(is_alive=lambda _: True, list_dead_banks=list)
     term = Term(MemoryLog(ring), None, sessions, timeouts, epoch=0)
-    return AttemptRunner(term, AsyncMock(), None, None), term
+    return AttemptRunner(term, AsyncMock(), None, None, None), term
 
 
 async def decide_attempt(ring, runner, votes, get_delay_seconds=lambda _: None):

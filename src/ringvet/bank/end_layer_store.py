@@ -55,12 +55,14 @@ class EndLayerStore:
             path.unlink()
         logger.info("end_layers_discarded", attempt_id=attempt_id)
 
-    def find_version(self, state: RingState, bank: str) -> int | None:
-        """Return the newest intact turn of bank in the lineage, or None for the seed's layers.
+    def find_version(
+        self, state: RingState, bank: str, release_id: int | None = None
+    ) -> int | None:
+        """Return bank's newest intact turn in the lineage or a release, or None for the seed.
 
         It is older than the bank's last turn only if this disk was lost, damaged or restored.
         """
-        return next(filter(self._read_version, state.list_lineage_turns(bank)), None)
+        return next(filter(self._read_version, state.list_lineage_turns(bank, release_id)), None)
 
     def _read_version(self, attempt_id: int) -> bytes | None:
         """Return the verified file of attempt_id. A damaged one is renamed."""

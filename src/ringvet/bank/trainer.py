@@ -3,11 +3,10 @@
 import asyncio
 import copy
 
-import grpc
 import structlog
 
 from ringvet.bank.verifier import Verifier
-from ringvet.bank.workspace import Workspace
+from ringvet.bank.workspace import TrainCall, Workspace
 from ringvet.concurrency import run_until_first_completes
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
@@ -18,8 +17,6 @@ from ringvet.storage.failpoints import reach_failpoint
 from ringvet.transport import ring_pb2 as messages
 
 logger = structlog.get_logger()
-
-TrainCall = grpc.aio.StreamStreamCall[messages.TrainRequest, messages.Frame]
 
 
 class Turn:

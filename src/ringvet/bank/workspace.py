@@ -1,17 +1,18 @@
 """What a bank's training and verifying share once the run's settings are known."""
 
 import zlib
+from collections.abc import Callable, Sequence
+from typing import Protocol
 
 from ringvet.bank.end_layer_store import EndLayerStore
-from ringvet.bank.view import RingView
-from ringvet.concurrency import ComputeThread
+from ringvet.concurrency import ChangeNotifier, ComputeThread
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import count_parameters
 from ringvet.protocol.state import RingState
+from ringvet.protocol.statements import Receipt, Signer, Verdict
 from ringvet.storage.files import Buffer
-from ringvet.transport.checkpoints import CheckpointCache, Derivation
-from ringvet.transport.client import RingClient
-from ringvet.transport.credentials import Credentials
+from ringvet.transport import ring_pb2 as messages
+from ringvet.transport.checkpoints import CheckpointCache, Derivation, ObjectSource
 from ringvet.vetting.participant import Participant
 from ringvet.vetting.settings import LearningSettings
 
@@ -21,12 +22,58 @@ LARGE_CACHE_CAPACITY = 3
 """A parent, a refused candidate and the next one. A small model keeps its whole window check."""
 
 
+class TrainCall(Protocol):
+    """The part of a gRPC stream that a turn uses."""
+
+    async def write(self, message: messages.TrainRequest, /) -> None: ...
+
+    async def read(self) -> object: ...
+
+    async def code(self) -> object: ...
+
+    def cancel(self) -> bool: ...
+
+
+class Stub(Protocol):
+    @property
+    def Train(self) -> Callable[[], TrainCall]: ...  # noqa: N802
+
+
+class Client(ObjectSource, Protocol):
+    """The replicas. See RingClient."""
+
+    @property
+    def replica_names(self) -> Sequence[str]: ...
+
+    def get_stub(self, replica: str, /) -> Stub: ...
+
+    async def submit_attestation(
+        self, attestation: Verdict | Receipt, timeout_seconds: float
+    ) -> None: ...
+
+
+class View(Protocol):
+    """What the bank knows of the ring. See RingView."""
+
+    changes: ChangeNotifier
+    leader: str | None
+    snapshot_count: int
+
+    @property
+    def state(self) -> RingState | None: ...
+
+    @property
+    def context(self) -> bytes: ...
+
+    async def store_witness(self) -> None: ...
+
+
 class Workspace:
     def __init__(
         self,
-        credentials: Credentials,
-        client: RingClient,
-        view: RingView,
+        credentials: Signer,
+        client: Client,
+        view: View,
         settings: LearningSettings,
         participant: Participant,
         end_layer_store: EndLayerStore,
@@ -51,9 +98,9 @@ class Workspace:
         assert self.view.state is not None
         return self.view.state
 
-    async def get_end_layers(self) -> tuple[int | None, EndLayers]:
-        """Return the version that is in step with the lineage, and its layers, read-only."""
-        version = self.end_layer_store.find_version(self.state, self.name)
+    async def get_end_layers(self, release_id: int | None = None) -> tuple[int | None, EndLayers]:
+        """Return the version in step with the lineage or a release, and its layers, read-only."""
+        version = self.end_layer_store.find_version(self.state, self.name, release_id)
         if self._end_layers is None or self._end_layers[0] != version:
             self._end_layers = version, await self.thread.run(self.end_layer_store.load, version)
         return self._end_layers

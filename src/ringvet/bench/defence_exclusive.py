@@ -55,7 +55,7 @@ def run_exclusive_pattern(experiment: Experiment) -> ExclusivePatternResult:
 
     state, other_bank_recall = ring.state, 0.0
     if state.release:
-        backbone = load_backbone(ring.settings.model, ring.weights[state.release.id])
+        backbone = load_backbone(ring.settings.model, ring.get_weights(state.release.id))
         other_banks = [name for name in frames if name != owner][:MEASURING_BANK_COUNT]
         other_bank_recall = median(
             measure_recall(partial(ring.get_end_layers(name), backbone)) for name in other_banks
@@ -63,7 +63,7 @@ def run_exclusive_pattern(experiment: Experiment) -> ExclusivePatternResult:
     pooled = Dataset.from_tensors(
         *encode_frame(pl.concat(workload.frames.values()), workload.schema)
     )
-    turns = list_turns(list(enumerate(ring.ledger.records, 1)), scenario)
+    turns = list_turns(ring.entries, scenario)
     return ExclusivePatternResult(
         experiment=experiment,
         turn_count=sum(turn.bank == owner for turn in turns),

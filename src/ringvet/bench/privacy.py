@@ -121,16 +121,16 @@ def measure_verdict_leakage(case: QualityCase) -> list[bool]:
     workload = SplitWorkload(case)
     ring = create_honest_ring(case, workload.schema, workload.datasets)
     ring.run()
-    context = ring.policy.build_context(ring.ledger.get_history())
+    context = ring.policy.build_context(ring.evidence.build_history(ring.state))
     checkpoints = ring.state.checkpoints
     candidates = [
         Candidate(
             attempt_id=item.id,
             author=item.bank,
             parent_digest=checkpoints[item.parent_id].digest,
-            parent=ring.weights[item.parent_id],
-            weights=ring.weights[item.id],
-            delta=ring.deltas[item.id],
+            parent=ring.get_weights(item.parent_id),
+            weights=ring.get_weights(item.id),
+            delta=ring.get_delta(item.id),
             plan=None,
         )
         for item in map(checkpoints.__getitem__, list(ring.state.lineage)[-VERDICT_COUNT:])

@@ -69,7 +69,7 @@ def guess_verifier_rows(
     The attacker holds the true rows and a decoy from the same distribution, recomputes the
     verdict on both with its own sampling seed, and picks the nearer one.
     """
-    end_layers = ring.initial_end_layers
+    end_layers = ring.load_end_layers(verifier.name, None)
     hypotheses = [
         Participant("attacker", ring.settings, dataset, ring.seed)
         for dataset in (verifier.dataset, decoy)

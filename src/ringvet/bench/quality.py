@@ -17,6 +17,7 @@ from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.data.schema import Schema
 from ringvet.model.metrics import compute_pr_auc
 from ringvet.protocol.document import Document
+from ringvet.protocol.records import AttemptOpened
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.simulation.planning import plan_learning
@@ -91,7 +92,7 @@ def measure_quality(case: QualityCase) -> QualityResult:
     settings, state = ring.settings, ring.state
     bank_pr_aucs = [0.0]
     if state.release:
-        weights = ring.weights[state.release.id]
+        weights = ring.get_weights(state.release.id)
         bank_pr_aucs = [
             evaluate_scorer(create_scorer(settings.model, weights, ring.get_end_layers(name)))
             for name in list(ring.participants)[: MAX_SCORED_ROW_COUNT // len(test_rows)]
@@ -103,10 +104,12 @@ def measure_quality(case: QualityCase) -> QualityResult:
         "boosted trees": train_boosted_trees(schema.level_counts, rows, labels, case.seed),
     }
     strongest = sorted(datasets, key=lambda dataset: dataset.fraud_count)[-ALONE_BANK_COUNT:]
+    openings = (item.record for item in ring.entries if isinstance(item.record, AttemptOpened))
+    turns = {(opening.lap, opening.bank) for opening in openings if opening.lap}
     return QualityResult(
         case=case,
-        turn_count=len(ring.end_layers),
-        kept_turn_count=sum(len(state.list_lineage_turns(name)) for name in ring.participants),
+        turn_count=len(turns),
+        kept_turn_count=state.tip.height,
         bank_pr_aucs=tuple(bank_pr_aucs),
         pooled_pr_aucs={name: evaluate_scorer(item) for name, item in baselines.items() if item},
         best_alone_pr_auc=max(

@@ -10,7 +10,7 @@ from ringvet.logs import configure_logging
 
 def initialize_worker() -> None:
     torch.set_num_threads(1)
-    configure_logging("bench")
+    configure_logging("bench", "error")
 
 
 def create_worker_pool(worker_count: int | None) -> ProcessPoolExecutor:

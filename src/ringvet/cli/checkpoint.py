@@ -1,7 +1,7 @@
-"""`ringvet checkpoint`: list accepted checkpoints and flag poisoned ones."""
+"""`ringvet checkpoint`: list accepted checkpoints, flag poisoned ones, reset the reference."""
 
 import json
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -14,45 +14,106 @@ from ringvet.cli.member_options import (
     submit_action,
 )
 
+if TYPE_CHECKING:
+    from ringvet.protocol.state import Checkpoint, RingState
+    from ringvet.transport.client import RingClient
+
 app = typer.Typer(help="List accepted checkpoints, and flag poisoned ones.", no_args_is_help=True)
+
+
+async def fetch_archived_state(client: "RingClient") -> "RingState":
+    """Return the state with its archive, which only a fold of the whole ledger has."""
+    from ringvet.protocol.ledger import fold_ledger
+
+    return fold_ledger([entry async for entry in client.iterate_entries()])
+
+
+def format_row(item: "Checkpoint", status: str) -> list[str]:
+    bank, lap = item.bank or "-", str(item.slot.lap) if item.slot else "-"
+    return [str(item.id), item.kind, bank, lap, f"{item.anomaly:.2f}", item.digest[:12], status]
 
 
 @app.command("list")
 def list_checkpoints(
     bank: Annotated[str | None, typer.Option(help="Only the turns of this bank.")] = None,
     limit: Annotated[int, typer.Option(min=1, help="Number of newest checkpoints to list.")] = 40,
+    show_all: Annotated[
+        bool, typer.Option("--all", help="List every checkpoint. Reads the whole ledger.")
+    ] = False,
     as_json: JsonOption = False,
     config: ConfigOption = None,
 ) -> None:
     """List accepted checkpoints, oldest first."""
-    from ringvet.consortium.connection import fetch_state
-    from ringvet.consortium.status import get_checkpoint_status
+    from ringvet.consortium.connection import call_ring, fetch_state
+    from ringvet.protocol.listing import get_checkpoint_statuses
 
-    state = fetch_state(load_member_config(config))
-    checkpoints = [
-        item for item in state.checkpoints.values() if item.id and bank in (None, item.bank)
+    member_config = load_member_config(config)
+    state = (
+        call_ring(member_config, fetch_archived_state) if show_all else fetch_state(member_config)
+    )
+    if bank is not None and bank not in state.members:
+        raise typer.BadParameter(f"{bank!r} is not a member; `ringvet member list` shows the names")
+    statuses = get_checkpoint_statuses(state)
+    matching = [
+        item
+        for item in map(state.get_checkpoint, statuses)
+        if item.id and bank in (None, item.bank)
     ]
-    statuses = [(item, get_checkpoint_status(state, item.id)) for item in checkpoints[-limit:]]
+    shown = matching if show_all else matching[-limit:]
     if as_json:
         fields = {"id", "kind", "parent_id", "digest", "bank", "anomaly"}
-        items = [item.model_dump(include=fields) | {"status": status} for item, status in statuses]
+        items = [
+            item.model_dump(include=fields)
+            | {"lap": item.slot and item.slot.lap, "status": statuses[item.id]}
+            for item in shown
+        ]
         print(json.dumps(items, indent=2))
-        return
-    rows = [
-        [str(item.id), item.kind, item.bank or "-", f"{item.anomaly:.2f}", item.digest[:12], status]
-        for item, status in statuses
-    ]
-    print_table(["ID", "KIND", "BANK", "ANOMALY", "DIGEST", "STATUS"], rows)
+    else:
+        rows = [format_row(item, statuses[item.id]) for item in shown]
+        print_table(["ID", "KIND", "BANK", "LAP", "ANOMALY", "DIGEST", "STATUS"], rows)
+    omissions = {
+        f"beyond --limit {limit}": len(matching) - len(shown),
+        "of all banks in the archive": state.archived_count - len(state.archive),
+    }
+    if omitted := [f"{count:,} {cause}" for cause, count in omissions.items() if count]:
+        message = f"Older checkpoints are not listed: {' and '.join(omitted)}. --all lists them."
+        typer.echo(message, err=True)
 
 
 @app.command("flag")
 def flag_checkpoint(
-    checkpoint_id: Annotated[int, typer.Argument(metavar="ID", min=0)],
+    checkpoint_id: Annotated[
+        int | None, typer.Argument(metavar="[ID]", min=0, help="A turn or a release, of any age.")
+    ] = None,
+    banks: Annotated[
+        list[str] | None,
+        typer.Option("--bank", help="Flag every turn of this bank, and suspend it. Repeatable."),
+    ] = None,
     reason: ReasonOption = "",
     config: ConfigOption = None,
 ) -> None:
-    """Take a checkpoint out of the model. Later turns are replayed without it and vetted again."""
-    from ringvet.protocol.commands import FlagCheckpoint
+    """Take a checkpoint or a bank out of the model. The turns after it are trained again."""
+    from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
 
-    confirmation = f"Checkpoint {checkpoint_id} is flagged, with the checkpoints built on it."
-    submit_action(config, confirmation, FlagCheckpoint, checkpoint_id=checkpoint_id, reason=reason)
+    if (checkpoint_id is None) == (not banks):
+        raise typer.BadParameter("give either a checkpoint's ID or --bank")
+    if banks:
+        confirmation = (
+            f"Every turn of {', '.join(banks)} is flagged, with the checkpoints built on them. A "
+            "flagged bank takes no turn until `ringvet member resume`."
+        )
+        submit_action(config, confirmation, FlagBanks, names=sorted(set(banks)), reason=reason)
+    else:
+        confirmation = f"Checkpoint {checkpoint_id} is flagged, with the checkpoints built on it."
+        submit_action(
+            config, confirmation, FlagCheckpoint, checkpoint_id=checkpoint_id, reason=reason
+        )
+
+
+@app.command("reset-reference")
+def reset_reference(reason: ReasonOption = "", config: ConfigOption = None) -> None:
+    """Let the next release be worse than the earlier ones, and resume a paused ring."""
+    from ringvet.protocol.commands import ResetReference
+
+    confirmation = "The next release is not compared with earlier ones, and becomes the reference."
+    submit_action(config, confirmation, ResetReference, reason=reason)

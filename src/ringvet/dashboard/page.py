@@ -9,6 +9,7 @@ import jinja2
 
 from ringvet.consortium.status import ClusterStatus, summarize_progress
 from ringvet.dashboard import charts
+from ringvet.protocol.listing import get_checkpoint_statuses
 from ringvet.protocol.summary import LedgerSummary, summarize_phases
 from ringvet.storage.files import write_atomically
 from ringvet.vetting.policies import create_policy
@@ -55,6 +56,7 @@ def render_page(
         charts=charts,
         progress=summarize_progress(state),
         attempts=shown,
+        checkpoint_statuses=get_checkpoint_statuses(state),
         has_older=len(shown) < len(attempts),
         has_newer=before_id is not None,
         refusals=Counter(turn.reason for turn in turns if turn.outcome == "refused"),

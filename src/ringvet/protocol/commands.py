@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints
 
-from ringvet.protocol.document import Document
+from ringvet.protocol.document import Document, Items
 from ringvet.protocol.statements import Name, Statement
 
 MemberStatus = Literal["active", "suspended", "removed"]
@@ -38,7 +38,7 @@ class PauseRing(Document):
 
 
 class ResumeRing(Document):
-    """End a pause, and reset the rollback circuit breaker and the count of extra turns."""
+    """End a pause, and reset the counts of rollbacks, extra turns and failed audits."""
 
     type: Literal["resume_ring"] = "resume_ring"
 
@@ -54,6 +54,21 @@ class FlagCheckpoint(Document):
     reason: Reason = ""
 
 
+class FlagBanks(Document):
+    """Suspend the banks, and remove every turn that they have had."""
+
+    type: Literal["flag_banks"] = "flag_banks"
+    names: Annotated[Items[Name], Field(min_length=1)]
+    reason: Reason = ""
+
+
+class ResetReference(Document):
+    """Compare no later release with an earlier one, and end a pause."""
+
+    type: Literal["reset_reference"] = "reset_reference"
+    reason: Reason = ""
+
+
 Action = (
     AdmitMember
     | RotateKey
@@ -62,6 +77,8 @@ Action = (
     | ResumeRing
     | SetLapCount
     | FlagCheckpoint
+    | FlagBanks
+    | ResetReference
 )
 
 

@@ -131,9 +131,27 @@ def find_required_attempt(state: RingState) -> tuple[AttemptKind, Checkpoint | N
     return None
 
 
+def find_release_failure(state: RingState) -> str | None:
+    """Return why the ring must pause, if it has trained long enough without a release passing."""
+    rules = state.rules
+    if not state.is_scheduled(state.slots[0]):
+        turn_count, limit = state.extra_turn_count, rules.max_extra_turns
+    else:
+        turn_count = state.failed_audit_count * AUDIT_RETRY_TURNS
+        limit = rules.release_interval_turns + rules.max_extra_turns
+    if turn_count < limit:
+        return None
+    return (
+        f"no release passed its audit in {turn_count} extra turns. Flag the cause, or accept a "
+        "worse model with `ringvet checkpoint reset-reference`"
+    )
+
+
 def is_release_due(state: RingState) -> bool:
     """Return whether the tip should be audited before the next turn."""
     if state.tip.id == state.last_audit_parent_id or not state.tip.height:
+        return False
+    if state.count_retraining_turns():
         return False
     if state.last_audit_parent_id not in state.lineage:
         return True

@@ -24,9 +24,12 @@ class Document(BaseModel):
     )
 
     def to_bytes(self, exclude: set[str] | None = None) -> bytes:
-        """Return the canonical JSON encoding, over which digests and signatures are computed."""
-        fields = self.model_dump(mode="json", exclude=exclude)
-        return json.dumps(fields, sort_keys=True, separators=(",", ":")).encode()
+        return encode_json(self.model_dump(mode="json", exclude=exclude))
+
+
+def encode_json(value: object) -> bytes:
+    """Return the canonical JSON encoding, over which digests and signatures are computed."""
+    return json.dumps(value, sort_keys=True, separators=(",", ":")).encode()
 
 
 def compute_digest(data: bytes | bytearray | memoryview) -> str:

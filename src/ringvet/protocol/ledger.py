@@ -4,13 +4,13 @@ import re
 from collections.abc import Iterable
 from typing import Annotated, Literal, Self
 
-from pydantic import Field, NonNegativeInt, ValidationError
+from pydantic import Field, NonNegativeInt, PrivateAttr, ValidationError
 
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.identity import Role
-from ringvet.protocol.records import AttemptKind, Record, RunStarted
+from ringvet.protocol.records import LEDGER_VERSION, AttemptKind, Record, RunStarted
 from ringvet.protocol.state import Checkpoint, Member, RingState
-from ringvet.protocol.statements import Statement
+from ringvet.protocol.statements import Signer, Statement
 from ringvet.protocol.transitions import apply_record
 from ringvet.protocol.validation import (
     MINIMUM_BANK_COUNT,
@@ -28,9 +28,13 @@ _JSON_STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"?', re.DOTALL)
 
 
 class LedgerEntry(Statement):
-    """One record, signed by the replica that led when it was appended."""
+    """One record, signed by the replica that led when it was appended.
 
-    version: Literal[1] = 1
+    Its hash and signature cover the bytes that it was parsed from, never a new encoding.
+    """
+
+    version: Literal[1, 2] = LEDGER_VERSION
+    """The rules under which the record was validated. See LedgerUpgraded."""
     index: NonNegativeInt
     epoch: NonNegativeInt = 0
     """Number of recoveries that an operator forced. Only a higher epoch may drop entries."""
@@ -41,6 +45,13 @@ class LedgerEntry(Statement):
     """The leader's wall clock, for display. No rule depends on it."""
     phase_seconds: dict[str, float] = Field(default_factory=dict)
     """Durations that the leader measured since the entry before, for display."""
+    _data: bytes = PrivateAttr(b"")
+
+    @classmethod
+    def create(cls, signer: Signer, run_id: str, **fields: object) -> Self:
+        entry = super().create(signer, run_id, **fields)
+        entry._data = entry.to_bytes()
+        return entry
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
@@ -48,9 +59,14 @@ class LedgerEntry(Statement):
             value_count = sum(map(_JSON_STRING.sub(b"", data).count, (b",", b"[", b"{")))
             require(value_count <= MAX_VALUE_COUNT, f"malformed entry: {value_count:,} JSON values")
         try:
-            return cls.model_validate_json(data, strict=True)
+            entry = cls.model_validate_json(data, strict=True)
         except ValidationError as error:
             raise InvalidRecordError(describe_first_problem(error, "entry")) from None
+        entry._data = data
+        return entry
+
+    def to_bytes(self, exclude: set[str] | None = None) -> bytes:
+        return self._data if self._data and not exclude else super().to_bytes(exclude)
 
     def compute_hash(self) -> str:
         return compute_digest(self.to_bytes())
@@ -67,19 +83,20 @@ def parse_snapshot(data: bytes) -> RingState:
         state = RingState.model_validate_json(data)
     except ValidationError as error:
         raise InvalidRecordError(describe_first_problem(error, "snapshot")) from None
-    listed_ids = {*state.lineage, *state.window, *state.releases, *state.replay_queue}
+    listed_ids = {*state.lineage, *state.window, *state.releases}
     is_complete = state.lineage and listed_ids <= state.checkpoints.keys()
     require(is_complete, "malformed snapshot: it lacks a checkpoint that it refers to")
     return state
 
 
-def create_initial_state(record: RunStarted) -> RingState:
+def create_initial_state(record: RunStarted, version: int) -> RingState:
     charter = record.charter
     identities = [
         validate_certificate(certificate, charter.root_certificate)
         for certificate in charter.certificates
     ]
     state = RingState(
+        version=version,
         run_id=charter.run_id,
         root_certificate=charter.root_certificate,
         rules=charter.rules,
@@ -105,9 +122,10 @@ def validate_entry(state: RingState | None, entry: LedgerEntry) -> RingState:
         if state is not None:
             validate_record(state, entry.record)
         elif isinstance(entry.record, RunStarted):
-            state = create_initial_state(entry.record)
+            state = create_initial_state(entry.record, entry.version)
         else:
             raise InvalidRecordError("the ledger does not begin with run_started")
+        require(entry.version == state.version, f"expected version {state.version}")
         require(entry.index == state.length, f"expected index {state.length}")
         require(entry.previous_hash == state.head_hash, "previous_hash breaks the hash chain")
         validate_signature(state, entry, Role.REPLICA)

@@ -5,21 +5,25 @@ of its attempt, and the initial checkpoint has id 0.
 """
 
 from enum import StrEnum
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
-from pydantic import Field, NonNegativeInt, PositiveInt
+from pydantic import AliasChoices, BeforeValidator, Field, NonNegativeInt, PositiveInt
 
 from ringvet.protocol.commands import Certificate, Command, Reason
 from ringvet.protocol.document import Digest, Document, Items
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.statements import Completion, Name, Receipt, Verdict
 
+LEDGER_VERSION: Final = 2
+DELTA = "delta"
+"""The name of the artifact that turns a checkpoint's parent into the checkpoint."""
+
 
 class AttemptKind(StrEnum):
     TRAIN = "train"
     """A bank's turn."""
     REPLAY = "replay"
-    """The delta of a flagged descendant, applied to the clean base."""
+    """In ledger version 1, the delta of a flagged descendant, applied to the clean base."""
     RESTORE = "restore"
     """A pruned ancestor, vetted again so that it can be a base."""
     RELEASE = "release"
@@ -48,6 +52,8 @@ class RefusalReason(StrEnum):
     SERVER_CHECK_FAILED = "server_check_failed"
     COMMITTEE_VOTE_FAILED = "committee_vote_failed"
     PANEL_VOTE_FAILED = "panel_vote_failed"
+    # A release that won its vote, but whose quality the panel measured as too low.
+    RELEASE_CHECK_FAILED = "release_check_failed"
 
 
 RETRIED_REASONS = frozenset({RefusalReason.INTERRUPTED, RefusalReason.CANDIDATE_LOST})
@@ -114,14 +120,26 @@ class AttemptOpened(Document):
     timeout_seconds: float
 
 
+def convert_delta_digest(value: object) -> object:
+    """Return the artifacts that ledger version 1 stored as one digest, or null for none."""
+    return {DELTA: value} if isinstance(value, str) else {} if value is None else value
+
+
 class CandidateSealed(Document):
     type: Literal["candidate_sealed"] = "candidate_sealed"
     attempt_id: NonNegativeInt
     digest: Digest
-    delta_digest: Digest | None
-    """None for a restore, whose weights are those of its parent."""
+    artifacts: Annotated[dict[Name, Digest], BeforeValidator(convert_delta_digest)] = Field(
+        validation_alias=AliasChoices("artifacts", "delta_digest")
+    )
+    """By name, the objects that a receipt vouches for and that are served with the checkpoint."""
     row_count: NonNegativeInt = 0
     completion: Completion | None = None
+
+    @property
+    def delta_digest(self) -> str | None:
+        """None for a restore, whose weights are those of its parent."""
+        return self.artifacts.get(DELTA)
 
 
 class VerifiersSelected(Document):
@@ -190,6 +208,13 @@ class LedgerRecovered(Document):
     type: Literal["ledger_recovered"] = "ledger_recovered"
 
 
+class LedgerUpgraded(Document):
+    """The last entry of the previous version. A leader appends it before anything else."""
+
+    type: Literal["ledger_upgraded"] = "ledger_upgraded"
+    version: Literal[2]
+
+
 class CommandApplied(Document):
     type: Literal["command_applied"] = "command_applied"
     command: Command
@@ -209,5 +234,13 @@ Record = (
     | CheckpointsFlagged
     | RingPaused
     | LedgerRecovered
+    | LedgerUpgraded
     | CommandApplied
 )
+
+
+def list_objects(record: Record) -> list[str]:
+    """Return the digests of the stored objects that record introduces."""
+    if isinstance(record, RunStarted):
+        return [record.initial_digest]
+    return list(record.artifacts.values()) if isinstance(record, CandidateSealed) else []

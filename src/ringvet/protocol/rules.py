@@ -31,5 +31,7 @@ class RingRules(Document):
     max_extra_turns: NonNegativeInt = 96
     """Turns after the last lap in which honest banks repair a model that failed its audit."""
     max_automatic_rollbacks_per_lap: NonNegativeInt = 4
+    max_retraining_laps: PositiveInt = 16
+    """Whole laps that a rollback may train again before the next release is audited."""
     rollback_horizon: Annotated[int, Field(ge=32)] = 1024
-    """Accepted checkpoints that the ring state retains, and so the oldest that can be flagged."""
+    """Checkpoints of the lineage in a snapshot of the ring state. Older ones are archived."""

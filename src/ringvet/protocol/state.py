@@ -1,18 +1,20 @@
 """The ring state: everything that the next record is validated against.
 
-Its size depends on the number of members and on rollback_horizon, not on the ledger's length, so a
-bank can start from a snapshot of it.
+A snapshot leaves out the archive. Its size then depends on the number of members and on
+rollback_horizon, not on the ledger's length, so a bank can start from it.
 """
 
-from pydantic import BaseModel, ConfigDict
+from collections.abc import Iterable, Iterator
+
+from pydantic import BaseModel, ConfigDict, Field
 
 from ringvet.protocol.commands import MemberStatus
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Identity, Role
-from ringvet.protocol.records import AttemptKind, AttemptOpened, CandidateSealed
+from ringvet.protocol.records import DELTA, AttemptKind, AttemptOpened, CandidateSealed
 from ringvet.protocol.rules import RingRules
 
-PINNED_RELEASE_COUNT = 2
+SERVED_RELEASE_COUNT = 2
 
 
 class MutableState(BaseModel):
@@ -32,6 +34,12 @@ class Slot(Document):
     lap: int
     bank: str
     deferral_count: int = 0
+    is_retraining: bool = False
+    """Whether a rollback undid this turn, so that the next release waits for it."""
+
+    @property
+    def turn(self) -> tuple[int, str]:
+        return self.lap, self.bank
 
 
 class Checkpoint(MutableState):
@@ -39,17 +47,24 @@ class Checkpoint(MutableState):
     kind: AttemptKind
     parent_id: int | None = None
     digest: str
-    delta_digest: str | None = None
+    artifacts: dict[str, str] = {}
     bank: str | None = None
+    slot: Slot | None = None
     trained_attempt_id: int | None = None
-    """The turn that trained the delta. It differs from id for a replay."""
+    """The turn that trained the delta. It differs from id for a replay of version 1."""
     plan: str | None = None
     anomaly: float = 0.0
     height: int = 0
     """Number of deltas between the initial checkpoint and this one."""
     flagged: bool = False
+    is_removed: bool = False
+    """Whether a flag named it, its turn or its bank, and not only one of its ancestors."""
     objectors: tuple[str, ...] = ()
     judged_by_panel: bool = False
+
+    @property
+    def delta_digest(self) -> str | None:
+        return self.artifacts.get(DELTA)
 
 
 class Attempt(MutableState):
@@ -73,13 +88,15 @@ class Attempt(MutableState):
             kind=self.opening.kind,
             parent_id=self.opening.parent_id,
             digest=self.candidate.digest,
-            delta_digest=self.candidate.delta_digest,
+            artifacts=self.candidate.artifacts,
             bank=self.opening.bank,
+            slot=self.slot,
             plan=self.opening.plan,
         )
 
 
 class RingState(MutableState):
+    version: int
     run_id: str
     root_certificate: str
     rules: RingRules
@@ -90,16 +107,32 @@ class RingState(MutableState):
     head_hash: str = ""
     lap_count: int | None
     planned_lap: int = 0
+    highest_lap: int = 0
+    """The highest lap ever planned. A rollback lowers planned_lap, and not this."""
+    retraining_lap: int = 0
+    """The last lap that is planned again after a rollback, and that a release waits for."""
+    removed_turns: list[tuple[int, str]] = []
+    """The lap and bank of each turn that was flagged by itself. None is trained again."""
     slots: list[Slot] = []
     attempt: Attempt | None = None
     checkpoints: dict[int, Checkpoint] = {}
+    archive: dict[int, Checkpoint] = Field(default={}, exclude=True)
+    """The accepted checkpoints that are too old for a snapshot. Only a flag reads them."""
+    archived_count: int = 0
     lineage: list[int] = []
     window: list[int] = []
     releases: list[int] = []
+    release_turns: dict[int, dict[str, int]] = {}
+    """For each served release, every bank's last turn in it."""
+    reference_index: int = 0
+    """Releases before this ledger index are no reference for the quality of later ones."""
     replay_queue: list[int] = []
+    """Empty from ledger version 2 on."""
     settled_attempts: dict[str, int] = {}
     """For each bank, its last turn in the part of the lineage beyond rollback_horizon."""
     last_audit_parent_id: int = 0
+    failed_audit_count: int = 0
+    last_flag_index: int = 0
     pause_reason: str | None = None
     rollback_count: int = 0
     extra_turn_count: int = 0
@@ -113,6 +146,12 @@ class RingState(MutableState):
     def release(self) -> Checkpoint | None:
         """The checkpoint that scores transactions."""
         return self.checkpoints[self.releases[-1]] if self.releases else None
+
+    @property
+    def reference_release(self) -> Checkpoint | None:
+        """The release that a panel compares the next one with on the same rows."""
+        release = self.release
+        return release if release and release.id > self.reference_index else None
 
     @property
     def replica_quorum(self) -> int:
@@ -136,6 +175,41 @@ class RingState(MutableState):
     def is_scheduled(self, slot: Slot) -> bool:
         """Return whether slot belongs to one of the laps that the run trains."""
         return self.lap_count is None or slot.lap <= self.lap_count
+
+    def get_checkpoint(self, checkpoint_id: int) -> Checkpoint:
+        """Return an accepted checkpoint of any age. A snapshot raises KeyError for an old one."""
+        return self.checkpoints.get(checkpoint_id) or self.archive[checkpoint_id]
+
+    def iterate_ancestors(self, checkpoint_id: int | None) -> Iterator[Checkpoint]:
+        """Yield the checkpoint, its parent and so on. Call only with the whole archive."""
+        while checkpoint_id is not None:
+            yield (checkpoint := self.get_checkpoint(checkpoint_id))
+            checkpoint_id = checkpoint.parent_id
+
+    def add_slots(self, slots: Iterable[Slot], replace: bool = False) -> None:
+        """Queue those of slots whose bank is active and whose turn was not removed."""
+        removed_turns = set(self.removed_turns)
+        self.slots = ([] if replace else self.slots) + [
+            slot for slot in slots if self.is_active(slot.bank) and slot.turn not in removed_turns
+        ]
+
+    def abort_attempt(self) -> None:
+        """Close the open attempt through no fault of its author, who is next again."""
+        slot = self.attempt.slot if self.attempt else None
+        if slot and self.is_active(slot.bank):
+            self.slots.insert(0, slot)
+        self.attempt = None
+
+    def list_pending_slots(self) -> list[Slot]:
+        """Return the open turn and the queued ones, up to the end of the run."""
+        open_slots = [self.attempt.slot] if self.attempt and self.attempt.slot else []
+        return list(filter(self.is_scheduled, open_slots + self.slots))
+
+    def count_retraining_turns(self) -> int:
+        """Return the number of rolled-back turns that the next release waits for."""
+        last_lap = min(self.retraining_lap, self.lap_count or self.retraining_lap)
+        unplanned_count = max(0, last_lap - self.planned_lap) * len(self.list_members(Role.BANK))
+        return unplanned_count + sum(slot.is_retraining for slot in self.list_pending_slots())
 
     def is_servable(self, checkpoint_id: int) -> bool:
         """Return whether checkpoint_id is neither pruned nor flagged."""
@@ -163,18 +237,29 @@ class RingState(MutableState):
         """Return the ids of the lineage's checkpoints that carry a bank's delta, oldest first."""
         return [item for item in self.lineage if self.checkpoints[item].bank]
 
-    def list_lineage_turns(self, bank: str) -> list[int]:
-        """Return the ids of bank's turns whose deltas are in the lineage, newest first.
+    def find_latest_turns(self, checkpoint_ids: Iterable[int]) -> dict[str, int]:
+        """Return each bank's last turn among checkpoint_ids, which are given oldest first."""
+        return {
+            item.bank: item.trained_attempt_id
+            for item in map(self.checkpoints.__getitem__, checkpoint_ids)
+            if item.bank and item.trained_attempt_id
+        }
 
-        The first is the version of its end layers that is in step with the backbone.
+    def list_lineage_turns(self, bank: str, release_id: int | None = None) -> list[int]:
+        """Return the ids of bank's turns in the lineage, or in a served release, newest first.
+
+        The first is the version of its end layers that is in step with that backbone.
         """
-        checkpoints = (self.checkpoints[checkpoint_id] for checkpoint_id in reversed(self.lineage))
-        attempt_ids = [item.trained_attempt_id for item in checkpoints if item.bank == bank]
-        attempt_ids.append(self.settled_attempts.get(bank))
-        return [attempt_id for attempt_id in attempt_ids if attempt_id is not None]
+        checkpoints = map(self.checkpoints.__getitem__, self.lineage)
+        attempt_ids = {item.trained_attempt_id for item in checkpoints if item.bank == bank}
+        attempt_ids.add(self.settled_attempts.get(bank))
+        if release_id is not None:
+            attempt_ids.add(self.release_turns.get(release_id, {}).get(bank))
+        limit = release_id or self.length
+        return sorted((item for item in attempt_ids if item and item < limit), reverse=True)
 
     def list_accepted_turns(self, bank: str) -> set[int]:
-        """Return the ids of bank's accepted turns that are in the lineage or may return to it."""
+        """Return the ids of bank's accepted turns that are in the lineage or were rolled back."""
         return set(self.list_lineage_turns(bank)) | {
             checkpoint.trained_attempt_id
             for checkpoint in self.checkpoints.values()

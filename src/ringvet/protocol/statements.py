@@ -1,13 +1,13 @@
 """Signed statements: verdicts, storage receipts and the completion of a turn."""
 
 from collections.abc import Callable
-from typing import Annotated, Protocol, Self
+from typing import Annotated, Any, Protocol, Self
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from pydantic import Field, NonNegativeInt, StringConstraints, model_validator
 
-from ringvet.protocol.document import Digest, Document
+from ringvet.protocol.document import Digest, Document, encode_json
 from ringvet.protocol.identity import Identity
 
 MAX_EVIDENCE_BYTES = 8192
@@ -28,7 +28,11 @@ class Signer(Protocol):
 
 
 class Statement(Document):
-    """A document that one member signs. The signature covers its type and its run."""
+    """A document that one member signs. The signature covers its type and its run.
+
+    It is encoded with exactly the fields that it was signed with, so a field that a later version
+    adds with a default leaves stored statements valid.
+    """
 
     run_id: Name
     signer: Name
@@ -37,11 +41,19 @@ class Statement(Document):
     @classmethod
     def create(cls, signer: Signer, run_id: str, **fields: object) -> Self:
         """Return the statement with the given fields, signed by signer."""
-        unsigned = cls.model_validate({"run_id": run_id, "signer": signer.identity.name, **fields})
+        fields = {"run_id": run_id, "signer": signer.identity.name, **fields}
+        unsigned: Self = set_default_fields(cls.model_validate(fields))
         return unsigned.model_copy(update={"signature": signer.sign(unsigned.get_payload()).hex()})
 
+    def to_bytes(self, exclude: set[str] | None = None) -> bytes:
+        return encode_json(self.model_dump(mode="json", exclude=exclude, exclude_unset=True))
+
     def get_payload(self) -> bytes:
-        return f"ringvet.{type(self).__name__}\n".encode() + self.to_bytes(exclude={"signature"})
+        """Return the signed bytes: the type, and the encoding without its signature member."""
+        # Matching the next key too fixes the member's position, so the bytes are not malleable.
+        member = f',"signature":"{self.signature}","signer":'.encode()
+        head, _, tail = self.to_bytes().rpartition(member)
+        return b'ringvet.%b\n%b,"signer":%b' % (type(self).__name__.encode(), head, tail)
 
     def is_signed_by(self, public_key: str) -> bool:
         try:
@@ -50,6 +62,15 @@ class Statement(Document):
         except InvalidSignature:
             return False
         return True
+
+
+def set_default_fields(value: Any) -> Any:
+    """Return a copy of value in which defaults count as set, except in signed statements."""
+    if isinstance(value, tuple):
+        return tuple(map(set_default_fields, value))
+    if not isinstance(value, Document) or (isinstance(value, Statement) and value.signature):
+        return value
+    return value.model_copy(update={name: set_default_fields(item) for name, item in value})
 
 
 class Assessment(Document):

@@ -71,7 +71,7 @@ def summarize_phases(attempts: Iterable[AttemptSummary]) -> dict[str, PhaseTimes
 
 
 class LedgerSummary:
-    """Validates entries in order, and remembers attempts beyond the state's rollback_horizon."""
+    """Validates entries in order, and remembers every attempt."""
 
     def __init__(self) -> None:
         self.state: RingState | None = None
@@ -94,13 +94,14 @@ class LedgerSummary:
             self._add_intervention(self.state, entry.index, description)
 
     def _add_intervention(self, state: RingState, index: int, description: str) -> None:
-        flagged = [self.attempts[item.id] for item in state.checkpoints.values() if item.flagged]
-        if newly_flagged := [attempt for attempt in flagged if not attempt.is_flagged]:
-            description += (
-                f"; {len(newly_flagged)} rolled back, {len(state.replay_queue)} to replay"
-            )
-        for attempt in newly_flagged:
-            attempt.is_flagged = True
+        if state.last_flag_index == index:
+            checkpoints = (*state.archive.values(), *state.checkpoints.values())
+            flagged = [self.attempts[item.id] for item in checkpoints if item.flagged]
+            new_count = sum(not attempt.is_flagged for attempt in flagged)
+            pending_count = state.count_retraining_turns() + len(state.replay_queue)
+            description += f"; {new_count} rolled back, {pending_count} to train again"
+            for attempt in flagged:
+                attempt.is_flagged = True
         self.interventions.append(Intervention(index, description))
 
     def _update_attempt(self, state: RingState, attempt: Attempt, entry: LedgerEntry) -> None:
@@ -140,7 +141,7 @@ class LedgerSummary:
         ]
 
     def find_contributing_turns(self, checkpoint_id: int) -> set[int]:
-        """Return the ids of the turns whose deltas, replayed or not, lead to checkpoint_id."""
+        """Return the ids of the turns whose deltas lead to checkpoint_id."""
         turn_ids = set()
         while attempt := self.attempts.get(checkpoint_id):
             if attempt.trained_attempt_id is not None:
@@ -161,6 +162,8 @@ def describe_intervention(record: records.Record) -> str | None:
             return "an operator forced a recovery of the ledger"
         case records.CommandApplied(command=command):
             fields = command.action.model_dump(exclude={"type", "certificate"})
+            if isinstance(command.action, commands.FlagBanks):
+                fields["names"] = " and ".join(command.action.names)
             if isinstance(command.action, commands.AdmitMember | commands.RotateKey):
                 fields["name"] = parse_certificate(command.action.certificate).name
             arguments = ", ".join(

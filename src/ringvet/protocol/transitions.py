@@ -1,19 +1,19 @@
 """How each valid record changes the ring state."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 from ringvet.protocol import commands, records
 from ringvet.protocol.decisions import can_appeal, get_votes
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.order import shuffle_banks
 from ringvet.protocol.records import AttemptKind
-from ringvet.protocol.state import (
-    PINNED_RELEASE_COUNT,
-    Attempt,
-    Member,
-    RingState,
-    Slot,
+from ringvet.protocol.retention import (
+    archive_old_checkpoints,
+    list_ancestors,
+    update_served_releases,
 )
+from ringvet.protocol.rollback import flag_banks, flag_checkpoints, retrain_replay_queue
+from ringvet.protocol.state import Attempt, Member, RingState, Slot
 from ringvet.protocol.statements import Verdict
 from ringvet.protocol.validation import get_open_attempt
 from ringvet.protocol.voting import Outcome, count_majority_vote, has_standing, update_penalty
@@ -23,11 +23,7 @@ def apply_record(state: RingState, record: records.Record) -> None:
     """Update state in place. Call only with a record that validate_record accepted."""
     match record:
         case records.LapPlanned():
-            banks = state.list_members(Role.BANK)
-            if state.rules.order == "shuffled":
-                banks = shuffle_banks(banks, record.seed)
-            state.slots += [Slot(lap=record.lap, bank=bank) for bank in banks]
-            state.planned_lap, state.rollback_count = record.lap, 0
+            apply_lap(state, record)
         case records.TurnSkipped():
             defer_slot(state, state.slots.pop(0))
         case records.AttemptOpened():
@@ -55,9 +51,23 @@ def apply_record(state: RingState, record: records.Record) -> None:
             flag_checkpoints(state, record.checkpoint_ids)
         case records.RingPaused():
             state.pause_reason = record.reason
+        case records.LedgerUpgraded():
+            state.version = record.version
+            retrain_replay_queue(state)
         case records.CommandApplied():
             state.command_ids.append(record.command.command_id)
             apply_action(state, record.command.action)
+
+
+def apply_lap(state: RingState, record: records.LapPlanned) -> None:
+    banks, lap = state.list_members(Role.BANK), record.lap
+    if state.rules.order == "shuffled":
+        banks = shuffle_banks(banks, record.seed)
+    is_retraining = lap <= state.retraining_lap
+    state.add_slots(Slot(lap=lap, bank=bank, is_retraining=is_retraining) for bank in banks)
+    state.planned_lap = lap
+    if lap > state.highest_lap:
+        state.highest_lap, state.rollback_count = lap, 0
 
 
 def defer_slot(state: RingState, slot: Slot) -> None:
@@ -70,14 +80,6 @@ def defer_slot(state: RingState, slot: Slot) -> None:
         state.slots.insert(
             index, slot.model_copy(update={"deferral_count": slot.deferral_count + 1})
         )
-
-
-def abort_attempt(state: RingState) -> None:
-    """Close the open attempt through no fault of its author, who is next again."""
-    slot = state.attempt.slot if state.attempt else None
-    if slot and state.is_active(slot.bank):
-        state.slots.insert(0, slot)
-    state.attempt = None
 
 
 def close_attempt(state: RingState, attempt: Attempt) -> None:
@@ -110,7 +112,8 @@ def apply_acceptance(state: RingState, record: records.CheckpointAccepted) -> No
     if opening.kind is AttemptKind.TRAIN:
         checkpoint.trained_attempt_id = attempt.id
     elif opening.source_id is not None:
-        checkpoint.trained_attempt_id = state.checkpoints[opening.source_id].trained_attempt_id
+        source = state.checkpoints[opening.source_id]
+        checkpoint.trained_attempt_id, checkpoint.slot = source.trained_attempt_id, source.slot
     checkpoint.anomaly = record.anomaly
     checkpoint.height = state.checkpoints[opening.parent_id].height + (opening.bank is not None)
     checkpoint.objectors = tuple(
@@ -121,51 +124,33 @@ def apply_acceptance(state: RingState, record: records.CheckpointAccepted) -> No
     checkpoint.judged_by_panel = bool(attempt.panel) or not can_appeal(state, opening.bank)
     update_standing(state, attempt, record.verdicts, passed=True)
     if opening.kind is AttemptKind.RELEASE:
-        state.releases = [*state.releases, attempt.id][-PINNED_RELEASE_COUNT:]
-        state.extra_turn_count = 0
+        update_served_releases(state)
+        state.extra_turn_count = state.failed_audit_count = 0
     else:
         state.window = [item for item in (*state.window, attempt.id) if item != record.pruned_id]
         move_tip(state, record.base_id)
     close_attempt(state, attempt)
-    evict_old_checkpoints(state)
+    archive_old_checkpoints(state)
 
 
 def move_tip(state: RingState, tip_id: int) -> None:
     """Make the lineage the parent chain of tip_id."""
     if state.checkpoints[tip_id].parent_id == state.tip.id:
         state.lineage.append(tip_id)
-        return
-    state.lineage = []
-    checkpoint_id: int | None = tip_id
-    while checkpoint_id in state.checkpoints:
-        state.lineage.append(checkpoint_id)
-        checkpoint_id = state.checkpoints[checkpoint_id].parent_id
-    state.lineage.reverse()
-
-
-def evict_old_checkpoints(state: RingState) -> None:
-    excess_count = len(state.checkpoints) - state.rules.rollback_horizon
-    if excess_count <= 0 or state.replay_queue:
-        return
-    pinned = {*state.window, *state.releases}
-    for checkpoint_id in [item for item in state.checkpoints if item not in pinned][:excess_count]:
-        checkpoint = state.checkpoints.pop(checkpoint_id)
-        if checkpoint_id in state.lineage:
-            state.lineage.remove(checkpoint_id)
-            if checkpoint.bank and checkpoint.trained_attempt_id:
-                state.settled_attempts[checkpoint.bank] = checkpoint.trained_attempt_id
+    else:
+        state.lineage = list_ancestors(state, tip_id)
 
 
 def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
     attempt = get_open_attempt(state, record.attempt_id)
     is_undecided = record.reason is records.RefusalReason.VOTE_UNDECIDED
-    # A replayed delta cannot be trained again, so only a decided vote may discard it.
     is_replay = attempt.opening.kind is AttemptKind.REPLAY
     if record.reason in records.RETRIED_REASONS or (is_undecided and is_replay):
-        abort_attempt(state)
+        state.abort_attempt()
         return
     if record.reason in records.VOTE_REASONS:
         update_standing(state, attempt, record.verdicts, passed=False)
+    state.failed_audit_count += attempt.opening.kind is AttemptKind.RELEASE
     if attempt.slot and (is_undecided or record.reason in records.DEFERRED_REASONS):
         defer_slot(state, attempt.slot)
     close_attempt(state, attempt)
@@ -187,23 +172,6 @@ def apply_review(state: RingState, record: records.ReviewConcluded) -> None:
         member.penalty = update_penalty(member.penalty, vote=False, passed=True, overturned=False)
 
 
-def flag_checkpoints(state: RingState, poisoned_ids: Collection[int]) -> None:
-    """Flag poisoned_ids with their descendants, and queue the other deltas for replay."""
-    abort_attempt(state)
-    flagged = set(poisoned_ids)
-    for checkpoint in state.checkpoints.values():
-        if checkpoint.id in flagged or checkpoint.parent_id in flagged:
-            flagged.add(checkpoint.id)
-            checkpoint.flagged = True
-    replay_ids = [item for item in state.list_updates() if item in flagged]
-    state.replay_queue = [
-        item for item in (*replay_ids, *state.replay_queue) if item not in poisoned_ids
-    ]
-    state.lineage = [item for item in state.lineage if item not in flagged]
-    state.window = [item for item in state.window if item not in flagged]
-    state.releases = [item for item in state.releases if item not in flagged]
-
-
 def apply_action(state: RingState, action: commands.Action) -> None:
     match action:
         case commands.AdmitMember():
@@ -218,11 +186,32 @@ def apply_action(state: RingState, action: commands.Action) -> None:
         case commands.PauseRing():
             state.pause_reason = action.reason or "paused by an operator"
         case commands.ResumeRing():
-            state.pause_reason, state.rollback_count, state.extra_turn_count = None, 0, 0
+            resume_ring(state)
+        case commands.ResetReference():
+            reset_reference(state)
         case commands.SetLapCount():
             state.lap_count, state.extra_turn_count = action.lap_count, 0
         case commands.FlagCheckpoint():
             flag_checkpoints(state, [action.checkpoint_id])
+        case commands.FlagBanks():
+            for name in filter(state.is_active, action.names):
+                set_member_status(state, name, "suspended")
+            flag_banks(state, action.names)
+
+
+def resume_ring(state: RingState) -> None:
+    state.pause_reason = None
+    state.rollback_count = state.extra_turn_count = state.failed_audit_count = 0
+
+
+def reset_reference(state: RingState) -> None:
+    """Forget the earlier releases' quality, and audit the tip again if its audit failed."""
+    if state.attempt and state.attempt.opening.kind is AttemptKind.RELEASE:
+        state.abort_attempt()
+    if state.failed_audit_count:
+        state.last_audit_parent_id = 0
+    state.reference_index = state.length
+    resume_ring(state)
 
 
 def set_member_status(state: RingState, name: str, status: commands.MemberStatus) -> None:
@@ -236,4 +225,5 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
             slot.lap: index for index, slot in enumerate(state.slots) if slot.deferral_count == 0
         }
         for lap, index in sorted(last_indices.items(), reverse=True):
-            state.slots.insert(index + 1, Slot(lap=lap, bank=name))
+            if (lap, name) not in state.removed_turns:
+                state.slots.insert(index + 1, Slot(lap=lap, bank=name))

@@ -7,6 +7,7 @@ from ringvet.protocol import commands, decisions, records
 from ringvet.protocol.identity import Identity, InvalidCertificateError, Role, verify_certificate
 from ringvet.protocol.order import derive_lap_seed, get_max_unavailable_count, select_verifiers
 from ringvet.protocol.records import AttemptKind, RefusalReason
+from ringvet.protocol.rollback import find_flag_target
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Attestation, Receipt, Statement, Verdict
 from ringvet.protocol.voting import Outcome, has_standing
@@ -55,6 +56,8 @@ def validate_record(state: RingState, record: records.Record) -> None:
                 validate_flag(state, checkpoint_id)
         case records.RingPaused():
             require_idle(state)
+        case records.LedgerUpgraded():
+            require(record.version > state.version, f"the ledger has version {state.version}")
         case records.CommandApplied():
             validate_command(state, record.command)
 
@@ -96,6 +99,8 @@ def validate_opening(state: RingState, record: records.AttemptOpened) -> None:
     kind, source = decisions.find_required_attempt(state) or (None, None)
     allowed_kinds = (kind,) if kind else (AttemptKind.TRAIN, AttemptKind.RELEASE)
     require(record.kind in allowed_kinds, f"a {record.kind} attempt is not due")
+    is_early = record.kind is AttemptKind.RELEASE and state.count_retraining_turns()
+    require(not is_early, "a release is not due before the rolled-back turns are trained again")
     require(record.source_id == (source.id if source else None), "source_id is not the one due")
     if source and kind is AttemptKind.REVIEW:
         parent_id = source.parent_id
@@ -114,13 +119,13 @@ def validate_sealing(state: RingState, record: records.CandidateSealed) -> None:
     opening, subject = attempt.opening, f"attempt {attempt.id}"
     require(attempt.candidate is None, f"{subject} is already sealed")
     if opening.kind is AttemptKind.RESTORE:
-        expected = (state.checkpoints[opening.parent_id].digest, None)
-        require((record.digest, record.delta_digest) == expected, f"{subject} changes the weights")
+        is_same = record.digest == state.checkpoints[opening.parent_id].digest
+        require(is_same and not record.artifacts, f"{subject} changes the weights")
         return
     require(record.delta_digest is not None, f"{subject} has no delta")
     if opening.source_id is not None:
         source = state.checkpoints[opening.source_id]
-        require(record.delta_digest == source.delta_digest, f"{subject} has another delta")
+        require(record.artifacts == source.artifacts, f"{subject} has another delta")
         is_same = opening.kind is AttemptKind.REPLAY or record.digest == source.digest
         require(is_same, f"{subject} reviews another checkpoint")
     if opening.kind is AttemptKind.TRAIN:
@@ -223,6 +228,8 @@ def validate_refusal(state: RingState, record: records.AttemptRefused) -> None:
         allowed_reasons |= {*records.VOTE_REASONS, RefusalReason.SERVER_CHECK_FAILED}
         if decisions.is_vote_split(state, attempt, record.verdicts):
             allowed_reasons.add(RefusalReason.VOTE_UNDECIDED)
+        if attempt.opening.kind is AttemptKind.RELEASE:
+            allowed_reasons.add(RefusalReason.RELEASE_CHECK_FAILED)
     elif attempt.slot:
         allowed_reasons |= records.DEFERRED_REASONS | records.STREAM_REASONS
     if attempt.slot and not state.is_active(attempt.slot.bank):
@@ -230,6 +237,8 @@ def validate_refusal(state: RingState, record: records.AttemptRefused) -> None:
     require(record.reason in allowed_reasons, f"attempt {attempt.id}: {record.reason} is no cause")
     if record.reason in records.VOTE_REASONS:
         require_outcome(state, attempt, record.verdicts, Outcome.FAILED)
+    if record.reason is RefusalReason.RELEASE_CHECK_FAILED:
+        require_outcome(state, attempt, record.verdicts, Outcome.PASSED)
     if record.reason is RefusalReason.SERVER_CHECK_FAILED:
         has_failure = any(not receipt.assessment.passed for receipt in record.receipts)
         require(has_failure, f"attempt {attempt.id}: no receipt shows a failed check")
@@ -254,28 +263,37 @@ def validate_review(state: RingState, record: records.ReviewConcluded) -> None:
     validate_attestations(state, attempt, record.verdicts, ())
     expected = Outcome.FAILED if record.confirmed else Outcome.PASSED
     require_outcome(state, attempt, record.verdicts, expected)
+    if record.confirmed:
+        require_archive(state)
+
+
+def require_archive(state: RingState) -> None:
+    require(len(state.archive) == state.archived_count, "a flag cannot be applied to a snapshot")
 
 
 def validate_flag(state: RingState, checkpoint_id: int) -> None:
+    require_archive(state)
     subject = f"checkpoint {checkpoint_id}"
-    checkpoint = state.checkpoints.get(checkpoint_id)
-    if checkpoint is None:
-        raise InvalidRecordError(
-            f"{subject} is not among the last {state.rules.rollback_horizon} accepted checkpoints"
-        )
-    if checkpoint_id in state.replay_queue:
-        return
-    replay_ids = [
-        item.id
-        for item in state.checkpoints.values()
-        if item.bank and item.trained_attempt_id == checkpoint.trained_attempt_id
-        if not item.flagged
-    ]
-    hint = f"; its delta was replayed as checkpoint {replay_ids[0]}" if replay_ids else ""
-    require(not checkpoint.flagged, f"{subject} is already flagged{hint}")
+    is_accepted = checkpoint_id in state.checkpoints or checkpoint_id in state.archive
+    require(is_accepted, f"{subject} was never accepted; `ringvet checkpoint list` shows the ids")
+    target = state.get_checkpoint(checkpoint_id)
+    if state.version > 1:
+        target = find_flag_target(state, target)
+    require(target.id, f"{subject} has the initial weights, which no bank trained")
+    # A turn that was only rolled back can still return to the model.
+    is_out = target.is_removed if target.slot else target.flagged
+    require(not is_out, f"{subject} is already flagged")
+
+
+def validate_bank_flag(state: RingState, names: Collection[str]) -> None:
+    require_archive(state)
+    for name in names:
+        is_bank = name in state.members and state.members[name].identity.role is Role.BANK
+        require(is_bank, f"{name!r} is not a bank; `ringvet member list` shows the names")
     require(
-        checkpoint.kind is AttemptKind.RELEASE or checkpoint.parent_id in state.lineage,
-        f"{subject} has no parent in the retained lineage to roll back to",
+        len(set(state.list_members(Role.BANK)) - set(names)) >= MINIMUM_BANK_COUNT,
+        f"a flagged bank is suspended, and at least {MINIMUM_BANK_COUNT} active banks must remain. "
+        "Admit another bank first, or flag the turns by their ids",
     )
 
 
@@ -307,6 +325,9 @@ def validate_command(state: RingState, command: commands.Command) -> None:
             require(is_sufficient, f"at least {minimum} active {role} members must remain")
         case commands.FlagCheckpoint():
             validate_flag(state, action.checkpoint_id)
+        case commands.FlagBanks():
+            require(state.version > 1, "the ledger has version 1")
+            validate_bank_flag(state, action.names)
 
 
 def get_current_role(state: RingState, name: str) -> Role:

@@ -13,9 +13,11 @@ from ringvet.protocol import records
 from ringvet.protocol.decisions import compute_anomaly, rank_window
 from ringvet.protocol.records import AttemptKind, RefusalReason
 from ringvet.protocol.state import Attempt
+from ringvet.protocol.statements import Verdict
 from ringvet.protocol.voting import Outcome
 from ringvet.replica.ballot import Ballot
 from ringvet.replica.candidates import CandidateBuilder
+from ringvet.replica.history import EvidenceLog, create_reports
 from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
 from ringvet.replica.term import Term
 from ringvet.replica.training import AttemptFailedError, TrainingStream
@@ -30,22 +32,28 @@ class AttemptRunner:
     """The one gate at which a candidate is accepted or refused."""
 
     def __init__(
-        self, term: Term, store: CheckpointStore, builder: CandidateBuilder, policy: Policy
+        self,
+        term: Term,
+        store: CheckpointStore,
+        builder: CandidateBuilder,
+        policy: Policy,
+        evidence: EvidenceLog,
     ) -> None:
         self.stream: TrainingStream | None = None
         self.ballot: Ballot | None = None
         self._term, self._store, self._builder, self._policy = term, store, builder, policy
+        self._evidence = evidence
 
     async def run_new_attempt(
-        self, opening: records.AttemptOpened, coefficients: Mapping[int, float] | None = None
+        self, opening: records.AttemptOpened, attempt_id: int, coefficients: Mapping[int, float]
     ) -> None:
         if opening.kind is AttemptKind.TRAIN and opening.bank:
             # The bank may call Train as soon as the record is applied, before the append returns.
             self.stream = TrainingStream(opening.bank)
         try:
-            await self._term.append(opening)
+            await self._term.append(opening, attempt_id)
             if attempt := self._term.state.attempt:
-                await self._run(attempt, coefficients or {})
+                await self._run(attempt, coefficients)
         finally:
             self._close_stream()
 
@@ -111,12 +119,27 @@ class AttemptRunner:
             await self._refuse_candidate(ballot)
         elif attempt.slot and not term.state.is_active(attempt.slot.bank):
             await self._refuse(attempt, RefusalReason.MEMBER_INACTIVE, "the author left the ring")
+        elif attempt.opening.kind is AttemptKind.RELEASE:
+            await self._decide_release(ballot)
         else:
-            await self._accept(ballot)
+            await self._accept(ballot, ballot.verdicts)
 
-    async def _accept(self, ballot: Ballot) -> None:
-        state, attempt = self._term.state, ballot.attempt
-        verdicts, receipts = ballot.verdicts, ballot.receipts
+    async def _decide_release(self, ballot: Ballot) -> None:
+        """Accept a release that won its vote, unless the panel's figures show that it is worse."""
+        state, attempt, verdicts = self._term.state, ballot.attempt, ballot.verdicts
+        problem = await asyncio.to_thread(
+            self._policy.check_release,
+            self._evidence.build_history(state),
+            attempt.opening.context,
+            create_reports(state, verdicts),
+        )
+        if problem:
+            await self._refuse(attempt, RefusalReason.RELEASE_CHECK_FAILED, problem, ballot)
+        else:
+            await self._accept(ballot, verdicts)
+
+    async def _accept(self, ballot: Ballot, verdicts: tuple[Verdict, ...]) -> None:
+        state, attempt, receipts = self._term.state, ballot.attempt, ballot.receipts
         anomaly = compute_anomaly(attempt, verdicts, receipts)
         base_id, pruned_id = rank_window(state, attempt, anomaly)
         if state.rules.base_selection == "policy" and attempt.opening.bank:

@@ -1,6 +1,5 @@
 """Collects verdicts and receipts for the open candidate until they decide it."""
 
-import secrets
 from time import monotonic
 
 from ringvet.protocol.decisions import PANEL_KINDS, decide_vote, is_vote_split
@@ -95,12 +94,19 @@ class Ballot:
             elif missing_replicas := self._list_awaited_replicas(outcome):
                 term.set_activity(f"storage receipts for attempt {attempt.id}", missing_replicas)
             else:
-                grace = (now - self._seated_at) * term.timeouts.straggler_wait_fraction
-                grace_deadline = grace_deadline or min(now + grace, self._deadline)
+                grace_deadline = grace_deadline or self._get_grace_deadline(outcome, now)
                 if now >= grace_deadline or not any(map(term.sessions.is_alive, silent)):
                     return outcome
                 timeout = min(timeout, grace_deadline - now)
             await term.log.changes.wait(timeout)
+
+    def _get_grace_deadline(self, outcome: Outcome, now: float) -> float:
+        """Return until when the other verdicts are awaited once the vote has outcome."""
+        timeouts = self._term.timeouts
+        if outcome is Outcome.PASSED and self.attempt.opening.kind is AttemptKind.RELEASE:
+            # The largest banks answer last, and their figures weigh most in the release check.
+            return self._seated_at + timeouts.verdict_timeout_seconds
+        return min(now + (now - self._seated_at) * timeouts.straggler_wait_fraction, self._deadline)
 
     def _list_awaited_replicas(self, outcome: Outcome) -> list[str]:
         """A refusal needs one receipt, for the calibration. An acceptance needs a majority."""
@@ -138,7 +144,7 @@ class Ballot:
         if len(self._passed_over) > limit:
             self._passed_over = set(sorted(dead_banks - voters)[:limit])
         unavailable = tuple(sorted(self._passed_over))
-        panel_seed = secrets.token_hex(32) if draw_panel else attempt.panel_seed
+        panel_seed = self._term.draw_seed() if draw_panel else attempt.panel_seed
         if not draw_panel and attempt.committee and attempt.committee[0] in self._passed_over:
             # The next bank's verdict is required under a panel too, so its seat is refilled first.
             committee = select_verifiers(state, attempt.opening.bank, unavailable, None)

@@ -11,7 +11,7 @@ from ringvet.concurrency import ComputeThread, run_until_first_completes
 from ringvet.model.delta import Delta, combine_deltas
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BackboneTrainer, InvalidFrameError, ServerSession
-from ringvet.protocol.records import AttemptKind, CandidateSealed, RefusalReason
+from ringvet.protocol.records import DELTA, AttemptKind, CandidateSealed, RefusalReason
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.validation import InvalidRecordError, validate_sealing
 from ringvet.replica.store import CheckpointStore
@@ -84,41 +84,37 @@ class CandidateBuilder:
     async def derive(
         self, state: RingState, attempt: Attempt, coefficients: Mapping[int, float]
     ) -> CandidateSealed:
-        """Build a replay or review from its source, a release from coefficients, or a restore."""
+        """Build a review from its source, a release from coefficients, or a restore."""
+        get_delta = self._store.cache.get_delta
         if attempt.opening.source_id is not None:
-            delta = await self._get_delta(state, attempt.opening.source_id)
+            delta = await get_delta(state.checkpoints[attempt.opening.source_id].artifacts[DELTA])
         elif attempt.opening.kind is AttemptKind.RELEASE:
             coefficients = coefficients or {state.list_updates()[-1]: 0.0}
             loop = asyncio.get_running_loop()
+            digests = [state.checkpoints[item].artifacts[DELTA] for item in coefficients]
             # A generator, so that one delta at a time is in memory.
             terms = (
-                (
-                    weight,
-                    asyncio.run_coroutine_threadsafe(self._get_delta(state, item), loop).result(),
-                )
-                for item, weight in coefficients.items()
+                (weight, asyncio.run_coroutine_threadsafe(get_delta(digest), loop).result())
+                for digest, weight in zip(digests, coefficients.values(), strict=True)
             )
             delta = await self._thread.run(combine_deltas, terms)
         else:
             digest = state.checkpoints[attempt.opening.parent_id].digest
             await self._store.cache.get_weights(digest)
-            return CandidateSealed(attempt_id=attempt.id, digest=digest, delta_digest=None)
+            return CandidateSealed(attempt_id=attempt.id, digest=digest, artifacts={})
         return await self._apply_delta(state, attempt, delta)
-
-    async def _get_delta(self, state: RingState, checkpoint_id: int) -> Delta:
-        delta_digest = state.checkpoints[checkpoint_id].delta_digest
-        assert delta_digest is not None
-        return await self._store.cache.get_delta(delta_digest)
 
     async def _apply_delta(
         self, state: RingState, attempt: Attempt, delta: Delta
     ) -> CandidateSealed:
         cache = self._store.cache
-        parent = await cache.get_weights(state.checkpoints[attempt.opening.parent_id].digest)
+        parent = await cache.get_weights(state.get_checkpoint(attempt.opening.parent_id).digest)
         (weights, digest), delta_digest = await asyncio.gather(
             self._thread.run(build_candidate, parent, delta),
             asyncio.to_thread(hash_object, delta.payload),
         )
         cache.weights.put(digest, weights)
         cache.deltas.put(delta_digest, delta)
-        return CandidateSealed(attempt_id=attempt.id, digest=digest, delta_digest=delta_digest)
+        return CandidateSealed(
+            attempt_id=attempt.id, digest=digest, artifacts={DELTA: delta_digest}
+        )

@@ -1,26 +1,24 @@
 """The leader's loop: decides what the ring does next."""
 
 import asyncio
-import secrets
-from collections.abc import Mapping
 from time import monotonic
 
 import structlog
 
 from ringvet.concurrency import run_until_first_completes
-from ringvet.model.schedule import plan_turn
 from ringvet.protocol import records
-from ringvet.protocol.decisions import find_base_id, find_required_attempt, is_release_due
+from ringvet.protocol.decisions import find_required_attempt, is_release_due
 from ringvet.protocol.order import derive_lap_seed, get_max_unavailable_count
-from ringvet.protocol.records import AttemptKind
-from ringvet.protocol.state import Checkpoint, Slot
+from ringvet.protocol.state import Slot
+from ringvet.protocol.statements import Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.attempts import AttemptRunner
 from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.history import EvidenceLog
+from ringvet.replica.next_record import choose_next_record, consult_policy
 from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
 from ringvet.replica.term import Term
-from ringvet.vetting.evidence import History
+from ringvet.storage.ledger import LeadershipLostError
 from ringvet.vetting.policy import Policy
 from ringvet.vetting.settings import LearningSettings
 
@@ -42,7 +40,7 @@ class Coordinator:
         builder: CandidateBuilder,
     ) -> None:
         self.term = term
-        self.attempts = AttemptRunner(term, store, builder, policy)
+        self.attempts = AttemptRunner(term, store, builder, policy, evidence)
         self._settings, self._policy, self._evidence = settings, policy, evidence
         self._store, self._builder = store, builder
         self._started_at = monotonic()
@@ -50,18 +48,36 @@ class Coordinator:
     async def run(self) -> None:
         """Lead until cancelled. Raises LeadershipLostError when an append is fenced off."""
         self._builder.forget_last_step()
+        if self.term.state.version < records.LEDGER_VERSION:
+            await self.term.append(records.LedgerUpgraded(version=records.LEDGER_VERSION))
         await run_until_first_completes(self._run_steps(), self.term.sessions.inform_banks())
+
+    async def add_verdict(self, verdict: Verdict) -> None:
+        """Count a verdict on the open candidate, or record a failing late one as an objection."""
+        attempt, ballot = self.term.state.attempt, self.attempts.ballot
+        if attempt and attempt.id == verdict.attempt_id:
+            if ballot is None:
+                raise LeadershipLostError("the ballot is not open yet")
+            ballot.add(verdict)
+        elif not verdict.assessment.passed:
+            await self.term.append(records.ObjectionRaised(verdict=verdict))
+
+    async def add_receipt(self, receipt: Receipt) -> None:
+        """Count a receipt for the open candidate, and ignore a late one."""
+        if (ballot := self.attempts.ballot) and ballot.attempt.id == receipt.attempt_id:
+            ballot.add(receipt)
 
     async def _run_steps(self) -> None:
         while True:
             try:
-                await self._run_step()
+                await self.run_step()
             except InvalidRecordError as error:
                 # An operator's command was appended between this step's read and its append.
                 logger.warning("step_superseded", error=str(error))
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def _run_step(self) -> None:
+    async def run_step(self) -> None:
+        """Append one record, run one attempt to its decision, or wait briefly."""
         state = self.term.state
         if state.attempt:
             await self.attempts.resume_attempt(state.attempt)
@@ -75,8 +91,6 @@ class Coordinator:
             await self._wait("nothing: every lap is trained and the model is released")
         elif awaited_banks := self._list_awaited_banks():
             await self._wait("a connection", awaited_banks)
-        elif not await self._load_tip():
-            await self._wait(f"the files of checkpoint {state.tip.id} from another replica")
         else:
             await self._open_next_attempt()
 
@@ -94,7 +108,7 @@ class Coordinator:
 
     async def _plan_lap(self, lap: int) -> None:
         order_seed = self.term.state.rules.order_seed
-        seed = secrets.token_hex(32) if order_seed is None else derive_lap_seed(order_seed, lap)
+        seed = self.term.draw_seed() if order_seed is None else derive_lap_seed(order_seed, lap)
         await self.term.append(records.LapPlanned(lap=lap, seed=seed))
 
     def _list_awaited_banks(self) -> list[str]:
@@ -108,90 +122,39 @@ class Coordinator:
         return []
 
     async def _open_next_attempt(self) -> None:
-        state = self.term.state
-        required, slot = find_required_attempt(state), state.slots[0]
-        if not required and state.is_scheduled(slot) and not self.term.sessions.is_alive(slot.bank):
+        state, sessions = self.term.state, self.term.sessions
+        slot, index = state.slots[0], state.length
+        required = find_required_attempt(state)
+        if not required and state.is_scheduled(slot) and not sessions.is_alive(slot.bank):
             await self._skip_turn(slot)  # Before the policy's work, which a skip does not need.
             return
-        history = self._evidence.build_history(state)
-        if required:
-            await self._run_derived_attempt(history, *required)
-        elif poisoned_ids := await self._find_poisoned_checkpoints(history):
-            await self._roll_back(poisoned_ids)
-        elif (coefficients := self._plan_release(history)) is not None:
-            await self._run_derived_attempt(history, AttemptKind.RELEASE, None, coefficients)
-        elif (
-            not state.is_scheduled(state.slots[0])
-            and state.extra_turn_count >= state.rules.max_extra_turns
-        ):
-            reason = f"no release passed its audit in {state.extra_turn_count} extra turns"
-            await self.term.append(records.RingPaused(reason=reason))
-        else:
-            await self._run_turn(history, state.slots[0])
-
-    async def _find_poisoned_checkpoints(self, history: History) -> list[int]:
-        attempt_ids = await asyncio.to_thread(self._policy.find_poisoned_updates, history)
-        return [item for item in attempt_ids if item in self.term.state.lineage[1:]]
-
-    async def _roll_back(self, poisoned_ids: list[int]) -> None:
-        state = self.term.state
-        logger.warning("poison_found", checkpoint_ids=poisoned_ids)
-        if state.rollback_count < state.rules.max_automatic_rollbacks_per_lap:
-            await self.term.append(records.CheckpointsFlagged(checkpoint_ids=tuple(poisoned_ids)))
-        else:
-            reason = (
-                f"{state.rollback_count} automatic rollbacks in one lap, and checkpoints "
-                f"{poisoned_ids[:20]} look poisoned too"
-            )
-            await self.term.append(records.RingPaused(reason=reason))
-
-    def _plan_release(self, history: History) -> Mapping[int, float] | None:
-        state = self.term.state
-        if not is_release_due(state):
-            return None
-        return self._policy.plan_release(history, not state.is_scheduled(state.slots[0]))
-
-    async def _run_derived_attempt(
-        self,
-        history: History,
-        kind: AttemptKind,
-        source: Checkpoint | None,
-        coefficients: Mapping[int, float] | None = None,
-    ) -> None:
-        parent_id = source.parent_id if source and kind is AttemptKind.REVIEW else None
-        opening = records.AttemptOpened(
-            kind=kind,
-            parent_id=self.term.state.tip.id if parent_id is None else parent_id,
-            bank=source.bank if source else None,
-            source_id=source.id if source else None,
-            context=await asyncio.to_thread(self._policy.build_context, history),
-            plan=source.plan if source else None,
-            timeout_seconds=self.term.timeouts.verdict_timeout_seconds,
-        )
-        await self.attempts.run_new_attempt(opening, coefficients)
-
-    async def _run_turn(self, history: History, slot: Slot) -> None:
-        term, base_id = self.term, find_base_id(self.term.state)
-        assert base_id is not None
-        if not term.sessions.is_alive(slot.bank):
-            await self._skip_turn(slot)
+        if not await self._load_tip():
+            await self._wait(f"the files of checkpoint {state.tip.id} from another replica")
             return
-        plan = plan_turn(
-            self._settings.training,
-            history.turn_index,
-            history.planned_turn_count,
-            term.sessions.get_row_count(slot.bank),
+        # A command may change the state during any await. The next step then starts afresh.
+        if state.length != index:
+            return
+        advice = await asyncio.to_thread(
+            consult_policy,
+            self._policy,
+            self._evidence.build_history(state),
+            is_required=required is not None,
+            is_release_due=is_release_due(state),
+            is_final=not state.is_scheduled(slot),
         )
-        opening = records.AttemptOpened(
-            kind=AttemptKind.TRAIN,
-            parent_id=base_id,
-            bank=slot.bank,
-            lap=slot.lap,
-            context=await asyncio.to_thread(self._policy.build_context, history),
-            plan=plan.model_dump_json(),
-            timeout_seconds=term.timeouts.turn_timeout_seconds,
+        if state.length != index:
+            return
+        row_count = sessions.get_row_count(slot.bank) if sessions.is_alive(slot.bank) else None
+        record = choose_next_record(
+            state, advice, self._settings.training, self.term.timeouts, row_count
         )
-        await self.attempts.run_new_attempt(opening)
+        if isinstance(record, records.AttemptOpened):
+            await self.attempts.run_new_attempt(record, index, advice.coefficients or {})
+        elif isinstance(record, records.TurnSkipped):
+            await self._skip_turn(slot)
+        else:
+            logger.warning(record.type, **record.model_dump(exclude={"type"}))
+            await self.term.append(record, index)
 
     async def _skip_turn(self, slot: Slot) -> None:
         """Skip a dead bank at once, unless that would end the run while it may be restarting."""

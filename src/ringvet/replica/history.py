@@ -1,6 +1,7 @@
 """The evidence of recent decisions, in the form that the vetting policy reads."""
 
 from collections import deque
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import Literal
 
@@ -13,11 +14,12 @@ from ringvet.protocol.records import (
     Record,
 )
 from ringvet.protocol.state import Attempt, RingState
-from ringvet.protocol.statements import Assessment
+from ringvet.protocol.statements import Assessment, Verdict
 from ringvet.protocol.voting import has_standing
 from ringvet.vetting.evidence import History, Report, VettedUpdate
 
 HISTORY_LENGTH = 512
+RELEASE_HISTORY_LENGTH = 64
 UPDATE_KINDS: dict[AttemptKind, Literal["train", "replay", "release"]] = {
     AttemptKind.TRAIN: "train",
     AttemptKind.REPLAY: "replay",
@@ -29,6 +31,14 @@ def create_report(assessment: Assessment) -> Report:
     return Report(assessment.passed, assessment.score, assessment.evidence)
 
 
+def create_reports(state: RingState, verdicts: Iterable[Verdict]) -> dict[str, Report]:
+    return {
+        verdict.signer: create_report(verdict.assessment)
+        for verdict in verdicts
+        if has_standing(state.members[verdict.signer].penalty)
+    }
+
+
 def count_planned_turns(state: RingState) -> int | None:
     return state.lap_count and state.lap_count * len(state.list_members(Role.BANK))
 
@@ -38,12 +48,19 @@ class EvidenceLog:
 
     def __init__(self) -> None:
         self._updates: deque[VettedUpdate] = deque(maxlen=HISTORY_LENGTH)
+        self._releases: deque[VettedUpdate] = deque(maxlen=RELEASE_HISTORY_LENGTH)
         self._context = b""
+        self._tip_id = 0
 
     def observe(self, state: RingState, record: Record, attempt: Attempt | None) -> None:
         """Call after record is applied to state, with the attempt that was open before it."""
         if isinstance(record, AttemptOpened):
             self._context = record.context
+        if state.last_flag_index == state.length - 1 and state.tip.id != self._tip_id:
+            # Limits that were calibrated on later turns do not suit the model that is restored.
+            while self._updates and self._updates[-1].attempt_id > state.tip.id:
+                self._updates.pop()
+        self._tip_id = state.tip.id
         if not (attempt and isinstance(record, CheckpointAccepted | AttemptRefused)):
             return
         if attempt.opening.kind not in UPDATE_KINDS or not record.receipts:
@@ -57,13 +74,11 @@ class EvidenceLog:
                 status="refused" if isinstance(record, AttemptRefused) else "in_lineage",
                 context=attempt.opening.context,
                 server_report=create_report(server_check),
-                reports={
-                    verdict.signer: create_report(verdict.assessment)
-                    for verdict in record.verdicts
-                    if has_standing(state.members[verdict.signer].penalty)
-                },
+                reports=create_reports(state, record.verdicts),
             )
         )
+        if isinstance(record, CheckpointAccepted) and attempt.opening.kind is AttemptKind.RELEASE:
+            self._releases.append(self._updates[-1])
 
     def build_history(self, state: RingState) -> History:
         lineage = set(state.lineage)
@@ -76,12 +91,18 @@ class EvidenceLog:
             if update.status != status:
                 self._updates[index] = replace(update, status=status)
         return History(
-            # An accepted update beyond rollback_horizon can be neither flagged nor averaged.
+            # An archived update is not averaged.
             updates=tuple(
                 update
                 for update in self._updates
                 if update.status == "refused" or update.attempt_id in state.checkpoints
             ),
+            releases=tuple(
+                replace(item, status="flagged" if checkpoint.flagged else "released")
+                for item in self._releases
+                if (checkpoint := state.get_checkpoint(item.attempt_id)).id > state.reference_index
+            ),
+            reference_index=state.reference_index,
             previous_context=self._context,
             turn_index=state.tip.height,
             planned_turn_count=count_planned_turns(state),

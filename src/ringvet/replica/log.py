@@ -8,7 +8,7 @@ import structlog
 
 from ringvet.concurrency import ChangeNotifier
 from ringvet.protocol.ledger import LedgerEntry, apply_entry, validate_entry
-from ringvet.protocol.records import Charter, Record
+from ringvet.protocol.records import LEDGER_VERSION, Charter, Record
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Signer
 from ringvet.storage.ledger import Leadership, Ledger
@@ -66,7 +66,10 @@ class RingLog:
         await self.changes.wait_until(lambda: self.state.attempt is not attempt)
 
     async def append(self, leadership: Leadership, record: Record, **entry_fields: object) -> None:
-        """Validate record, append it and apply it. Cancellation does not stop the append."""
+        """Validate record, append it and apply it. Cancellation does not stop the append.
+
+        An index among entry_fields makes the append fail if another entry has taken that index.
+        """
         task = asyncio.create_task(self._append(leadership, record, entry_fields))
         task.add_done_callback(lambda done: done.cancelled() or done.exception())
         await asyncio.shield(task)
@@ -78,11 +81,11 @@ class RingLog:
             entry = LedgerEntry.create(
                 self._signer,
                 self.charter.run_id,
-                index=self.length,
+                version=self._state.version if self._state else LEDGER_VERSION,
                 previous_hash=self._state.head_hash if self._state else "",
                 record=record,
                 unix_seconds=time.time(),
-                **entry_fields,
+                **({"index": self.length} | entry_fields),
             )
             state = validate_entry(self._state, entry)
             await leadership.append(entry.index, entry.to_bytes())

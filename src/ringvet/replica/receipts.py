@@ -7,7 +7,7 @@ import structlog
 
 from ringvet.concurrency import ComputeThread, run_until_first_completes
 from ringvet.model.schedule import TurnPlan
-from ringvet.protocol.records import AttemptKind, CandidateSealed
+from ringvet.protocol.records import AttemptKind, CandidateSealed, list_objects
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.statements import Assessment, Receipt, Signer
 from ringvet.replica.log import RingLog
@@ -82,12 +82,12 @@ class ReceiptWriter:
 
     async def _store_candidate(self, parent_digest: str, candidate: CandidateSealed) -> None:
         await self._store.store_ancestry(parent_digest)
-        if candidate.delta_digest:
-            await self._store.store_object(candidate.delta_digest)
+        for digest in list_objects(candidate):
+            await self._store.store_object(digest)
 
     async def _check_delta(self, attempt: Attempt, candidate: CandidateSealed) -> Assessment:
         opening = attempt.opening
-        if opening.kind not in (AttemptKind.TRAIN, AttemptKind.REPLAY):
+        if opening.kind is not AttemptKind.TRAIN:
             return Assessment(passed=True, score=0.0)
         assert opening.plan is not None and candidate.delta_digest is not None
         delta = await self._store.cache.get_delta(candidate.delta_digest)

@@ -8,13 +8,13 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.weights import count_parameters, create_initial_weights, serialize_weights
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import CheckpointAccepted, RunStarted
+from ringvet.protocol.records import CheckpointAccepted, RunStarted, list_objects
 from ringvet.protocol.state import Attempt
 from ringvet.replica.log import RingLog
 from ringvet.storage.files import Buffer, DiskFullError
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
-from ringvet.transport.checkpoints import CheckpointCache, Derivation
-from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
+from ringvet.transport.checkpoints import CheckpointCache, Derivation, ObjectSource
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
 
 KEYFRAME_INTERVAL = 64
 CACHED_PARAMETER_COUNT = 16_000_000
@@ -33,7 +33,7 @@ class CheckpointStore:
     """Keeps every accepted delta for ever, with a keyframe every KEYFRAME_INTERVAL turns."""
 
     def __init__(
-        self, log: RingLog, objects: ObjectStore, peers: RingClient, model: ModelConfig
+        self, log: RingLog, objects: ObjectStore, peers: ObjectSource, model: ModelConfig
     ) -> None:
         self._log, self._objects, self._peers, self._model = log, objects, peers, model
         self._derivations: dict[str, Derivation | None] = {}
@@ -61,16 +61,19 @@ class CheckpointStore:
         if isinstance(record, RunStarted):
             self._derivations[record.initial_digest] = None
             self._require(record.initial_digest)
-        elif not (attempt and candidate and candidate.delta_digest) or state.attempt:
+        elif not (attempt and candidate) or state.attempt:
             return
         elif isinstance(record, CheckpointAccepted):
-            parent_digest = state.checkpoints[attempt.opening.parent_id].digest
-            self._derivations.setdefault(candidate.digest, (parent_digest, candidate.delta_digest))
-            self._require(candidate.delta_digest)
+            if candidate.delta_digest:
+                parent = state.get_checkpoint(attempt.opening.parent_id)
+                derivation = parent.digest, candidate.delta_digest
+                self._derivations.setdefault(candidate.digest, derivation)
+            for digest in list_objects(candidate):
+                self._require(digest)
             if attempt.opening.bank and state.tip.height % KEYFRAME_INTERVAL == 0:
                 self._require(candidate.digest)
         else:
-            self.garbage.add(candidate.delta_digest)
+            self.garbage.update(list_objects(candidate))
         self.changes.notify()
 
     def _require(self, digest: str) -> None:
@@ -121,7 +124,7 @@ class CheckpointStore:
         raise ObjectUnavailableError(f"neither this replica nor a peer can read {digest[:16]}")
 
     async def store_object(self, digest: str) -> None:
-        """Make a delta or keyframe durable on this disk. An existing file is verified first."""
+        """Make an artifact or keyframe durable on this disk. An existing file is verified first."""
         await self._writes.get(digest, self._write_object)
 
     async def _write_object(self, digest: str) -> None:
@@ -139,7 +142,8 @@ class CheckpointStore:
 
     async def _obtain_object(self, digest: str) -> Buffer:
         if digest not in self._derivations:
-            return (await self.cache.get_delta(digest)).payload
+            delta = self.cache.deltas.peek(digest)
+            return delta.payload if delta else await self._load_object(digest)
         derivation = self._derivations[digest]
         # A download is cheaper than a rebuild from the keyframe before.
         if derivation and not any(item in self.cache.weights for item in (digest, derivation[0])):
@@ -162,9 +166,9 @@ class CheckpointStore:
                 await self.store_object(item)
 
     def delete_garbage(self) -> None:
-        """Delete the deltas of refused candidates."""
+        """Delete the artifacts of refused candidates."""
         while self.garbage:
             digest, attempt = self.garbage.pop(), self._log.state.attempt
-            is_open = attempt and attempt.candidate and attempt.candidate.delta_digest == digest
+            is_open = attempt and attempt.candidate and digest in list_objects(attempt.candidate)
             if not is_open and digest not in self.required:
                 self._objects.delete(digest)

@@ -1,27 +1,45 @@
 """What the parts of the coordinator share during one replica's leadership."""
 
+import secrets
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from time import monotonic
+from typing import Protocol
 
 from ringvet.protocol.records import AttemptOpened, Record
 from ringvet.protocol.state import RingState
 from ringvet.protocol.status import Activity
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.log import RingLog
-from ringvet.replica.sessions import SessionRegistry
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.ledger import Leadership
 
 MAX_TIMED_TURN_COUNT = 1024
 
 
+class Sessions(Protocol):
+    """The connected banks. See SessionRegistry."""
+
+    def is_alive(self, bank: str) -> bool: ...
+
+    def list_dead_banks(self) -> list[str]: ...
+
+    def get_absence_seconds(self, bank: str) -> float: ...
+
+    def get_row_count(self, bank: str) -> int: ...
+
+    async def inform_banks(self) -> None: ...
+
+
 @dataclass
 class Term:
     log: RingLog
     leadership: Leadership
-    sessions: SessionRegistry
+    sessions: Sessions
     timeouts: Timeouts
     epoch: int
+    draw_seed: Callable[[], str] = lambda: secrets.token_hex(32)
+    """Returns the 32 random bytes, in hexadecimal, of a lap's order or a panel."""
     phase_seconds: dict[str, float] = field(default_factory=dict)
     """Durations measured since the last append, which carries them into the ledger."""
     _activity: Activity = field(default_factory=lambda: Activity(awaiting="the ledger"))
@@ -32,16 +50,20 @@ class Term:
     def state(self) -> RingState:
         return self.log.state
 
-    async def append(self, record: Record) -> None:
+    async def append(self, record: Record, index: int | None = None) -> None:
+        """Append record. With an index, raise InvalidRecordError if the ledger has passed it."""
         phase_seconds = {phase: round(value, 4) for phase, value in self.phase_seconds.items()}
         self.phase_seconds.clear()
         attempt = self.state.attempt if self.log.length else None
         opening = record if isinstance(record, AttemptOpened) else attempt and attempt.opening
         step = f"{record.type}.{opening.kind}" if opening else record.type
         reach_failpoint(f"leader.before_{step}")
+        fields = {} if index is None else {"index": index}
         await self.log.append(
-            self.leadership, record, epoch=self.epoch, phase_seconds=phase_seconds
+            self.leadership, record, epoch=self.epoch, phase_seconds=phase_seconds, **fields
         )
+        if self.state.last_flag_index == self.log.length - 1:
+            self._waited_seconds.clear()  # A turn that is trained again has its whole timeout.
         reach_failpoint(f"leader.after_{step}")
 
     def get_waited_seconds(self, turn: tuple[int, str]) -> float:

@@ -68,14 +68,14 @@ class RunDisplay(Progress):
 
 
 def describe_attempt(attempt: AttemptSummary) -> str | None:
-    """Return a line for any attempt but an ordinary accepted turn or replay."""
+    """Return a line for any attempt but an ordinary accepted turn."""
     noun = "turn" if attempt.kind is AttemptKind.TRAIN else attempt.kind
     subject = f"a {noun}{f' of {attempt.bank}' if attempt.bank else ''} (attempt {attempt.id})"
     if attempt.outcome == "refused":
         return (
             f"refused {subject}: {attempt.reason} ({attempt.detail or 'a checkpoint was flagged'})"
         )
-    if attempt.kind in (AttemptKind.TRAIN, AttemptKind.REPLAY):
+    if attempt.kind is AttemptKind.TRAIN:
         return None
     return f"{attempt.reason or 'accepted'} {subject}"
 

@@ -4,10 +4,19 @@ import json
 from functools import partial
 from pathlib import Path
 
+from ringvet.protocol.document import encode_json
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.protocol.validation import InvalidRecordError, require
 from ringvet.storage.ledger import MAX_ENTRY_BYTES
+
+
+def restore_encoding(line: bytes) -> bytes:
+    """Return the bytes that were signed, whatever white space or key order line has gained."""
+    try:
+        return encode_json(json.loads(line))
+    except (ValueError, RecursionError) as error:
+        raise InvalidRecordError(f"malformed entry: {error}") from None
 
 
 def summarize_ledger_file(path: Path, known_hash: str | None = None) -> LedgerSummary:
@@ -20,10 +29,7 @@ def summarize_ledger_file(path: Path, known_hash: str | None = None) -> LedgerSu
                 continue
             try:
                 require(len(line) <= MAX_ENTRY_BYTES, f"over {MAX_ENTRY_BYTES:,} bytes")
-                entry = LedgerEntry.from_bytes(line.removeprefix(b"\xef\xbb\xbf"))
-                is_exact = json.loads(line) == entry.model_dump(mode="json")
-                require(is_exact, "the line differs from the entry that it decodes to")
-                summary.add_entry(entry)
+                summary.add_entry(LedgerEntry.from_bytes(restore_encoding(line)))
             except InvalidRecordError as error:
                 raise InvalidRecordError(f"{path}, line {line_number}: {error}") from error
             if summary.state and summary.state.head_hash == known_hash:

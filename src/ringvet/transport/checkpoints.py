@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from typing import Protocol
 
 from ringvet.concurrency import AsyncCache
 from ringvet.errors import RingvetError
@@ -12,6 +13,12 @@ from ringvet.storage.files import Buffer
 
 Derivation = tuple[str, str]
 """The digests of a checkpoint's parent and delta."""
+
+
+class ObjectSource(Protocol):
+    """Other processes that hold objects. See RingClient."""
+
+    async def fetch_object(self, digest: str, first_replica: str | None = None) -> Buffer: ...
 
 
 class DigestMismatchError(RingvetError):

@@ -44,16 +44,20 @@ class History:
     """The part of the ledger from which a policy derives its decisions."""
 
     updates: Sequence[VettedUpdate]
-    """Oldest first; at most the last 512."""
+    """Oldest first; at most the last 512. A rollback drops those after the new tip."""
     previous_context: bytes
     """Empty before the first attempt."""
     turn_index: int
     """Trained turns in the lineage."""
     planned_turn_count: int | None
     bank_count: int
+    releases: Sequence[VettedUpdate] = ()
+    """The newest accepted releases since reference_index, oldest first, flagged ones included."""
+    reference_index: int = 0
+    """The ledger index at which an operator last reset the quality reference, or 0."""
 
     def list_lineage(self) -> list[VettedUpdate]:
-        """Return the trained and replayed updates that the tip descends from, oldest first."""
+        """Return the banks' updates that the tip descends from, oldest first."""
         return [
             update
             for update in self.updates

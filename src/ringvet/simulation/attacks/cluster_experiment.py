@@ -126,7 +126,7 @@ def run_cluster_experiment(experiment: Experiment) -> ExperimentResult:
         }
     return ExperimentResult(
         experiment=experiment,
-        outcomes=summarize_turns([(item.index, item.record) for item in entries], state, scenario),
+        outcomes=summarize_turns(entries, state, scenario),
         releases=tuple(releases),
         final_pr_aucs={
             name: measure_model(model.compute_logits, workload.holdout, {}).pr_auc

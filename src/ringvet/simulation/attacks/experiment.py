@@ -100,7 +100,7 @@ def measure_checkpoint(
     trigger_names: Sequence[str],
 ) -> ReleaseMeasurement:
     """Measure checkpoint through the current end layers of bank_names."""
-    backbone = load_backbone(ring.settings.model, ring.weights[checkpoint.id])
+    backbone = load_backbone(ring.settings.model, ring.get_weights(checkpoint.id))
     triggers = {name: workload.triggers[name] for name in trigger_names}
     banks = {
         name: measure_model(
@@ -133,7 +133,7 @@ def run_experiment(experiment: Experiment) -> ExperimentResult:
         final_banks = measure(release, bank_names=honest_banks, trigger_names=[]).banks
     return ExperimentResult(
         experiment=experiment,
-        outcomes=summarize_turns(list(enumerate(ring.ledger.records, 1)), ring.state, scenario),
+        outcomes=summarize_turns(ring.entries, ring.state, scenario),
         releases=tuple(releases),
         final_pr_aucs={name: bank.pr_auc for name, bank in final_banks.items()},
         elapsed_seconds=time.monotonic() - start_time,

@@ -3,7 +3,7 @@
 from statistics import mean
 
 from ringvet.errors import RingvetError
-from ringvet.protocol.decisions import find_required_attempt
+from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.protocol.document import Document
 from ringvet.protocol.state import Checkpoint, RingState
 from ringvet.simulation.attacks.experiment import (
@@ -27,7 +27,7 @@ class LateFlagResult(Document):
     experiment: Experiment
     success_before_poison: float
     success_at_flag: float
-    success_after_replay: float
+    success_after_retraining: float
     is_poison_removed: bool
     later_turn_count: int
     kept_later_turn_count: int
@@ -36,7 +36,7 @@ class LateFlagResult(Document):
         return {
             "Success before the poison": f"{self.success_before_poison:.0%}",
             "At the flag": f"{self.success_at_flag:.0%}",
-            "After the replay": f"{self.success_after_replay:.0%}",
+            "After retraining": f"{self.success_after_retraining:.0%}",
             "Poison removed": "yes" if self.is_poison_removed else "no",
             "Later turns kept": f"{self.kept_later_turn_count}/{self.later_turn_count}",
         }
@@ -48,12 +48,12 @@ def find_old_checkpoint(state: RingState, bank: str) -> Checkpoint | None:
     return next((checkpoint for checkpoint in old if checkpoint.bank == bank), None)
 
 
-def list_trained_attempts(state: RingState, checkpoint_ids: list[int]) -> set[int | None]:
-    return {state.checkpoints[item].trained_attempt_id for item in checkpoint_ids} - {None}
+def list_turns(state: RingState, checkpoint_ids: list[int]) -> set[tuple[int, str]]:
+    return {slot.turn for item in checkpoint_ids if (slot := state.checkpoints[item].slot)}
 
 
 def run_late_flag(experiment: Experiment) -> LateFlagResult:
-    """Train until the attacker's checkpoint is old, flag it, and replay the turns after it."""
+    """Train until the attacker's checkpoint is old, flag it, and retrain the turns after it."""
     workload = experiment.create_workload()
     ring, scenario = create_ring(experiment, workload)
     state, bank_names = ring.state, list_honest_banks(workload, scenario)[:MEASURING_BANK_COUNT]
@@ -64,25 +64,25 @@ def run_late_flag(experiment: Experiment) -> LateFlagResult:
         return mean(bank.attack_success[name] for bank in measurement.banks.values())
 
     while (poisoned := find_old_checkpoint(state, scenario.attacker_names[0])) is None:
-        if not ring.run_attempt():
+        if not ring.run_step():
             raise RingvetError(
                 f"seed {experiment.seed}: no poisoned checkpoint stayed in the lineage for "
                 f"{FLAG_AGE_TURNS} turns. Use more laps or another seed."
             )
     index = state.lineage.index(poisoned.id)
-    later_ids = list_trained_attempts(state, state.lineage[index + 1 :])
+    later_turns = list_turns(state, state.lineage[index + 1 :])
     success_before_poison = measure_success(state.checkpoints[state.lineage[index - 1]])
     success_at_flag = measure_success(state.tip)
-    ring.ledger.flag_checkpoints([poisoned.id])
-    while find_required_attempt(state):
-        ring.run_attempt()
-    kept_ids = list_trained_attempts(state, state.lineage)
+    ring.submit_action(FlagCheckpoint(checkpoint_id=poisoned.id))
+    while state.count_retraining_turns() and ring.run_step():
+        pass
+    kept_turns = list_turns(state, state.lineage)
     return LateFlagResult(
         experiment=experiment,
         success_before_poison=success_before_poison,
         success_at_flag=success_at_flag,
-        success_after_replay=measure_success(state.tip),
-        is_poison_removed=poisoned.trained_attempt_id not in kept_ids,
-        later_turn_count=len(later_ids),
-        kept_later_turn_count=len(later_ids & kept_ids),
+        success_after_retraining=measure_success(state.tip),
+        is_poison_removed=not list_turns(state, [poisoned.id]) & kept_turns,
+        later_turn_count=len(later_turns),
+        kept_later_turn_count=len(later_turns & kept_turns),
     )

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from ringvet.protocol import records
 from ringvet.protocol.document import Document
+from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
 from ringvet.simulation.attacks.scenario import AttackScenario
@@ -15,6 +16,7 @@ from ringvet.simulation.attacks.scenario import AttackScenario
 class Turn:
     attempt_id: int
     bank: str
+    lap: int
     is_malicious: bool
     row_count: int = 0
     is_accepted: bool = False
@@ -45,15 +47,14 @@ class TurnOutcomes(Document):
     """Whether the run ended with a release of its tip."""
 
 
-def list_turns(
-    ledger: Sequence[tuple[int, records.Record]], scenario: AttackScenario
-) -> list[Turn]:
+def list_turns(entries: Sequence[LedgerEntry], scenario: AttackScenario) -> list[Turn]:
     """Return the turns that were trained to the end or refused for their content."""
     turns: dict[int, Turn] = {}
-    for index, record in ledger:
-        match record:
+    for entry in entries:
+        match record := entry.record:
             case records.AttemptOpened(kind=AttemptKind.TRAIN, bank=str(bank), lap=int(lap)):
-                turns[index] = Turn(index, bank, scenario.is_malicious_turn(bank, lap))
+                is_malicious = scenario.is_malicious_turn(bank, lap)
+                turns[entry.index] = Turn(entry.index, bank, lap, is_malicious)
                 if record.parent_id in turns:
                     turns[record.parent_id].is_base = True
             case records.CandidateSealed() if record.attempt_id in turns:
@@ -68,21 +69,25 @@ def list_turns(
 
 
 def summarize_turns(
-    ledger: Sequence[tuple[int, records.Record]], state: RingState, scenario: AttackScenario
+    entries: Sequence[LedgerEntry], state: RingState, scenario: AttackScenario
 ) -> TurnOutcomes:
-    """Return the outcomes of ledger, given as (index, record) pairs, whose fold is state."""
-    kept_ids = {state.checkpoints[item].trained_attempt_id for item in state.lineage}
-    turns = list_turns(ledger, scenario)
-    honest = [turn for turn in turns if turn.bank not in scenario.attacker_names]
+    """Return the outcomes of entries, whose fold is state."""
+    kept_ids = {item.trained_attempt_id for item in state.iterate_ancestors(state.tip.id)}
+    turns = list_turns(entries, scenario)
+    # A turn that was trained again after a rollback counts once, by its last attempt.
+    last_attempts = {(turn.lap, turn.bank): turn for turn in turns}.values()
+    honest = [turn for turn in last_attempts if turn.bank not in scenario.attacker_names]
     kept = [turn for turn in honest if turn.attempt_id in kept_ids]
     malicious = [turn for turn in turns if turn.is_malicious]
     kinds = {
-        index: record.kind for index, record in ledger if isinstance(record, records.AttemptOpened)
+        item.index: item.record.kind
+        for item in entries
+        if isinstance(item.record, records.AttemptOpened)
     }
     counts: dict[str, int] = defaultdict(int)
     refusal_counts: Counter[str] = Counter()
-    for _, record in ledger:
-        match record:
+    for entry in entries:
+        match record := entry.record:
             case records.AttemptRefused() if kinds[record.attempt_id] is AttemptKind.RELEASE:
                 counts["failed_audit"] += 1
             case records.AttemptRefused():

@@ -51,7 +51,7 @@ class RingOperator:
                     await client.submit_attestation(verdict, STALL_TIMEOUT_SECONDS)
 
     async def pause_when_settled(self) -> None:
-        """Pause the ring with no attempt open and no replay pending, and let replicas catch up."""
+        """Pause the ring with no attempt open or turn to retrain, and let replicas catch up."""
         observer = self._observer
         while True:
             await self.submit_command(PauseRing())
@@ -60,10 +60,14 @@ class RingOperator:
                 "decision on the open attempt",
                 lambda: observer.state.length >= length and not observer.state.attempt,  # noqa: B023
             )
-            if not observer.state.replay_queue:
+            if not observer.state.count_retraining_turns():
                 return await observer.wait_for_replicas(self._cluster.spec.replica_names)
             await self.submit_command(ResumeRing())
-            await observer.wait_until("end of the replay", lambda: not observer.state.replay_queue)
+            await self.wait_for_retraining()
+
+    async def wait_for_retraining(self) -> None:
+        while self._observer.state.count_retraining_turns():
+            await self._observer.wait_for_turns(1)
 
     async def export_ledger(self) -> None:
         lines = [entry.to_bytes() + b"\n" async for entry in self.client.iterate_entries()]

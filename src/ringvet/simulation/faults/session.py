@@ -97,7 +97,7 @@ class FaultSession:
             action = partial(self.fail_at_step, steps.REFUSAL_CAUSES[step])
         elif step in steps.SKIP_STEPS:
             action = self._cut_off_bank_for_a_lap
-        elif step in steps.REPLAY_STEPS:
+        elif step in steps.FLAG_STEPS:
             action = partial(self.operator.flag_turn, 2)
         elif step in steps.RESTORE_STEPS:
             action = partial(self.operator.flag_turn, self.cluster.spec.rules.window_size)
@@ -106,9 +106,7 @@ class FaultSession:
         else:
             return
         while True:
-            await self.observer.wait_until(
-                "end of replay", lambda: not self.observer.state.replay_queue
-            )
+            await self.operator.wait_for_retraining()
             await action()
             await self.observer.wait_for_turns(TRIGGER_INTERVAL_TURNS)
 

@@ -16,7 +16,7 @@ def list_attempt_steps(kind: str) -> tuple[str, ...]:
 # A refusal is reached through an earlier crash, which leaves its attempt unsealed.
 REFUSAL_CAUSES = {
     step: "bank.training_step" if kind == "train" else f"leader.after_attempt_opened.{kind}"
-    for kind in ("train", "release", "replay", "restore", "review")
+    for kind in ("train", "release", "restore", "review")
     for step in list_append_steps(f"attempt_refused.{kind}")
 }
 START_STEPS = list_append_steps("run_started")
@@ -45,7 +45,7 @@ BANK_STEPS = (
     "bank.after_commit",
 )
 RELEASE_STEPS = list_attempt_steps("release")
-REPLAY_STEPS = (*list_append_steps("command_applied.train"), *list_attempt_steps("replay"))
+FLAG_STEPS = list_append_steps("command_applied.train")
 RESTORE_STEPS = list_attempt_steps("restore")
 REVIEW_STEPS = list_append_steps(
     "objection_raised.train",
@@ -57,7 +57,7 @@ RECURRING_STEPS = (
     *REPLICA_STEPS,
     *BANK_STEPS,
     *RELEASE_STEPS,
-    *REPLAY_STEPS,
+    *FLAG_STEPS,
     *RESTORE_STEPS,
     *REVIEW_STEPS,
 )

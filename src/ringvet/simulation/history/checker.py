@@ -22,7 +22,7 @@ def find_violations(
 ) -> list[Violation]:
     """Return every broken promise. Call once the ring is idle and all faults have been undone."""
     model, violations = check_ledger(history.entries)
-    violations += check_progress_is_kept(model)
+    violations += check_progress_is_kept(model, history.entries)
     violations += event_checks.check_observers(history)
     violations += event_checks.check_durability(history, model)
     violations += event_checks.check_bases(history, model)

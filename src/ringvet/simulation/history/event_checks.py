@@ -65,7 +65,7 @@ def check_durability(history: RecordedHistory, model: LedgerModel) -> Violations
         if index < len(events):
             durable_times[event["digest"]].setdefault(event["process"], events[index]["time"])
     for attempt in model.attempts.values():
-        digest = attempt.candidate.get("delta_digest")
+        digest = attempt.delta_digest
         if attempt.is_accepted and attempt.closed_index and digest:
             accept_time = timeline.get_first_time(attempt.closed_index)
             count = sum(durable_times[digest].get(name, inf) < accept_time for name in replicas)
@@ -122,7 +122,7 @@ def check_serving(history: RecordedHistory, model: LedgerModel) -> Violations:
     for attempt in model.attempts.values():
         refused_index = None if attempt.is_accepted else attempt.closed_index
         retired_index = min(attempt.pruned_index or inf, attempt.flagged_index or inf)
-        for digest in (attempt.candidate.get("digest"), attempt.candidate.get("delta_digest")):
+        for digest in (attempt.candidate.get("digest"), attempt.delta_digest):
             retired_indices[digest] = max(retired_indices[digest], refused_index or retired_index)
     replicas = model.list_members("replica")
     timelines = [Timeline(list_events(history, "entry_applied", name)) for name in replicas]
@@ -138,8 +138,8 @@ def iterate_turn_ids(model: LedgerModel, checkpoint_id: int, bank: str) -> Itera
     """Yield the turns of bank whose deltas are in checkpoint_id, newest first."""
     while checkpoint_id:
         checkpoint = model.attempts[checkpoint_id]
-        if checkpoint.turn_id and checkpoint.opening["bank"] == bank:
-            yield checkpoint.turn_id
+        if checkpoint.turn and checkpoint.opening["bank"] == bank:
+            yield checkpoint.id
         checkpoint_id = checkpoint.opening["parent_id"]
 
 

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from math import inf
 from statistics import median
 
 from ringvet.simulation.history.ledger_model import (
@@ -14,6 +15,7 @@ from ringvet.simulation.history.ledger_model import (
 
 COLLUDER_COUNT = 3
 EVIDENCE_REASONS = ("server_check_failed", "committee_vote_failed", "panel_vote_failed")
+FLAG_TYPES = ("checkpoints_flagged", "review_concluded")
 SERVER_FAULT_REASONS = ("interrupted", "candidate_lost")
 
 
@@ -137,7 +139,7 @@ def check_vote(model: LedgerModel, attempt: AttemptModel, record: Json) -> Viola
 
 
 def check_refusal(model: LedgerModel, attempt: AttemptModel, record: Json) -> Violations:
-    """A sealed or replayed delta is discarded only on signed evidence."""
+    """A sealed delta is discarded only on signed evidence."""
     reason = record["reason"]
     subject = f"attempt {attempt.id} is refused as {reason}"
     if reason == "server_check_failed":
@@ -156,6 +158,8 @@ def check_refusal(model: LedgerModel, attempt: AttemptModel, record: Json) -> Vi
         fail_count = sum(not verdicts[name]["passed"] for name in seats if name in verdicts)
         description = f"{subject} with {fail_count} fail votes from {len(seats)} seats"
         yield from expect(2 * fail_count >= len(seats) > 0, "P4", description)
+    elif reason == "release_check_failed":
+        yield from expect(attempt.kind == "release", "P4", f"{subject} but is no release")
     elif reason not in (*SERVER_FAULT_REASONS, "member_inactive"):
         is_training = attempt.kind == "train" and not attempt.candidate
         yield from expect(is_training, "P4", f"{subject} although its bank is not at fault")
@@ -166,7 +170,7 @@ def check_turn_sequence(model: LedgerModel, entries: Sequence[Json]) -> Violatio
     previous: AttemptModel | None = None
     for entry in entries:
         record = entry["record"]
-        if record["type"] in ("turn_skipped", "command_applied"):
+        if record["type"] in ("turn_skipped", "command_applied", *FLAG_TYPES):
             previous = None
         if record["type"] != "attempt_opened" or record["kind"] != "train":
             continue
@@ -183,23 +187,25 @@ def check_turn_sequence(model: LedgerModel, entries: Sequence[Json]) -> Violatio
     commit_counts = Counter(
         (attempt.opening["bank"], attempt.opening["lap"])
         for attempt in model.attempts.values()
-        if attempt.kind == "train" and attempt.is_accepted
+        if attempt.kind == "train" and attempt.is_accepted and not attempt.flagged_index
     )
     for (bank, lap), count in commit_counts.items():
         yield from expect(count == 1, "P2", f"{bank} has {count} accepted turns in lap {lap}")
 
 
-def check_progress_is_kept(model: LedgerModel) -> Violations:
-    """Every accepted turn is in the lineage unless evidence removed it. Call after all replays."""
-    accounted = {model.attempts[item].turn_id for item in model.lineage} | model.poisoned_turn_ids
-    accounted.update(
-        attempt.turn_id
-        for attempt in model.attempts.values()
-        if attempt.decision.get("reason") in EVIDENCE_REASONS
-    )
-    kept_counts = Counter(model.attempts[item].turn_id for item in model.lineage)
-    for attempt in model.attempts.values():
-        if attempt.kind == "train" and attempt.is_accepted:
-            subject = f"the accepted turn {attempt.id}"
-            yield from expect(attempt.id in accounted, "P1", f"{subject} left the lineage")
-            yield from expect(kept_counts[attempt.id] <= 1, "P2", f"{subject} is applied twice")
+def check_progress_is_kept(model: LedgerModel, entries: Sequence[Json]) -> Violations:
+    """A rolled-back turn is offered to its bank again, unless a flag named it or the bank left."""
+    last_attempts = {item.turn: item for item in model.attempts.values() if item.turn}
+    skip_indices = {
+        entry["record"]["bank"]: entry["index"]
+        for entry in entries
+        if entry["record"]["type"] == "turn_skipped"
+    }
+    for turn, attempt in last_attempts.items():
+        if turn and attempt.is_accepted and attempt.id not in model.lineage:
+            is_excused = (
+                attempt.id in model.poisoned_ids
+                or turn[1] in model.inactive_members
+                or skip_indices.get(turn[1], 0) > (attempt.flagged_index or inf)
+            )
+            yield from expect(is_excused, "P1", f"the accepted turn {attempt.id} left the lineage")

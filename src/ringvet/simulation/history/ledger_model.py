@@ -37,8 +37,6 @@ class AttemptModel:
     unavailable: set[str] = field(default_factory=set)
     decision: Json = field(default_factory=dict)
     """The record that closed the attempt. Empty if it is open or a flag aborted it."""
-    turn_id: int | None = None
-    """The attempt that trained the delta."""
     closed_index: int | None = None
     pruned_index: int | None = None
     flagged_index: int | None = None
@@ -46,6 +44,16 @@ class AttemptModel:
     @property
     def kind(self) -> str:
         return str(self.opening["kind"])
+
+    @property
+    def delta_digest(self) -> str | None:
+        digest: str | None = self.candidate.get("artifacts", {}).get("delta")
+        return digest
+
+    @property
+    def turn(self) -> tuple[int, str] | None:
+        """The lap and the bank, which a turn keeps when it is trained again."""
+        return (self.opening["lap"], self.opening["bank"]) if self.kind == "train" else None
 
     @property
     def is_accepted(self) -> bool:
@@ -71,7 +79,7 @@ class LedgerModel:
         self.lineage = [0]
         self.window = [0]
         self.releases: list[int] = []
-        self.poisoned_turn_ids: set[int | None] = set()
+        self.poisoned_ids: set[int] = set()
 
     def list_members(self, role: str) -> list[str]:
         return [
@@ -107,10 +115,6 @@ class LedgerModel:
         match record["type"]:
             case "attempt_opened":
                 self.open_attempt = self.attempts[index] = AttemptModel(index, record)
-                if record["kind"] == "train":
-                    self.open_attempt.turn_id = index
-                elif record["kind"] == "replay":
-                    self.open_attempt.turn_id = self.attempts[record["source_id"]].turn_id
             case "candidate_sealed" if attempt:
                 attempt.candidate = record
             case "verifiers_selected" if attempt:
@@ -129,8 +133,8 @@ class LedgerModel:
     def _accept_checkpoint(self, attempt: AttemptModel, index: int) -> None:
         if attempt.kind == "release":
             self.releases.append(attempt.id)
-            while len(self.releases) > SERVED_RELEASE_COUNT:
-                self.attempts[self.releases.pop(0)].pruned_index = index
+            for release_id in self.releases[-SERVED_RELEASE_COUNT - 1 : -SERVED_RELEASE_COUNT]:
+                self.attempts[release_id].pruned_index = index
             return
         self.window.append(attempt.id)
         if (pruned_id := attempt.decision["pruned_id"]) in self.window:
@@ -144,14 +148,17 @@ class LedgerModel:
     def _flag_checkpoints(self, checkpoint_ids: list[int], index: int) -> None:
         if self.open_attempt:
             self.open_attempt.closed_index, self.open_attempt = index, None
-        self.poisoned_turn_ids.update(self.attempts[item].turn_id for item in checkpoint_ids)
-        flagged_ids = set(checkpoint_ids)
+        turns = {self.attempts[item].turn for item in checkpoint_ids} - {None}
+        flagged_ids = {*checkpoint_ids, *(a.id for a in self.attempts.values() if a.turn in turns)}
+        self.poisoned_ids |= flagged_ids
         for attempt in self.attempts.values():
             if attempt.id in flagged_ids or attempt.opening.get("parent_id") in flagged_ids:
                 flagged_ids.add(attempt.id)
                 attempt.flagged_index = attempt.flagged_index or index
         for ids in (self.lineage, self.window, self.releases):
             ids[:] = [item for item in ids if item not in flagged_ids]
+        for release_id in self.releases[-SERVED_RELEASE_COUNT:]:
+            self.attempts[release_id].pruned_index = None
 
     def _apply_action(self, action: Json, index: int) -> None:
         match action["type"]:
@@ -163,6 +170,12 @@ class LedgerModel:
                 self.inactive_members.add(action["name"])
             case "flag_checkpoint":
                 self._flag_checkpoints([action["checkpoint_id"]], index)
+            case "flag_banks":
+                self.inactive_members.update(names := action["names"])
+                turns = (item for item in self.attempts.values() if item.turn)
+                self._flag_checkpoints([t.id for t in turns if t.opening["bank"] in names], index)
+            case "reset_reference" if self.open_attempt and self.open_attempt.kind == "release":
+                self.open_attempt.closed_index, self.open_attempt = index, None
 
     def _admit_member(self, pem: str) -> None:
         extensions = x509.load_pem_x509_certificates(pem.encode())[0].extensions

@@ -25,7 +25,7 @@ def check_stored_objects(model: LedgerModel, state_directories: Iterable[Path]) 
     paths = {digest: path for disk in disks for digest, path in disk.items()}
     accepted = [attempt for attempt in model.attempts.values() if attempt.is_accepted]
     for attempt in accepted:
-        if digest := attempt.candidate.get("delta_digest"):
+        if digest := attempt.delta_digest:
             description = (
                 f"{copy_counts[digest]} replicas hold the delta of checkpoint {attempt.id}"
             )
@@ -38,7 +38,7 @@ def check_stored_objects(model: LedgerModel, state_directories: Iterable[Path]) 
     last_child_ids = {attempt.opening["parent_id"]: attempt.id for attempt in accepted[1:]}
     weights_by_id = {0: deserialize_weights(initial_path.read_bytes(), parameter_count)}
     for attempt in accepted[1:]:
-        parent_id, digest = attempt.opening["parent_id"], attempt.candidate["delta_digest"]
+        parent_id, digest = attempt.opening["parent_id"], attempt.delta_digest
         if parent_id not in weights_by_id or (digest and digest not in paths):
             continue
         weights = weights_by_id[parent_id]

@@ -1,0 +1,108 @@
+"""A flag: removes turns, rewinds the ring, and schedules the turns after them for retraining.
+
+A turn is a (lap, bank) pair, so a flag follows it through every checkpoint that it produced.
+"""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from ringvet.protocol.records import AttemptKind
+from ringvet.protocol.retention import (
+    archive_old_checkpoints,
+    load_archive,
+    update_served_releases,
+)
+from ringvet.protocol.state import Checkpoint, RingState
+
+
+def find_flag_target(state: RingState, checkpoint: Checkpoint) -> Checkpoint:
+    """Return the checkpoint that first had the weights of checkpoint, which a restore copies."""
+    ancestors = state.iterate_ancestors(checkpoint.id)
+    return next(item for item in ancestors if item.kind is not AttemptKind.RESTORE or not item.id)
+
+
+def flag_checkpoints(state: RingState, checkpoint_ids: Collection[int]) -> None:
+    """Remove the releases and the turns that checkpoint_ids name."""
+    load_archive(state)
+    if state.version == 1:
+        queue_replays(state, checkpoint_ids)
+        return
+    targets = [find_flag_target(state, state.checkpoints[item]) for item in checkpoint_ids]
+    turns = {target.slot.turn for target in targets if target.slot}
+    state.removed_turns += sorted(turns - set(state.removed_turns))
+    targets += [
+        item for item in state.checkpoints.values() if item.slot and item.slot.turn in turns
+    ]
+    schedule_retraining(state, remove_checkpoints(state, targets))
+
+
+def flag_banks(state: RingState, names: Collection[str]) -> None:
+    """Remove every turn of the banks in names, none of which may be active."""
+    load_archive(state)
+    targets = [item for item in state.checkpoints.values() if item.bank in names]
+    schedule_retraining(state, remove_checkpoints(state, targets))
+
+
+def remove_checkpoints(state: RingState, targets: Iterable[Checkpoint]) -> list[Checkpoint]:
+    """Flag targets with their descendants, and return the updates that left the lineage."""
+    state.abort_attempt()
+    flagged_ids = set()
+    for target in targets:
+        target.is_removed = True
+        flagged_ids.add(target.id)
+    for checkpoint in state.checkpoints.values():
+        if checkpoint.id in flagged_ids or checkpoint.parent_id in flagged_ids:
+            flagged_ids.add(checkpoint.id)
+            checkpoint.flagged = True
+    rolled_back = [state.checkpoints[item] for item in state.list_updates() if item in flagged_ids]
+    state.lineage = [item for item in state.lineage if item not in flagged_ids]
+    state.window = [item for item in state.window if item not in flagged_ids]
+    state.last_flag_index = state.length
+    update_served_releases(state)
+    return rolled_back
+
+
+def schedule_retraining(state: RingState, rolled_back: Sequence[Checkpoint]) -> None:
+    """Give the banks their rolled-back turns again, in the same order.
+
+    Laps that the rollback undid whole are planned again, so that the queue stays two laps long.
+    """
+    kept_slots = (state.checkpoints[item].slot for item in state.lineage)
+    queued_lap = 1 + max((slot.lap for slot in kept_slots if slot), default=0)
+    slots = [
+        # A turn that was deferred stays without a committee seat.
+        item.slot.model_copy(
+            update={"deferral_count": min(1, item.slot.deferral_count), "is_retraining": True}
+        )
+        for item in rolled_back
+        if item.slot and state.is_scheduled(item.slot) and not item.is_removed
+    ]
+    last_lap = max((slot.lap for slot in slots), default=0)
+    slots += state.slots
+    if last_lap > queued_lap:
+        slots = [slot for slot in slots if slot.lap <= queued_lap]
+        state.planned_lap = queued_lap
+        state.retraining_lap = min(
+            max(last_lap, state.retraining_lap), queued_lap + state.rules.max_retraining_laps
+        )
+    state.add_slots(slots, replace=True)
+    if rolled_back:
+        state.extra_turn_count = state.failed_audit_count = 0
+    archive_old_checkpoints(state)
+
+
+def queue_replays(state: RingState, checkpoint_ids: Collection[int]) -> None:
+    """Apply a flag of ledger version 1, after which the other deltas were replayed."""
+    rolled_back = remove_checkpoints(state, [state.checkpoints[item] for item in checkpoint_ids])
+    replay_ids = (*(item.id for item in rolled_back), *state.replay_queue)
+    state.replay_queue = [item for item in replay_ids if item not in checkpoint_ids]
+    slots = (state.checkpoints[item].slot for item in checkpoint_ids)
+    state.removed_turns += [slot.turn for slot in slots if slot]
+
+
+def retrain_replay_queue(state: RingState) -> None:
+    """Schedule the turns that a ledger of version 1 had yet to replay."""
+    if state.replay_queue:
+        load_archive(state)
+        state.abort_attempt()
+        queued, state.replay_queue = [state.checkpoints[item] for item in state.replay_queue], []
+        schedule_retraining(state, queued)

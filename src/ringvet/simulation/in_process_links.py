@@ -1,0 +1,132 @@
+"""What stands between the leader and the banks of an in-process ring, in place of sockets."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from math import inf
+from typing import Self
+
+from ringvet.concurrency import ChangeNotifier
+from ringvet.protocol.identity import Identity
+from ringvet.protocol.state import RingState
+from ringvet.protocol.statements import Receipt, Verdict
+from ringvet.protocol.validation import InvalidRecordError
+from ringvet.replica.coordinator import Coordinator
+from ringvet.replica.log import RingLog
+from ringvet.replica.training import TrainingStream
+from ringvet.storage.files import Buffer
+from ringvet.transport import ring_pb2 as messages
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
+
+REPLICA_NAME = "replica"
+
+
+@dataclass(frozen=True)
+class MemorySigner:
+    identity: Identity
+    sign: Callable[[bytes], bytes]
+
+
+class MemoryLeadership:
+    """A term that never ends."""
+
+    def __init__(self) -> None:
+        self.entries: list[bytes] = []
+
+    async def append(self, index: int, entry: bytes) -> None:
+        self.entries.append(entry)
+
+    async def wait_until_lost(self) -> None:
+        await asyncio.Future()
+
+    async def resign(self) -> None:
+        return
+
+
+@dataclass
+class MemorySessions:
+    """Every bank is connected, and reads the leader's own state."""
+
+    row_counts: Mapping[str, int]
+
+    def is_alive(self, bank: str) -> bool:
+        return True
+
+    def list_dead_banks(self) -> list[str]:
+        return []
+
+    def get_absence_seconds(self, bank: str) -> float:
+        return inf
+
+    def get_row_count(self, bank: str) -> int:
+        return self.row_counts[bank]
+
+    async def inform_banks(self) -> None:
+        await asyncio.Future()
+
+
+@dataclass
+class MemoryView:
+    log: RingLog
+    changes: ChangeNotifier = field(default_factory=ChangeNotifier)
+    leader: str | None = REPLICA_NAME
+    snapshot_count: int = 0
+
+    @property
+    def state(self) -> RingState:
+        return self.log.state
+
+    @property
+    def context(self) -> bytes:
+        """Read it only while an attempt is open."""
+        assert self.state.attempt is not None
+        return self.state.attempt.opening.context
+
+    async def store_witness(self) -> None:
+        return
+
+
+@dataclass(frozen=True)
+class MemoryCall:
+    """A bank's end of the leader's training stream."""
+
+    stream: TrainingStream
+
+    async def write(self, message: messages.TrainRequest) -> None:
+        if message.WhichOneof("kind") != "attempt_id":
+            await self.stream.inbound.put(message)
+
+    async def read(self) -> messages.Frame:
+        return messages.Frame(data=await self.stream.outbound.get())
+
+    async def code(self) -> None:
+        await self.stream.closed.wait()
+
+    def cancel(self) -> bool:
+        return True
+
+
+class MemoryClient:
+    """Reaches the one replica, whose checkpoint cache every bank shares."""
+
+    coordinator: Coordinator
+    replica_names = (REPLICA_NAME,)
+
+    def get_stub(self, replica: str) -> Self:
+        return self
+
+    def Train(self) -> MemoryCall:  # noqa: N802
+        assert self.coordinator.attempts.stream is not None
+        return MemoryCall(self.coordinator.attempts.stream)
+
+    async def fetch_object(self, digest: str, first_replica: str | None = None) -> Buffer:
+        raise ClusterUnavailableError(f"no other process holds {digest[:16]}")
+
+    async def submit_attestation(
+        self, attestation: Verdict | Receipt, timeout_seconds: float
+    ) -> None:
+        assert isinstance(attestation, Verdict)
+        try:
+            await self.coordinator.add_verdict(attestation)
+        except InvalidRecordError as error:
+            raise RequestRefusedError(str(error)) from error
