@@ -7,8 +7,14 @@ from typing import Annotated, Literal, Self
 from pydantic import Field, NonNegativeInt, PrivateAttr, ValidationError
 
 from ringvet.protocol.document import compute_digest
-from ringvet.protocol.identity import Role
-from ringvet.protocol.records import LEDGER_VERSION, AttemptKind, Record, RunStarted
+from ringvet.protocol.identity import Role, parse_certificate
+from ringvet.protocol.records import (
+    LEDGER_VERSION,
+    AttemptKind,
+    CertificateRenewed,
+    Record,
+    RunStarted,
+)
 from ringvet.protocol.state import Checkpoint, Member, RingState
 from ringvet.protocol.statements import Signer, Statement
 from ringvet.protocol.transitions import apply_record
@@ -116,6 +122,15 @@ def create_initial_state(record: RunStarted, version: int) -> RingState:
     return state
 
 
+def find_signer_state(state: RingState, entry: LedgerEntry) -> RingState:
+    """Return state, but with the new key of a leader that records its own renewal."""
+    if isinstance(entry.record, CertificateRenewed):
+        identity = parse_certificate(entry.record.certificate)
+        if identity.name == entry.signer:
+            return state.model_copy(update={"members": {identity.name: Member(identity=identity)}})
+    return state
+
+
 def validate_entry(state: RingState | None, entry: LedgerEntry) -> RingState:
     """Return the state that entry extends (P2), or raise InvalidRecordError."""
     try:
@@ -128,7 +143,7 @@ def validate_entry(state: RingState | None, entry: LedgerEntry) -> RingState:
         require(entry.version == state.version, f"expected version {state.version}")
         require(entry.index == state.length, f"expected index {state.length}")
         require(entry.previous_hash == state.head_hash, "previous_hash breaks the hash chain")
-        validate_signature(state, entry, Role.REPLICA)
+        validate_signature(find_signer_state(state, entry), entry, Role.REPLICA)
     except InvalidRecordError as error:
         raise InvalidRecordError(f"entry {entry.index} ({entry.record.type}): {error}") from error
     return state

@@ -215,6 +215,13 @@ class LedgerUpgraded(Document):
     version: Literal[2]
 
 
+class CertificateRenewed(Document):
+    """A member connected with a certificate that replaces its own. See Identity.renews."""
+
+    type: Literal["certificate_renewed"] = "certificate_renewed"
+    certificate: Certificate
+
+
 class CommandApplied(Document):
     type: Literal["command_applied"] = "command_applied"
     command: Command
@@ -235,6 +242,7 @@ Record = (
     | RingPaused
     | LedgerRecovered
     | LedgerUpgraded
+    | CertificateRenewed
     | CommandApplied
 )
 

@@ -172,6 +172,11 @@ class RingState(MutableState):
         """Return whether identity is the current certificate of an active member."""
         return self.is_active(identity.name) and self.members[identity.name].identity == identity
 
+    def is_renewal(self, identity: Identity) -> bool:
+        """Return whether identity replaces the certificate of an active member."""
+        name = identity.name
+        return self.is_active(name) and identity.renews(self.members[name].identity)
+
     def is_scheduled(self, slot: Slot) -> bool:
         """Return whether slot belongs to one of the laps that the run trains."""
         return self.lap_count is None or slot.lap <= self.lap_count

@@ -160,6 +160,8 @@ def describe_intervention(record: records.Record) -> str | None:
             return f"the ring paused itself: {record.reason}"
         case records.LedgerRecovered():
             return "an operator forced a recovery of the ledger"
+        case records.CertificateRenewed():
+            return f"the authority renewed {parse_certificate(record.certificate).name}"
         case records.CommandApplied(command=command):
             fields = command.action.model_dump(exclude={"type", "certificate"})
             if isinstance(command.action, commands.FlagBanks):

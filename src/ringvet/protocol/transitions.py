@@ -54,6 +54,8 @@ def apply_record(state: RingState, record: records.Record) -> None:
         case records.LedgerUpgraded():
             state.version = record.version
             retrain_replay_queue(state)
+        case records.CertificateRenewed():
+            apply_action(state, commands.RotateKey(certificate=record.certificate))
         case records.CommandApplied():
             state.command_ids.append(record.command.command_id)
             apply_action(state, record.command.action)

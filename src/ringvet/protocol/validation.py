@@ -58,6 +58,9 @@ def validate_record(state: RingState, record: records.Record) -> None:
             require_idle(state)
         case records.LedgerUpgraded():
             require(record.version > state.version, f"the ledger has version {state.version}")
+        case records.CertificateRenewed():
+            identity = validate_certificate(record.certificate, state.root_certificate)
+            require(state.is_renewal(identity), f"the certificate does not renew {identity.name!r}")
         case records.CommandApplied():
             validate_command(state, record.command)
 
