@@ -1,7 +1,8 @@
-"""`ringvet bench quality` and `ringvet bench privacy`."""
+"""`ringvet bench quality`, `ringvet bench rollback` and `ringvet bench privacy`."""
 
 from collections.abc import Collection, Sequence
-from typing import Annotated
+from pathlib import Path
+from typing import Annotated, get_args
 
 import typer
 
@@ -40,6 +41,44 @@ def measure_quality(
             results.append(result)
             typer.echo(f"finished {result.case}", err=True)
     typer.echo(quality.format_quality_table(results))
+
+
+def measure_rollback(
+    data: Annotated[
+        str,
+        typer.Option(help="A generator, or a directory with banks/*.parquet and test.parquet."),
+    ] = "transactions",
+    schema: Annotated[Path | None, typer.Option(help="The schema of that directory.")] = None,
+    banks: Annotated[int, typer.Option(min=3, help="Files are split to make more banks.")] = 20,
+    seed: Seeds = None,
+    laps: Laps = None,
+    workers: Workers = None,
+) -> None:
+    """Compare the release after a flag with that of a run that never had the flagged turns."""
+    from ringvet.bench import rollback
+    from ringvet.bench.workers import create_worker_pool
+    from ringvet.simulation.generators import GENERATORS
+
+    if schema is None:
+        _select_names("without --schema, --data", [data], GENERATORS)
+    cases = [
+        rollback.RollbackCase(
+            data=data,
+            schema_path=schema,
+            bank_count=banks,
+            seed=item,
+            target=target,
+            lap_count=laps,
+        )
+        for target in get_args(rollback.Target)
+        for item in seed or REPORT_SEEDS
+    ]
+    with create_worker_pool(workers) as pool:
+        runs, controls = (
+            pool.map(rollback.measure_rollback, cases, [is_control] * len(cases))
+            for is_control in (False, True)
+        )
+        typer.echo(rollback.format_rollback_table(list(zip(cases, runs, controls, strict=True))))
 
 
 def measure_privacy(
