@@ -91,7 +91,7 @@ VARIANTS = {
     "yes_no_labels": format_csv(is_fraud=["no", " Yes", "N"]),
     "float_labels": format_csv(is_fraud=["0.0", "1.0", "0.0"]),
     "offsets": format_csv(
-        time=["2026-01-05T18:00:00+01:00", "2026-01-18T00:00:00.250Z", "2026-02-03T13:30-0500"]
+        time=["2026-01-05T18:00:00+01:00", "2026-01-18T00:00:00.250+05:30", "2026-02-03T13:30-0500"]
     ),
     "day_first": format_csv(time=["05.01.2026 18:00", "18.01.2026 00:00", "03.02.2026 13:30"]),
     "month_first": format_csv(time=["1/5/26 6:00 PM", "1/18/26 12:00 AM", "2/3/26 1:30 PM"]),
@@ -99,7 +99,6 @@ VARIANTS = {
         time=["05-Jan-2026 18:00", "January 18, 2026 00:00", "3 Feb 26 13:30"]
     ),
     "spreadsheet_days": format_csv(time=["46027.75", "46040", "46056.5625"]),
-    "unix_times": format_csv(time=["1767636000", "1768694400000", "1770125400"]),
 }
 
 
@@ -150,6 +149,7 @@ def test_invalid_file_is_reported_with_location_and_cause(read_text, message):
     ("text", "options"),
     [
         (format_csv("~"), {"separator": "~"}),
+        (format_csv(time=["1767636000", "1768694400000", "1770125400"]), {"time_zone": "UTC"}),
         (CLEAN.encode("utf-16"), {"encoding": "utf-16"}),
         (format_csv(amount=["1234.5", "-999.0", "-20"]), {"missing_values": ["-999"]}),
         (
@@ -199,7 +199,6 @@ def test_decimal_separator_option_resolves_ambiguous_numbers(
         pl.col("merchant_code").cast(pl.String).cast(pl.Categorical),
         pl.col("merchant_code").cast(pl.String).cast(pl.Binary),
         pl.col("time").dt.replace_time_zone("America/Chicago"),
-        pl.col("time").dt.epoch("ms"),
         pl.col("is_fraud").cast(pl.Boolean),
         pl.concat_list("amount").alias("ignored_list"),
     ],

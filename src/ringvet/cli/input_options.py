@@ -18,6 +18,8 @@ _HELP_TEXTS = {
     "timestamp_format": "A strftime pattern, such as '%d/%m/%Y %H:%M'.",
     "time_zone": "The bank's time zone, such as America/Chicago. Times that state UTC or an "
     "offset, and Unix times, are converted to it.",
+    "unmarked_time_zone": "The zone of times that state none, such as UTC. Default: --time-zone.",
+    "utc_columns": "Take the hour of this timestamp column in UTC, not local time. Repeatable.",
     "missing_values": "Another spelling of a missing value. Repeatable.",
     "fraud_values": "The label value that marks fraud. Repeatable. Default: 1, true or yes.",
     "legitimate_values": "The label value of a legitimate row. Repeatable. Default: the one value "
@@ -54,12 +56,17 @@ def _create_parameter(name: str) -> inspect.Parameter:
 
 
 def _parse_flags(values: Mapping[str, str | list[str] | None]) -> InputOptions:
-    """An empty flag value selects the field's default, which overrides a stored option."""
+    """An empty flag value selects the field's default, which overrides a stored option.
+
+    The exception is --legitimate-value '', which says that an empty label is legitimate.
+    """
     fields = {
         name: InputOptions.model_fields[name].default if value in ("", [""]) else value
         for name, value in values.items()
         if value is not None
     }
+    if values["legitimate_values"]:
+        fields["legitimate_values"] = values["legitimate_values"]
     if fields.get("separator") in ("tab", "\\t"):
         fields["separator"] = "\t"
     try:

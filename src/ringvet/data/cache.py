@@ -16,6 +16,7 @@ from tempfile import TemporaryFile
 from typing import BinaryIO, Literal
 
 import numpy as np
+import polars as pl
 from blake3 import blake3
 from numpy.typing import NDArray
 from pydantic import ValidationError
@@ -24,6 +25,7 @@ from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
+from ringvet.data.tables.sources import SourceStatus, compute_source_digest, get_source_status
 from ringvet.protocol.document import Digest, Document, compute_digest
 
 # Larger sections are read row by row, so that they do not count toward resident memory.
@@ -32,10 +34,15 @@ MAX_MAPPED_BYTES = 256 << 20
 _HEADER_BYTES = 4096
 _CHUNK_BYTES = 1 << 20
 _DTYPE = np.dtype("<f4")
+# Any change to the code that reads and encodes rows invalidates every entry.
+_READER_DIGEST = compute_digest(
+    b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.rglob("*.py")))
+    + pl.__version__.encode()
+).encode()
 
 
 class CacheHeader(Document):
-    """Increase version whenever the layout or the encoding of any value changes."""
+    """source_digest covers the data, the schema, the options and the reader's code."""
 
     version: Literal[1] = 1
     source_digest: Digest
@@ -77,16 +84,16 @@ def open_cache(
     path: Path, schema: Schema, cache_directory: Path, options: InputOptions
 ) -> tuple[StoredRows, StoredRows]:
     """Return the (fraud, legitimate) rows of path, encoding it unless a valid copy exists."""
+    status = get_source_status(path)
     reader = FileReader(path, schema, options)
     cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     cache_path = cache_directory / f"{compute_digest(os.fsencode(path.resolve()))[:16]}.rows"
-    modification_time = path.stat().st_mtime_ns
-    with path.open("rb") as source:
-        source_digest = _hash_remainder(source, schema.to_bytes() + options.to_bytes())
+    settings = schema.to_bytes() + options.to_bytes() + _READER_DIGEST
+    source_digest = compute_digest(compute_source_digest(path).encode() + settings)
     with _lock_entry(cache_path):
         header = _read_valid_header(cache_path, source_digest)
         if header is None:
-            header = _replace_entry(cache_path, reader, source_digest, modification_time)
+            header = _replace_entry(cache_path, reader, source_digest, status)
         with cache_path.open("rb") as file:
             column_count = len(schema.columns)
             legitimate_rows = StoredRows(file, _HEADER_BYTES, header.legitimate_count, column_count)
@@ -105,16 +112,12 @@ def _create_private_file(path: Path) -> BinaryIO:
     return os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600), "w+b")
 
 
-def _hash_remainder(file: BinaryIO, prefix: bytes) -> str:
-    hasher = blake3(prefix)
+def _hash_rows(file: BinaryIO, legitimate_count: int, fraud_count: int) -> str:
+    file.seek(_HEADER_BYTES)
+    hasher = blake3(f"{legitimate_count} {fraud_count}".encode())
     while chunk := file.read(_CHUNK_BYTES):
         hasher.update(chunk)
     return hasher.hexdigest()
-
-
-def _hash_rows(file: BinaryIO, legitimate_count: int, fraud_count: int) -> str:
-    file.seek(_HEADER_BYTES)
-    return _hash_remainder(file, f"{legitimate_count} {fraud_count}".encode())
 
 
 def _read_valid_header(cache_path: Path, source_digest: str) -> CacheHeader | None:
@@ -131,7 +134,7 @@ def _read_valid_header(cache_path: Path, source_digest: str) -> CacheHeader | No
 
 
 def _replace_entry(
-    cache_path: Path, reader: FileReader, source_digest: str, modification_time: int
+    cache_path: Path, reader: FileReader, source_digest: str, status: SourceStatus
 ) -> CacheHeader:
     path = reader.table.path
     cache_path.unlink(missing_ok=True)
@@ -139,7 +142,7 @@ def _replace_entry(
     try:
         with _create_private_file(partial_path) as file:
             header = _write_entry(file, reader, source_digest, cache_path.parent)
-        if path.stat().st_mtime_ns != modification_time:
+        if get_source_status(path) != status:
             raise DataError(f"{path} changed while it was read. Retry when it is complete.")
         partial_path.replace(cache_path)
     except OSError as error:

@@ -33,5 +33,5 @@ def quote_text(text: str) -> str:
 
 def describe_option(name: str, value: str) -> str:
     """Return how to set one field of InputOptions, in a configuration file or as a flag."""
-    toml_value = f'["{value}"]' if name.endswith("_values") else f'"{value}"'
+    toml_value = f'["{value}"]' if name.endswith("s") else f'"{value}"'
     return f"{name} = {toml_value} under [input] in bank.toml (flag: {get_flag_name(name)})"

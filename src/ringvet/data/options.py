@@ -1,5 +1,6 @@
 """How one bank's file is written, where that cannot be determined from the file itself."""
 
+from functools import cache
 from typing import Literal, Self
 from zoneinfo import available_timezones
 
@@ -7,6 +8,12 @@ from pydantic import Field, field_validator, model_validator
 
 from ringvet.data.names import normalize_level
 from ringvet.protocol.document import Document
+
+
+@cache
+def list_time_zones() -> frozenset[str]:
+    """Return the IANA names, without the system's own entries, which polars does not know."""
+    return frozenset(available_timezones() - {"localtime", "Factory"})
 
 
 class InputOptions(Document):
@@ -20,6 +27,10 @@ class InputOptions(Document):
     timestamp_format: str | None = None
     # The IANA name of the bank's local time. Times that state a zone or offset are converted to it.
     time_zone: str | None = None
+    # The zone of times that state none, where that is not time_zone.
+    unmarked_time_zone: str | None = None
+    # Timestamp columns whose hour and weekday are taken in UTC instead of local time.
+    utc_columns: tuple[str, ...] = ()
     # Spellings of a missing value in addition to names.MISSING_SPELLINGS.
     missing_values: tuple[str, ...] = ()
     # Label values that replace the built-in spellings. With fraud_values alone, the label column
@@ -36,10 +47,10 @@ class InputOptions(Document):
             raise ValueError(f'"{encoding}" is not a text encoding that Python knows') from error
         return encoding
 
-    @field_validator("time_zone")
+    @field_validator("time_zone", "unmarked_time_zone")
     @classmethod
     def validate_time_zone(cls, time_zone: str | None) -> str | None:
-        if time_zone is not None and time_zone not in available_timezones():
+        if time_zone is not None and time_zone not in list_time_zones():
             raise ValueError(
                 f'"{time_zone}" is not an IANA time zone name, such as America/Chicago or UTC'
             )
@@ -63,4 +74,4 @@ DEFAULT_INPUT_OPTIONS = InputOptions()
 
 def get_flag_name(field_name: str) -> str:
     """Return the command-line flag of an InputOptions field; a repeatable one is singular."""
-    return "--" + field_name.replace("_values", "_value").replace("_", "-")
+    return "--" + field_name.removesuffix("s").replace("_", "-")

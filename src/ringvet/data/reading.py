@@ -9,12 +9,14 @@ from numpy.typing import NDArray
 
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import InputOptions
+from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.parsing.numbers import NumberParser
-from ringvet.data.parsing.text import get_values, parse_labels
+from ringvet.data.parsing.text import get_values
 from ringvet.data.parsing.timestamps import TimestampParser
+from ringvet.data.parsing.totals import TotalRowDetector
 from ringvet.data.schema import Schema
 from ringvet.data.tables import open_table
-from ringvet.data.tables.base import RawBatch
+from ringvet.data.tables.base import Table
 
 
 class FileReader:
@@ -23,29 +25,37 @@ class FileReader:
     def __init__(self, path: Path, schema: Schema, options: InputOptions) -> None:
         self.table = open_table(Path(path), options, [*schema.source_names, schema.label])
         self._schema = schema
-        numeric_names = [column.name for column in schema.columns if column.kind == "numeric"]
-        self._number_parser = NumberParser(self.table, numeric_names)
-        time_parts: dict[str, set[str]] = {}
-        for column in schema.columns:
-            if column.kind == "time":
-                time_parts.setdefault(column.source, set()).add(column.part)
-        self._timestamp_parsers = [
-            TimestampParser(self.table, name, parts) for name, parts in time_parts.items()
-        ]
 
     def iterate_frames(
         self, require_label: bool
     ) -> Iterator[tuple[pl.DataFrame, NDArray[np.float32] | None]]:
-        """Yield (parsed source columns, labels) in file order; labels is None unless required."""
-        names, label = self._schema.source_names, self._schema.label
-        if require_label:
-            for batch in self.table.iterate_batches([*names, label]):
-                yield self._parse_batch(batch), parse_labels(batch, label, self.table.options)
-        else:
-            # Without a label or an identifier, a row of empty fields may be a real transaction.
-            has_only_features = len(self.table.header) == len(names)
-            for batch in self.table.iterate_batches(names, keep_empty_rows=has_only_features):
-                yield self._parse_batch(batch), None
+        """Yield (parsed source columns, labels) in file order; labels is None unless required.
+
+        Some errors are raised after the last batch, so act on no batch irreversibly before then.
+        """
+        table, schema = self.table, self._schema
+        numeric_names = [column.name for column in schema.columns if column.kind == "numeric"]
+        level_names = [column.name for column in schema.columns if column.kind == "categorical"]
+        number_parser = NumberParser(table, numeric_names)
+        timestamp_parsers = create_timestamp_parsers(table, schema).values()
+        label_parser = LabelParser(schema.label, table.options)
+        totals = TotalRowDetector(numeric_names)
+        names = [*schema.source_names, schema.label] if require_label else schema.source_names
+        # Without a label or an identifier, a row of empty fields may be a real transaction.
+        keep_empty_rows = not require_label and len(table.header) == len(names)
+        for batch in table.iterate_batches(names, keep_empty_rows):
+            frame = pl.DataFrame(
+                [
+                    *number_parser.parse_columns(batch),
+                    *(parser.parse_column(batch) for parser in timestamp_parsers),
+                    *(get_values(batch, name, table.options) for name in level_names),
+                ]
+            )
+            totals.add_batch(batch, frame)
+            yield frame, label_parser.parse_column(batch) if require_label else None
+        totals.reject_total_row()
+        for parser in timestamp_parsers:
+            parser.reject_lost_times()
 
     def iterate_labelled_rows(self) -> Iterator[tuple[NDArray[np.float32], NDArray[np.float32]]]:
         """Yield (encoded rows, labels) in file order."""
@@ -58,14 +68,11 @@ class FileReader:
         for frame, _ in self.iterate_frames(require_label=False):
             yield encode_features(frame, self._schema)
 
-    def _parse_batch(self, batch: RawBatch) -> pl.DataFrame:
-        columns = [
-            *self._number_parser.parse_columns(batch),
-            *(parser.parse_column(batch) for parser in self._timestamp_parsers),
-            *(
-                get_values(batch, column.name, self.table.options)
-                for column in self._schema.columns
-                if column.kind == "categorical"
-            ),
-        ]
-        return pl.DataFrame(columns)
+
+def create_timestamp_parsers(table: Table, schema: Schema) -> dict[str, TimestampParser]:
+    """Return a parser for each timestamp column that schema uses, by the column's name."""
+    time_parts: dict[str, set[str]] = {}
+    for column in schema.columns:
+        if column.kind == "time":
+            time_parts.setdefault(column.source, set()).add(column.part)
+    return {name: TimestampParser(table, name, parts) for name, parts in time_parts.items()}

@@ -1,13 +1,13 @@
 """Numbers with either decimal separator, with or without thousands separators."""
 
-from collections.abc import Sequence
-from dataclasses import replace
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import polars as pl
 
 from ringvet.data.errors import describe_option
 from ringvet.data.names import BOOLEAN_SPELLINGS
+from ringvet.data.parsing.currency import CURRENCY_SYMBOL_PATTERN, CurrencyRemover
 from ringvet.data.parsing.text import get_values, map_spellings, strip_text
 from ringvet.data.tables.base import RawBatch, Table
 
@@ -22,7 +22,7 @@ _NUMBER_PATTERNS = {
 }
 # Valid under both conventions, with values that differ by a factor of 1,000.
 _AMBIGUOUS_PATTERN = r"^[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}$"
-_UNIT_PATTERN = r"\p{Sc}|%|^[a-z]{3} | [a-z]{1,3}$"
+_UNIT_PATTERN = rf"{CURRENCY_SYMBOL_PATTERN}|\p{{Sc}}|%|^[a-z]{{3}} | [a-z]{{1,3}}$"
 
 
 class NumberParser:
@@ -38,25 +38,34 @@ class NumberParser:
         self._has_scanned_table = False
         given = table.options.decimal_separator
         self._separators: dict[str, str] = dict.fromkeys(names, given) if given else {}
+        self._currencies = {name: CurrencyRemover() for name in names}
+        missing_values = pl.Series(table.options.missing_values, dtype=pl.String)
+        self._missing_numbers = missing_values.cast(pl.Float64, strict=False).drop_nulls().to_list()
 
     def parse_columns(self, batch: RawBatch) -> list[pl.Series]:
         """Return the columns as Float64; raise DataError for an invalid or ambiguous value."""
-        batch = self._cast_integer_columns(batch)
-        self._detect_separators(batch)
-        return [self._parse_column(batch, name) for name in self._names]
+        columns = [self._prepare_column(batch, name) for name in self._names]
+        self._detect_separators(columns)
+        return [self._remove_missing(self._parse_column(batch, values)) for values in columns]
 
-    def _cast_integer_columns(self, batch: RawBatch) -> RawBatch:
-        """Integers never show a decimal separator, so they would be searched in every batch."""
-        frame = batch.frame.clone()
-        for name in self._names:
-            if name not in self._separators and frame[name].dtype == pl.String:
-                integers = frame[name].cast(pl.Int64, strict=False)
-                if integers.null_count() == frame[name].null_count():
-                    frame.replace_column(frame.get_column_index(name), integers)
-        return replace(batch, frame=frame)
-
-    def _parse_column(self, batch: RawBatch, name: str) -> pl.Series:
+    def _prepare_column(self, batch: RawBatch, name: str) -> pl.Series:
         values = get_values(batch, name, self._table.options)
+        values = self._currencies[name].remove_symbol(batch, values)
+        # Integers never show a decimal separator, so they would be searched in every batch.
+        if name not in self._separators and values.dtype == pl.String:
+            integers = values.cast(pl.Int64, strict=False)
+            if integers.null_count() == values.null_count():
+                return integers
+        return values
+
+    def _remove_missing(self, numbers: pl.Series) -> pl.Series:
+        """The missing value -9999 may be written "-9,999.00" or "($9,999)"."""
+        if not self._missing_numbers:
+            return numbers
+        return numbers.set(numbers.is_in(self._missing_numbers).fill_null(False), None)
+
+    def _parse_column(self, batch: RawBatch, values: pl.Series) -> pl.Series:
+        name = values.name
         if values.dtype.is_numeric():
             return values.cast(pl.Float64)
         values = values.cast(pl.String)
@@ -74,9 +83,9 @@ class NumberParser:
         digits = text.str.replace_all(_GROUP_CLASSES[separator], "")
         return digits.str.replace(",", ".", literal=True).cast(pl.Float64)
 
-    def _detect_separators(self, batch: RawBatch) -> None:
-        for name in self._names:
-            values = batch.frame[name]
+    def _detect_separators(self, columns: Iterable[pl.Series]) -> None:
+        for values in columns:
+            name = values.name
             if name in self._separators or values.dtype != pl.String:
                 continue
             text = _move_signs(strip_text(values.filter(values.str.contains("[.,]"))))
@@ -101,7 +110,9 @@ class NumberParser:
         if not self._has_scanned_table:
             self._has_scanned_table = True
             for other_batch in self._table.iterate_batches(self._names):
-                self._detect_separators(other_batch)
+                self._detect_separators(
+                    self._prepare_column(other_batch, name) for name in self._names
+                )
         if values.name in self._separators:
             return self._separators[values.name]
         separators = set(self._separators.values())
@@ -157,7 +168,7 @@ def _explain_invalid_number(value: pl.Series, separator: str) -> str:
             f"whole column; if it is the other, set {describe_option('decimal_separator', other)}."
         )
     if match_numbers_with_units(value).all():
-        return "is not a number. Remove the unit or currency symbol."
+        return "is not a number. Remove the unit, or give all rows the same currency."
     return (
         "is not a number. Correct it or, if it means a missing value, list it in missing_values "
         "under [input] in bank.toml (flag: --missing-value)."

@@ -1,4 +1,4 @@
-"""Missing values and labels."""
+"""Missing values and fixed spellings."""
 
 from collections.abc import Mapping
 
@@ -7,15 +7,9 @@ import polars as pl
 from numpy.typing import NDArray
 
 from ringvet.data.encoding import map_distinct_values
-from ringvet.data.names import BOOLEAN_SPELLINGS, MISSING_SPELLINGS, normalize_level
+from ringvet.data.names import MISSING_SPELLINGS, normalize_level
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch
-
-_LABEL_SPELLINGS = {
-    **BOOLEAN_SPELLINGS,
-    **dict.fromkeys(("fraud", "fraudulent"), 1.0),
-    **dict.fromkeys(("legitimate", "legit", "genuine"), 0.0),
-}
 
 
 def get_values(batch: RawBatch, name: str, options: InputOptions) -> pl.Series:
@@ -45,11 +39,7 @@ def map_spellings(values: pl.Series, spellings: Mapping[str, float]) -> NDArray[
 
 
 def parse_labels(batch: RawBatch, name: str, options: InputOptions) -> NDArray[np.float32]:
-    """Return 1 for fraud and 0 for legitimate; raise DataError for any other value."""
-    labels = map_spellings(get_values(batch, name, options), _LABEL_SPELLINGS)
-    batch.reject_values(
-        name,
-        pl.Series(np.isnan(labels)),
-        "is not a label. Use 1/0, true/false or yes/no, and remove rows that have no label.",
-    )
-    return labels
+    """Removed once inference uses LabelParser."""
+    from ringvet.data.parsing.labels import LabelParser
+
+    return LabelParser(name, options).parse_column(batch)

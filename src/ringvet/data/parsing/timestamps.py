@@ -1,123 +1,161 @@
-"""Timestamps, read as the wall-clock time that is written; a UTC offset is not applied."""
+"""Timestamp columns, read as the bank's local time."""
 
+import re
 from collections.abc import Collection
+from dataclasses import dataclass
 
 import polars as pl
 
 from ringvet.data.errors import describe_option
+from ringvet.data.parsing.lost_times import LostTimeDetector
+from ringvet.data.parsing.numeric_times import (
+    convert_epoch_times,
+    convert_serial_dates,
+    reject_calendar_digits,
+    reject_rounded_numbers,
+)
 from ringvet.data.parsing.text import get_values, strip_text
+from ringvet.data.parsing.time_text import (
+    combine_fields,
+    detect_date_order,
+    match_timestamp_format,
+    match_timestamps,
+    parse_dates,
+    parse_iso_text,
+    parse_stated_format,
+    split_timestamps,
+)
+from ringvet.data.parsing.time_zones import (
+    convert_times,
+    create_offsets,
+    extract_offsets,
+    split_zoned_times,
+)
 from ringvet.data.tables.base import RawBatch, Table
 
-# 1990 to 2100. Milliseconds, microseconds and nanoseconds are told apart by magnitude.
-_EPOCH_SECONDS_RANGE = (6.3e8, 4.1e9)
-# Spreadsheets count days from 1899-12-30.
-_SERIAL_DAY_OF_EPOCH = 25569
-_ISO_FORMATS = ("%Y-%m-%d %H:%M:%S", "%Y-%m-%dT%H:%M:%S")
-_ISO_LENGTH = 19
-# A date matches the first format of an order that parses it, so two-digit years come first.
-_DATE_FORMATS_BY_ORDER = {
-    "day first": ("%d-%m-%y", "%d-%m-%Y"),
-    "month first": ("%m-%d-%y", "%m-%d-%Y"),
-}
-_UNAMBIGUOUS_DATE_FORMATS = {
-    r"^[0-9]{4}-[0-9]{1,2}-[0-9]{1,2}$": "%Y-%m-%d",
-    r"^[0-9]{8}$": "%Y%m%d",
-    r"^[0-9]{1,2}-[a-z]+-[0-9]{2}$": "%d-%B-%y",
-    r"^[0-9]{1,2}-[a-z]+-[0-9]{4}$": "%d-%B-%Y",
-    r"^[a-z]+-[0-9]{1,2}-[0-9]{4}$": "%B-%d-%Y",
-}
-_ORDERED_DATE_PATTERN = r"^[0-9]{1,2}-[0-9]{1,2}-(?:[0-9]{2}|[0-9]{4})$"
-_TIMESTAMP_PATTERN = (
-    r"^(?P<date>[0-9]{8}|[0-9a-z]{1,9}[-/., ]+[0-9a-z]{1,9}[-/., ]+[0-9]{1,4})?"
-    r"(?:(?:^|t|,?\s+)(?P<hour>[01]?[0-9]|2[0-3]):(?P<minute>[0-5][0-9])"
-    r"(?::[0-6][0-9](?:[.,][0-9]+)?)?\s*(?P<period>am|pm)?"
-    r"\s*(?:z|utc|gmt)?(?:[+-][0-9]{2}(?::?[0-9]{2})?)?)?$"
-)
+__all__ = [
+    "TimestampParser",
+    "convert_epoch_times",
+    "convert_serial_dates",
+    "match_timestamp_format",
+    "match_timestamps",
+]
+
 _FORMAT_HINT = describe_option("timestamp_format", "%d/%m/%Y %H:%M")
+# The years 0 to 10,000, as milliseconds of Unix time. polars panics far outside them.
+_MILLISECOND_RANGE = (-62_200_000_000_000, 253_500_000_000_000)
+
+
+@dataclass(frozen=True)
+class _WrittenTimes:
+    """Wall-clock times as written. None means that every value has that part."""
+
+    times: pl.Series
+    offset_minutes: pl.Series
+    has_date: pl.Series | None = None
+    has_time: pl.Series | None = None
 
 
 class TimestampParser:
-    """Parses one timestamp column. parts names what it must contain: "hour", "weekday"."""
+    """Parses one timestamp column. parts names what it must contain: "hour", "weekday".
+
+    Without parts, times are returned as written, so no time zone is needed.
+    """
 
     def __init__(self, table: Table, name: str, parts: Collection[str]) -> None:
         self._table = table
         self._name = name
         self._parts = parts
         self._date_order: str | None = None
-        self._has_seen_time = False
+        self._has_matched_format = self._is_unix_time = False
+        self._lost_times = LostTimeDetector(name)
 
     def parse_column(self, batch: RawBatch) -> pl.Series:
         """Return the column as Datetime; raise DataError for an invalid or ambiguous value."""
-        values = get_values(batch, self._name, self._table.options)
+        name, options = self._name, self._table.options
+        written = self._parse_values(batch, get_values(batch, name, options))
+        times = written.times
+        if self._parts:
+            times = convert_times(batch, name, times, written.offset_minutes, options)
+            if written.has_date is not None:
+                self._require_dates(batch, written.has_date, is_converted=times != written.times)
+        if "hour" in self._parts:
+            self._lost_times.add_batch(batch, written.times, times, written.has_time)
+        return times.alias(name)
+
+    def reject_lost_times(self) -> None:
+        """Call after the last batch. Raise DataError if the column has no real times of day."""
+        self._lost_times.reject_lost_times(self._has_matched_format)
+
+    def _parse_values(self, batch: RawBatch, values: pl.Series) -> _WrittenTimes:
         if values.dtype == pl.Datetime:
-            return values.dt.replace_time_zone(None)
-        if (timestamps := self._parse_given_format(batch, values)) is not None:
-            return timestamps
-        if (timestamps := _parse_iso_text(values)) is not None:
-            self._has_seen_time = self._has_seen_time or bool(timestamps.count())
-            return timestamps
+            milliseconds = values.dt.epoch("ms")
+            if (is_invalid := ~milliseconds.is_between(*_MILLISECOND_RANGE)).any():
+                numbers = RawBatch(batch.path, milliseconds.to_frame(), batch.row_numbers)
+                cause = "ms of Unix time is outside the years 0 to 10,000. Check the column's unit."
+                raise numbers.create_error(self._name, is_invalid, cause)
+            return _WrittenTimes(*split_zoned_times(values))
+        if written := self._parse_stated_format(batch, values):
+            return written
+        if (times := parse_iso_text(values)) is not None:
+            return _WrittenTimes(times, create_offsets(times, None))
         text = strip_text(values)
-        timestamps = convert_epoch_times(text)
-        if timestamps.is_null().all():
-            timestamps = convert_serial_dates(text)
-            self._require_time(batch, timestamps.is_not_null(), timestamps.dt.hour() > 0)
-        if timestamps.null_count() > text.null_count():
-            timestamps = self._parse_text(batch, text)
+        written = self._parse_numbers(batch, text) or self._parse_text(batch, text)
         batch.reject_values(
             self._name,
-            text.is_not_null() & timestamps.is_null(),
+            text.is_not_null() & written.times.is_null(),
             f"is not a valid timestamp. Write it as 2026-01-31 14:05:00, or set {_FORMAT_HINT}.",
         )
-        return timestamps.alias(self._name)
+        return written
 
-    def _parse_given_format(self, batch: RawBatch, values: pl.Series) -> pl.Series | None:
+    def _parse_stated_format(self, batch: RawBatch, values: pl.Series) -> _WrittenTimes | None:
         """Apply timestamp_format, unless it matches no value: other columns may be its target."""
-        timestamp_format = self._table.options.timestamp_format
-        if not timestamp_format:
+        if not (timestamp_format := self._table.options.timestamp_format):
             return None
-        text = values.cast(pl.String).str.strip_chars()
-        try:
-            # "%z" would convert to UTC; the offset is left unparsed instead.
-            timestamps = text.str.to_datetime(
-                timestamp_format.removesuffix("%z").strip(),
-                strict=False,
-                exact=not timestamp_format.endswith("%z"),
-            )
-        except pl.exceptions.PolarsError as error:
-            cause = f'cannot be read with timestamp_format "{timestamp_format}": {error}'
-            raise batch.create_error(self._name, text.is_null() | True, cause) from error
-        if timestamps.is_null().all():
+        times, offsets = parse_stated_format(values, timestamp_format)
+        self._has_matched_format = self._has_matched_format or bool(times.count())
+        if not self._has_matched_format:
             return None
         batch.reject_values(
             self._name,
-            strip_text(values).is_not_null() & timestamps.is_null(),
+            strip_text(values).is_not_null() & times.is_null(),
             f'does not match timestamp_format "{timestamp_format}".',
         )
-        self._require_time(batch, timestamps.is_not_null(), timestamps.dt.hour() > 0)
-        return timestamps
+        # polars fills in the year 1 for a format without one, which gives a wrong weekday.
+        has_date = times.dt.year() > 1
+        has_time = times.is_not_null() & bool(re.search("%-?[HIklTRrXcs+]", timestamp_format))
+        return _WrittenTimes(times, offsets, has_date, has_time)
 
-    def _parse_text(self, batch: RawBatch, text: pl.Series) -> pl.Series:
-        fields = _split_timestamps(text)
-        has_date, has_time = fields["date"].is_not_null(), fields["hour"].is_not_null()
-        if "weekday" in self._parts:
-            cause = "has no date, and the schema uses the weekday. Export the date as well."
-            batch.reject_values(self._name, has_time & ~has_date, cause)
-        self._require_time(batch, has_date, has_time)
+    def _parse_numbers(self, batch: RawBatch, text: pl.Series) -> _WrittenTimes | None:
+        if (times := convert_epoch_times(text)).count():
+            if not self._is_unix_time:
+                reject_calendar_digits(batch, self._name, text)
+                reject_rounded_numbers(batch, self._name, text)
+                self._is_unix_time = True
+            return _WrittenTimes(times, create_offsets(times, 0))
+        if (times := convert_serial_dates(text)).count():
+            has_time = times != times.dt.truncate("1d")
+            return _WrittenTimes(times, create_offsets(times, None), has_time=has_time)
+        return None
+
+    def _parse_text(self, batch: RawBatch, text: pl.Series) -> _WrittenTimes:
+        fields = split_timestamps(text)
         self._reject_leading_short_years(batch, fields["date"])
-        dates = _parse_dates(fields["date"], self._get_date_order(batch, fields["date"]))
-        hour = pl.col("hour").cast(pl.Int32)
-        afternoon_hours = (pl.col("period") == "pm").cast(pl.Int32) * 12
-        hour = (hour % 12 + afternoon_hours).fill_null(hour)
-        time = pl.time(hour.fill_null(0), pl.col("minute").cast(pl.Int32).fill_null(0))
-        date = pl.when(has_time & ~has_date).then(pl.date(1970, 1, 1)).otherwise(dates)
-        return fields.select(date.dt.combine(time)).to_series()
+        times = combine_fields(fields, self._get_date_order(batch, fields["date"]))
+        zones = fields["zone"].unique().drop_nulls()
+        offsets = fields["zone"].replace_strict(
+            zones, extract_offsets(zones), default=None, return_dtype=pl.Int64
+        )
+        has_date = fields["date"].is_not_null() | times.is_null()
+        return _WrittenTimes(times, offsets, has_date, fields["hour"].is_not_null())
 
-    def _require_time(self, batch: RawBatch, has_date: pl.Series, has_time: pl.Series) -> None:
-        """Reject dates if no row so far has a time; some programs omit it at midnight only."""
-        self._has_seen_time = self._has_seen_time or bool(has_time.any())
-        if "hour" in self._parts and not self._has_seen_time:
-            cause = "has no time of day, and the schema uses the hour. Export the time as well."
-            batch.reject_values(self._name, has_date, cause)
+    def _require_dates(self, batch: RawBatch, has_date: pl.Series, is_converted: pl.Series) -> None:
+        advice = "Export the date as well, with its year."
+        if "weekday" in self._parts:
+            cause = f"has no date, and the schema uses the weekday. {advice}"
+            batch.reject_values(self._name, ~has_date, cause)
+        cause = f"has no date, so it cannot be converted to another time zone. {advice}"
+        batch.reject_values(self._name, ~has_date & is_converted, cause)
 
     def _reject_leading_short_years(self, batch: RawBatch, dates: pl.Series) -> None:
         """Reject YY-MM-DD, which parses as DD-MM-YY: its "year" varies more than its "day"."""
@@ -129,79 +167,16 @@ class TimestampParser:
 
     def _get_date_order(self, batch: RawBatch, dates: pl.Series) -> str:
         """Return the order of day and month, reading ahead in the table if dates allow both."""
-        self._date_order = self._date_order or _detect_date_order(dates)
+        self._date_order = self._date_order or detect_date_order(dates)
         if self._date_order:
             return self._date_order
-        is_ambiguous = _parse_dates(dates, "day first") != _parse_dates(dates, "month first")
+        is_ambiguous = parse_dates(dates, "day first") != parse_dates(dates, "month first")
         if not is_ambiguous.any():
             return "day first"
         for other_batch in self._table.iterate_batches([self._name]):
-            other_dates = _split_timestamps(strip_text(other_batch.frame[self._name]))["date"]
-            if order := _detect_date_order(other_dates):
+            other_dates = split_timestamps(strip_text(other_batch.frame[self._name]))["date"]
+            if order := detect_date_order(other_dates):
                 self._date_order = order
                 return order
         cause = f"is ambiguous: no date shows whether day or month is first. Set {_FORMAT_HINT}."
         raise batch.create_error(self._name, is_ambiguous, cause)
-
-
-def match_timestamps(text: pl.Series) -> pl.Series:
-    """Return whether each value of strip_text's result is a date, a time of day, or both."""
-    fields = _split_timestamps(text)
-    day_first, month_first = (_parse_dates(fields["date"], key) for key in _DATE_FORMATS_BY_ORDER)
-    return fields["hour"].is_not_null() | day_first.is_not_null() | month_first.is_not_null()
-
-
-def convert_epoch_times(text: pl.Series) -> pl.Series:
-    """Return Unix times as Datetime in UTC, and null for any other value."""
-    number = pl.lit(text.cast(pl.Float64, strict=False))
-    seconds = pl.coalesce(
-        pl.when((number / unit).is_between(*_EPOCH_SECONDS_RANGE)).then(number / unit)
-        for unit in (1, 1e3, 1e6, 1e9)
-    )
-    return pl.select((seconds * 1000).round().cast(pl.Int64).cast(pl.Datetime("ms"))).to_series()
-
-
-def convert_serial_dates(text: pl.Series) -> pl.Series:
-    """Return spreadsheet day numbers as Datetime, and null for any other value."""
-    days = text.str.replace(",", ".", literal=True).cast(pl.Float64, strict=False)
-    seconds = ((days - _SERIAL_DAY_OF_EPOCH) * 86400).round()
-    return convert_epoch_times(
-        seconds.set((seconds > _EPOCH_SECONDS_RANGE[1]).fill_null(False), None)
-    )
-
-
-def _parse_iso_text(values: pl.Series) -> pl.Series | None:
-    if values.dtype == pl.String and (values.str.len_bytes() == _ISO_LENGTH).all():
-        for iso_format in _ISO_FORMATS:
-            timestamps = values.str.to_datetime(iso_format, strict=False, cache=False)
-            if timestamps.null_count() == values.null_count():
-                return timestamps
-    return None
-
-
-def _split_timestamps(text: pl.Series) -> pl.DataFrame:
-    fields = text.str.extract_groups(_TIMESTAMP_PATTERN).struct.unnest()
-    return fields.with_columns(pl.col("date").str.replace_all("[-/., ]+", "-"))
-
-
-def _parse_dates(dates: pl.Series, order: str) -> pl.Series:
-    distinct_dates = dates.unique().drop_nulls()
-    formats = [
-        *_UNAMBIGUOUS_DATE_FORMATS.items(),
-        *((_ORDERED_DATE_PATTERN, date_format) for date_format in _DATE_FORMATS_BY_ORDER[order]),
-    ]
-    parsed = pl.coalesce(
-        pl.when(distinct_dates.str.contains(pattern)).then(
-            distinct_dates.str.to_date(date_format, strict=False)
-        )
-        for pattern, date_format in formats
-    )
-    parsed_dates = pl.select(parsed).to_series()
-    return dates.replace_strict(distinct_dates, parsed_dates, default=None, return_dtype=pl.Date)
-
-
-def _detect_date_order(dates: pl.Series) -> str | None:
-    null_counts = {key: _parse_dates(dates, key).null_count() for key in _DATE_FORMATS_BY_ORDER}
-    if len(set(null_counts.values())) == 1:
-        return None
-    return min(null_counts, key=null_counts.__getitem__)

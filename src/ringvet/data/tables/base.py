@@ -14,6 +14,8 @@ from ringvet.data.errors import DataError, create_cell_error, quote_text
 from ringvet.data.names import normalize_name
 from ringvet.data.options import InputOptions
 
+MAX_COLUMN_COUNT = 10_000
+
 _MAX_LISTED_NAME_COUNT = 8
 
 
@@ -35,6 +37,13 @@ class RawBatch:
         index = is_invalid.arg_true()[0]
         row_number = int(self.row_numbers[index])
         return create_cell_error(self.path, name, row_number, self.frame[name][index], cause)
+
+    def select_first_row(self, name: str, is_selected: pl.Series) -> "RawBatch | None":
+        """Return column name of the first row at which is_selected is true, for a later error."""
+        if not is_selected.any():
+            return None
+        index = is_selected.arg_true()[0]
+        return RawBatch(self.path, self.frame[name][[index]].to_frame(), self.row_numbers[[index]])
 
 
 class Table(ABC):
@@ -81,6 +90,14 @@ class Table(ABC):
                     "are ignored). Remove or rename one."
                 )
         return [indexes[key][0] for key in keys]
+
+
+def validate_column_count(column_count: int, path: Path) -> None:
+    if column_count > MAX_COLUMN_COUNT:
+        raise DataError(
+            f"{path}: {column_count:,} columns; the limit is {MAX_COLUMN_COUNT:,}. Remove the "
+            "columns that are not features."
+        )
 
 
 def _list_names(names: Sequence[str]) -> str:

@@ -6,23 +6,28 @@ goes to the strict csv module, because polars pads short rows and gives no line 
 
 import csv
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager
 from itertools import chain, islice
 from pathlib import Path
-from typing import TextIO
 
 import numpy as np
 import polars as pl
 
 from ringvet.data.errors import DataError, describe_option, quote_text
 from ringvet.data.options import InputOptions
-from ringvet.data.tables.base import RawBatch, Table
+from ringvet.data.tables.base import RawBatch, Table, validate_column_count
 from ringvet.data.tables.layout import SEPARATORS, detect_layout
+from ringvet.data.tables.lines import END_OF_FILE_MARK, LineClassifier
+from ringvet.data.tables.text_file import (
+    MAX_LINE_CHARACTER_COUNT,
+    iterate_lines,
+    open_text,
+    validate_line_length,
+)
 
 BLOCK_CHARACTER_COUNT = 4 << 20
-_MAX_LINE_CHARACTER_COUNT = 1 << 20
 _LAYOUT_LINE_COUNT = 50
-_END_OF_FILE_MARK = "\x1a"
+
+csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_CHARACTER_COUNT))
 
 
 class DelimitedTable(Table):
@@ -31,10 +36,8 @@ class DelimitedTable(Table):
     def __init__(self, path: Path, options: InputOptions, expected_names: Collection[str]) -> None:
         self.path = path
         self.options = options
-        with self._open_text() as file:
-            lines = list(islice(self._iterate_lines(file), _LAYOUT_LINE_COUNT))
-        if any("\0" in line for line in lines):
-            raise self._create_encoding_error("it contains NUL characters")
+        with open_text(path, options.encoding) as file:
+            lines = list(islice(iterate_lines(file, path), _LAYOUT_LINE_COUNT))
         separators = [options.separator] if options.separator else SEPARATORS
         layout = detect_layout(lines, separators, expected_names)
         if layout is None:
@@ -44,16 +47,11 @@ class DelimitedTable(Table):
                 f"{path}: the header {quote_text(layout.header[0])} has one column. Set the field "
                 f"separator, for example {describe_option('separator', ';')}."
             )
+        validate_column_count(layout.field_count, path)
         self._layout = layout
         self.header = layout.header
         self.separator = layout.separator
-        escaped = f"\\x{ord(layout.separator):02x}"
-        field = f'(?:"(?:[^"]|"")*"|[^"{escaped}]*)'
-        self._record_pattern = (
-            f"^{field}(?:{escaped}{field}){{{len(self.header) - 1}}}"
-            f"(?:{escaped}){{{layout.field_count - len(self.header)}}}$"
-        )
-        self._blank_pattern = f'^(?:[\\s{escaped}{_END_OF_FILE_MARK}]|"")*$'
+        self._classifier = LineClassifier(layout)
 
     def count_rows(self) -> int:
         return sum(
@@ -68,14 +66,15 @@ class DelimitedTable(Table):
         return self._iterate_blocks(indexes, keep_empty_rows)
 
     def _iterate_blocks(self, indexes: dict[str, int], keep_empty_rows: bool) -> Iterator[RawBatch]:
-        with self._open_text() as file:
-            following_lines = self._iterate_lines(file)
+        with open_text(self.path, self.options.encoding) as file:
+            following_lines = iterate_lines(file, self.path)
             line_count = len(list(islice(following_lines, self._layout.header_line_number)))
             while text := file.read(BLOCK_CHARACTER_COUNT):
-                text += next(self._iterate_lines(file), "")
-                lines = pl.Series(text.removesuffix("\n").split("\n"))
-                is_record = lines.str.contains(self._record_pattern)
-                is_blank = lines.str.contains(self._blank_pattern)
+                text = (text + next(iterate_lines(file, self.path), "")).removesuffix("\n")
+                lines, first_line_number = pl.Series(text.split("\n")), line_count + 1
+                validate_line_length(lines.str.len_chars().to_numpy().max(), self.path)
+                is_record = self._classifier.match_records(lines, text)
+                is_blank = self._classifier.match_blanks(lines)
                 if (is_record | is_blank).all():
                     is_kept = is_record if keep_empty_rows else ~is_blank
                     batch = self._parse_regular_lines(lines, is_kept, line_count, indexes)
@@ -84,8 +83,16 @@ class DelimitedTable(Table):
                     batch, line_count = self._parse_irregular_lines(
                         lines, following_lines, line_count, indexes, keep_empty_rows
                     )
+                self._reject_total_row(lines.gather(batch.row_numbers - first_line_number), batch)
                 if batch.frame.height:
                     yield batch
+
+    def _reject_total_row(self, lines: pl.Series, batch: RawBatch) -> None:
+        if (index := self._classifier.find_total_row(lines)) is not None:
+            raise DataError(
+                f"{self.path}: row {batch.row_numbers[index]:,}: {quote_text(lines[index])} is a "
+                "total, not a transaction. Remove the total row."
+            )
 
     def _parse_regular_lines(
         self, lines: pl.Series, is_kept: pl.Series, line_count: int, indexes: dict[str, int]
@@ -129,7 +136,7 @@ class DelimitedTable(Table):
                     'quoted field, and write a quote inside it as "".'
                 ) from error
             is_kept_empty = keep_empty_rows and len(fields) == self._layout.field_count
-            if is_kept_empty or "".join(fields).replace(_END_OF_FILE_MARK, "").strip():
+            if is_kept_empty or "".join(fields).replace(END_OF_FILE_MARK, "").strip():
                 self._validate_field_count(fields, row_number)
                 records.append([fields[index] or None for index in indexes.values()])
                 row_numbers.append(row_number)
@@ -152,31 +159,3 @@ class DelimitedTable(Table):
             else f"most rows have {self._layout.field_count}"
         )
         raise DataError(f"{self.path}: row {row_number:,}: {len(fields)} fields; {expected}. {fix}")
-
-    def _iterate_lines(self, file: TextIO) -> Iterator[str]:
-        while line := file.readline(_MAX_LINE_CHARACTER_COUNT):
-            if len(line) == _MAX_LINE_CHARACTER_COUNT:
-                raise DataError(
-                    f"{self.path}: a line is longer than {_MAX_LINE_CHARACTER_COUNT:,} "
-                    "characters. Save the file as CSV with one row per line."
-                )
-            yield line
-
-    @contextmanager
-    def _open_text(self) -> Iterator[TextIO]:
-        try:
-            with self.path.open(encoding=self.options.encoding) as file:
-                yield file
-        except UnicodeDecodeError as error:
-            excerpt = error.object[max(0, error.start - 20) : error.end + 20]
-            raise self._create_encoding_error(f"{error.reason} in {excerpt!r}") from error
-        except UnicodeError as error:
-            raise self._create_encoding_error(str(error)) from error
-        except OSError as error:
-            raise DataError(f"{self.path}: cannot be read: {error.strerror}") from error
-
-    def _create_encoding_error(self, cause: str) -> DataError:
-        return DataError(
-            f"{self.path}: not {self.options.encoding.removesuffix('-sig')} text: {cause}. Save it "
-            f"as UTF-8, or name its encoding, such as {describe_option('encoding', 'cp1252')}."
-        )

@@ -1,65 +1,126 @@
-"""Parquet files."""
+"""Parquet files, and directories of them."""
 
+import json
+import os
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import unquote
 
 import numpy as np
 import polars as pl
 
-from ringvet.data.errors import DataError
-from ringvet.data.options import InputOptions
-from ringvet.data.tables.base import RawBatch, Table
+from ringvet.data.errors import DataError, quote_text
+from ringvet.data.options import InputOptions, list_time_zones
+from ringvet.data.tables.base import RawBatch, Table, validate_column_count
+from ringvet.data.tables.sources import list_source_files
+
+# Without this, polars panics on any file that has a column with a zone such as "+05:30".
+os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
 
 _BATCH_CELL_COUNT = 3_500_000
+_SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata"
+_NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 
 
 class ParquetTable(Table):
-    """Reads one slice at a time; memory is bounded by the file's largest row group."""
+    """Reads one slice at a time; memory is bounded by the largest row group."""
 
     def __init__(self, path: Path, options: InputOptions) -> None:
         self.path = path
         self.options = options
         self.separator = None
-        with self._translate_errors():
-            self._scan = pl.scan_parquet(path.resolve(), glob=False, hive_partitioning=False)
-            self._dtypes = self._scan.collect_schema()
-        self.header = self._dtypes.names()
+        self._scans = {part: _scan_part(part, path) for part in list_source_files(path)}
+        first_part, *other_parts = self._scans
+        self.header = self._scans[first_part].collect_schema().names()
+        for part in other_parts:
+            if names := set(self.header) ^ set(self._scans[part].collect_schema()):
+                raise DataError(
+                    f"{path}: only one of {first_part.relative_to(path)} and "
+                    f"{part.relative_to(path)} has the column {quote_text(min(names))}. "
+                    "All parts must have the same columns."
+                )
 
     def count_rows(self) -> int:
-        with self._translate_errors():
-            return int(self._scan.select(pl.len()).collect().item())
+        return sum(map(self._count_part_rows, self._scans))
 
     def iterate_batches(
         self, names: Sequence[str], keep_empty_rows: bool = False
     ) -> Iterator[RawBatch]:
-        selection = self._scan.select(
-            self._select_column(index).alias(name)
-            for name, index in zip(names, self.find_columns(names), strict=True)
-        )
-        batch_row_count = _BATCH_CELL_COUNT // len(names)
-        for start in range(0, self.count_rows(), batch_row_count):
-            with self._translate_errors():
-                frame = selection.slice(start, batch_row_count).collect()
-            yield RawBatch(self.path, frame, np.arange(frame.height) + start + 1)
+        sources = [self.header[index] for index in self.find_columns(names)]
+        selections = {
+            part: _select_columns(scan, dict(zip(names, sources, strict=True)))
+            for part, scan in self._scans.items()
+        }
+        with _translate_errors(self.path):
+            # A column may be integer in one part and float or all null in another.
+            dtypes = pl.concat(selections.values(), how="vertical_relaxed").collect_schema()
+        batch_row_count, row_count = max(1, _BATCH_CELL_COUNT // len(names)), 0
+        for part, selection in selections.items():
+            for start in range(0, self._count_part_rows(part), batch_row_count):
+                with _translate_errors(part):
+                    frame = selection.slice(start, batch_row_count).cast(dtypes).collect()
+                yield RawBatch(self.path, frame, np.arange(frame.height) + row_count + 1)
+                row_count += frame.height
 
-    def _select_column(self, index: int) -> pl.Expr:
-        """Reduce the column's type to a number, a datetime, text or a nested type."""
-        dtype, column = self._dtypes[self.header[index]], pl.nth(index)
-        if dtype == pl.Duration:
-            return column.dt.total_seconds(fractional=True)
-        if dtype == pl.Binary:
-            return column.cast(pl.String, strict=False).fill_null(column.bin.encode("hex"))
-        if dtype.is_numeric() or dtype.is_nested() or dtype == pl.Datetime:
-            return column
-        return column.cast(pl.String)
+    def _count_part_rows(self, part: Path) -> int:
+        with _translate_errors(part):
+            return int(self._scans[part].select(pl.len()).collect().item())
 
-    @contextmanager
-    def _translate_errors(self) -> Iterator[None]:
-        try:
-            yield
-        except (pl.exceptions.PolarsError, pl.exceptions.PanicException, OSError) as error:
-            cause = str(error).partition("\n")[0]
-            raise DataError(
-                f"{self.path}: not a readable Parquet file: {cause}. Export it again."
-            ) from error
+
+def _scan_part(part: Path, root: Path) -> pl.LazyFrame:
+    """Return the rows of part, with a text column for each key=value directory below root."""
+    with _translate_errors(part):
+        scan = pl.scan_parquet(part.resolve(), glob=False, hive_partitioning=False)
+        dtypes = scan.collect_schema()
+        validate_column_count(len(dtypes), part)
+        spark_schema = pl.read_parquet_metadata(part.resolve()).get(_SPARK_SCHEMA_KEY, "{}")
+        # Spark writes instants as INT96, a type that does not say that it is in UTC.
+        columns = {
+            field["name"]: pl.nth(dtypes.names().index(field["name"])).dt.replace_time_zone("UTC")
+            for field in json.loads(spark_schema).get("fields", [])
+            if field["type"] == "timestamp" and dtypes.get(field["name"]) == pl.Datetime("ns")
+        }
+    for directory_name in part.relative_to(root).parts[:-1]:
+        key, mark, value = map(unquote, directory_name.partition("="))
+        if mark and key not in dtypes:
+            columns[key] = pl.lit(None if value == _NULL_PARTITION_VALUE else value, pl.String)
+    return scan.with_columns(column.alias(name) for name, column in columns.items())
+
+
+def _select_columns(scan: pl.LazyFrame, sources: dict[str, str]) -> pl.LazyFrame:
+    dtypes = scan.collect_schema()
+    indexes = {name: index for index, name in enumerate(dtypes)}
+    return scan.select(
+        _simplify_column(pl.nth(indexes[source]), dtypes[source]).alias(name)
+        for name, source in sources.items()
+    )
+
+
+def _simplify_column(column: pl.Expr, dtype: pl.DataType) -> pl.Expr:
+    """Reduce the column's type to a number, a datetime, text, null or a nested type."""
+    if dtype == pl.Duration:
+        return column.dt.total_seconds(fractional=True)
+    if dtype == pl.Binary:
+        return column.cast(pl.String, strict=False).fill_null(column.bin.encode("hex"))
+    if isinstance(dtype, pl.Datetime) and dtype.time_zone not in {None, *list_time_zones()}:
+        utc_times = column.to_physical().cast(pl.Datetime(dtype.time_unit))
+        if match := re.fullmatch(r"(?:UTC)?(([+-])(\d\d):?(\d\d))", dtype.time_zone or ""):
+            local_times = utc_times.dt.offset_by(f"{match[2]}{match[3]}h{match[4]}m".lstrip("+"))
+            return local_times.dt.to_string(f"%Y-%m-%dT%H:%M:%S{match[1]}")
+        return utc_times.dt.replace_time_zone("UTC")
+    if dtype.is_numeric() or dtype.is_nested() or dtype in (pl.Datetime, pl.Null):
+        return column
+    return column.cast(pl.String)
+
+
+@contextmanager
+def _translate_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (pl.exceptions.PolarsError, pl.exceptions.PanicException, OSError, ValueError) as error:
+        cause = str(error).partition("\n")[0]
+        raise DataError(
+            f"{path}: not a readable Parquet file: {cause}. Export it again."
+        ) from error

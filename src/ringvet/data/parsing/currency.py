@@ -1,0 +1,57 @@
+"""Amounts that are all written with the same currency symbol or code."""
+
+import polars as pl
+
+from ringvet.data.errors import quote_text
+from ringvet.data.tables.base import RawBatch
+
+_CODES = (
+    "aed|ars|aud|bgn|brl|cad|chf|clp|cny|cop|czk|dkk|egp|eur|gbp|hkd|huf|idr|ils|inr|isk|jpy|kes|"
+    "krw|mxn|myr|ngn|nok|nzd|php|pkr|pln|qar|ron|rub|sar|sek|sgd|thb|try|twd|uah|usd|vnd|zar"
+)
+# The cent sign is a unit, not a currency.
+CURRENCY_SYMBOL_PATTERN = rf"(?i:[a-z]{{0,3}}[\p{{Sc}}--¢]|{_CODES}|(?:kr|fr|rs)\.?|zł|kč)"
+_CURRENCY_PATTERN = (
+    rf"^[\s(+\-\u2212]*({CURRENCY_SYMBOL_PATTERN})[^\p{{L}}]"
+    rf"|[0-9)\-]\s*({CURRENCY_SYMBOL_PATTERN})[\s)\-]*$"
+)
+
+
+class CurrencyRemover:
+    """Removes from one column the symbol of its first non-zero value, if that has one."""
+
+    def __init__(self) -> None:
+        self._symbol: str | None = None
+        self._is_decided = False
+
+    def remove_symbol(self, batch: RawBatch, values: pl.Series) -> pl.Series:
+        """Raise DataError for a non-zero amount with another symbol, or with none."""
+        if values.dtype != pl.String or (self._is_decided and self._symbol is None):
+            return values
+        is_nonzero = values.str.contains("[1-9]")
+        if not self._is_decided:
+            self._is_decided = is_nonzero.any()
+            examples = values.filter(is_nonzero).head(1) if self._is_decided else values
+            self._symbol = next(iter(_extract_symbols(examples).drop_nulls()), None)
+        if self._symbol is None:
+            return values
+        has_symbol = _extract_symbols(values).eq_missing(self._symbol)
+        batch.reject_values(
+            values.name,
+            is_nonzero & ~has_symbol,
+            f"does not have the currency {quote_text(self._symbol)} of the rows above it. Convert "
+            "all amounts to one currency.",
+        )
+        amounts = values.str.replace(rf"\s*{pl.escape_regex(self._symbol)}\s*", "")
+        # Accounting formats write zero as a symbol and a dash.
+        amounts = amounts.set(has_symbol & amounts.str.contains(r"^\s*-\s*$"), "0")
+        return amounts.zip_with(has_symbol, values)
+
+
+def _extract_symbols(values: pl.Series) -> pl.Series:
+    """Digits are collapsed first, since capturing is slow and few distinct shapes remain."""
+    shapes = values.str.replace_all("[0-9]+", "0")
+    distinct_shapes = shapes.unique().drop_nulls()
+    groups = distinct_shapes.str.extract_groups(_CURRENCY_PATTERN).struct.unnest()
+    symbols = groups.select(pl.coalesce(pl.all())).to_series()
+    return shapes.replace_strict(distinct_shapes, symbols, default=None, return_dtype=pl.String)

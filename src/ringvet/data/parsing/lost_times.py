@@ -1,0 +1,74 @@
+"""Recognising a timestamp column whose times of day were lost on export."""
+
+import polars as pl
+
+from ringvet.data.errors import DataError, describe_option
+from ringvet.data.tables.base import RawBatch
+
+_MIN_MIDNIGHT_ROW_COUNT = 5
+# Some programs omit the time at midnight only, which is true of few rows.
+_MAX_DATE_ONLY_SHARE = 0.1
+_MAX_DATE_ONLY_ROW_COUNT = 2
+_MIN_TWELVE_HOUR_ROW_COUNT = 100
+_ADVICE = "and the schema uses the hour. Export the time as well."
+
+
+class LostTimeDetector:
+    """Accumulates one column over one pass, since a single batch may lie within one hour."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._row_count = self._date_only_count = 0
+        self._is_written_midnight = self._is_converted_midnight = True
+        self._hours: set[int] = set()
+        self._first_row: RawBatch | None = None
+        self._first_date_only_row: RawBatch | None = None
+
+    def add_batch(
+        self, batch: RawBatch, written: pl.Series, converted: pl.Series, has_time: pl.Series | None
+    ) -> None:
+        """written and converted are the times before and after conversion to the local zone.
+
+        has_time is None if every value states a time of day.
+        """
+        is_present = written.is_not_null()
+        self._row_count += written.count()
+        self._first_row = self._first_row or batch.select_first_row(self._name, is_present)
+        if has_time is not None:
+            is_date_only = is_present & ~has_time
+            self._date_only_count += int(is_date_only.sum())
+            row = self._first_date_only_row or batch.select_first_row(self._name, is_date_only)
+            self._first_date_only_row = row
+        self._is_written_midnight = self._is_written_midnight and _is_all_midnight(written)
+        self._is_converted_midnight = self._is_converted_midnight and _is_all_midnight(converted)
+        if len(self._hours) <= 12:
+            self._hours.update(written.drop_nulls().dt.hour().unique())
+
+    def reject_lost_times(self, has_stated_format: bool) -> None:
+        """Call after the last batch."""
+        count, date_only_count = self._row_count, self._date_only_count
+        limit = min(count - 1, max(_MAX_DATE_ONLY_ROW_COUNT, _MAX_DATE_ONLY_SHARE * count))
+        if self._first_date_only_row and date_only_count > limit:
+            cause = f"has no time of day, like {date_only_count:,} of {count:,} rows, {_ADVICE}"
+            raise self._create_error(self._first_date_only_row, cause)
+        if self._first_row is None:
+            return
+        is_midnight = self._is_written_midnight or self._is_converted_midnight
+        if is_midnight and count >= _MIN_MIDNIGHT_ROW_COUNT:
+            cause = f"has no time of day: all {count:,} rows are at midnight, {_ADVICE}"
+            raise self._create_error(self._first_row, cause)
+        is_twelve_hour = self._hours == set(range(1, 13)) and count >= _MIN_TWELVE_HOUR_ROW_COUNT
+        if is_twelve_hour and not has_stated_format:
+            raise self._create_error(
+                self._first_row,
+                f"seems to have lost AM or PM: the hours of all {count:,} rows run from 1 to 12. "
+                "Export 24-hour times or, if they are, confirm it with "
+                f"{describe_option('timestamp_format', '%Y-%m-%d %H:%M:%S')}.",
+            )
+
+    def _create_error(self, row: RawBatch, cause: str) -> DataError:
+        return row.create_error(self._name, pl.Series([True]), cause)
+
+
+def _is_all_midnight(times: pl.Series) -> bool:
+    return (times == times.dt.truncate("1d")).all()

@@ -1,0 +1,58 @@
+"""Recognising a last row that is the sum of the rows above it, whatever it is called."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+import polars as pl
+
+from ringvet.data.tables.base import RawBatch
+
+_MIN_FRACTIONAL_TERM_COUNT = 3
+# Few small integers add up to the next one by chance.
+_MIN_INTEGER_TERM_COUNT = 10
+_ROUNDING_TOLERANCE = 0.00501
+
+
+class TotalRowDetector:
+    """Accumulates the numeric columns of one pass over a table."""
+
+    def __init__(self, names: Sequence[str]) -> None:
+        self._names = names
+        self._sums, self._maximums, self._term_counts = np.zeros((3, len(names)))
+        self._last: tuple[RawBatch, pl.DataFrame] | None = None
+
+    def add_batch(self, batch: RawBatch, frame: pl.DataFrame) -> None:
+        """frame holds the parsed values of batch."""
+        if self._last:
+            self._accumulate(self._last[1])
+        self._accumulate(frame[:-1])
+        self._last = RawBatch(batch.path, batch.frame[-1:], batch.row_numbers[-1:]), frame[-1:]
+
+    def reject_total_row(self) -> None:
+        """Call after the last batch. Raise DataError if the last row is a total."""
+        if self._last is None:
+            return
+        batch, row = self._last
+        # A transfer that empties an account is also a sum, but has a time and its other fields.
+        if pl.Datetime in row.dtypes and None not in row.row(0):
+            return
+        for index, name in enumerate(self._names):
+            value, total = row[name][0], self._sums[index]
+            if value is None or not self._maximums[index] < abs(value) < math.inf:
+                continue
+            is_integer = value.is_integer() and total.is_integer()
+            minimum = _MIN_INTEGER_TERM_COUNT if is_integer else _MIN_FRACTIONAL_TERM_COUNT
+            tolerance = min(_ROUNDING_TOLERANCE, 1e-4 * abs(value))
+            is_sum = math.isclose(value, total, rel_tol=1e-7, abs_tol=tolerance)
+            if is_sum and self._term_counts[index] >= minimum:
+                cause = "is the sum of the rows above it. Remove the total row."
+                raise batch.create_error(name, pl.Series([True]), cause)
+
+    def _accumulate(self, frame: pl.DataFrame) -> None:
+        for index, name in enumerate(self._names):
+            values = frame[name].drop_nulls().drop_nans().to_numpy()
+            with np.errstate(all="ignore"):
+                self._sums[index] += values.sum()
+            self._maximums[index] = np.abs(values).max(initial=self._maximums[index])
+            self._term_counts[index] += np.count_nonzero(values)

@@ -1,0 +1,126 @@
+"""The files behind a data path, and their formats. This module reads no rows."""
+
+import bz2
+import gzip
+import lzma
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import IO, Any
+
+from blake3 import blake3
+
+from ringvet.data.errors import DataError
+
+PARQUET_SUFFIXES = (".parquet", ".pq")
+SIGNATURE_BYTE_COUNT = 512
+
+SourceStatus = list[tuple[Path, int, int, int]]
+
+_PARQUET_SIGNATURE = b"PAR1\x15"
+_DECOMPRESSORS: dict[bytes, Callable[[Path], Any]] = {
+    rb"\x1f\x8b": gzip.open,
+    rb"BZh[1-9](?:1AY&SY|\x17rE8P\x90)": bz2.open,
+    rb"\xfd7zXZ\x00": lzma.open,
+}
+_EXPORT_ADVICE = "Export the rows as CSV or Parquet."
+_UNSUPPORTED_SIGNATURES = {
+    rb"PK\x03\x04": "a zip archive or a spreadsheet. Extract it, or save it as CSV.",
+    rb"\xd0\xcf\x11\xe0": f"an Excel workbook. {_EXPORT_ADVICE}",
+    rb"\x28\xb5\x2f\xfd": "compressed with zstd. Decompress it, or use gzip, bzip2 or xz.",
+    rb"\x04\x22\x4d\x18": "compressed with lz4. Decompress it, or use gzip, bzip2 or xz.",
+    rb"7z\xbc\xaf|Rar!\x1a|(?s:.{257})ustar[\x00 ]": "an archive. Extract it.",
+    rb"ARROW1\x00": f"an Arrow IPC file. {_EXPORT_ADVICE}",
+    rb"Obj\x01": f"an Avro file. {_EXPORT_ADVICE}",
+    rb"SQLite format 3\x00": f"an SQLite database. {_EXPORT_ADVICE}",
+    rb"%PDF-": f"a PDF document. {_EXPORT_ADVICE}",
+    rb'(?:\xef\xbb\xbf)?\s*\[?\s*\{\s*"[^"]*"\s*:': f"JSON. {_EXPORT_ADVICE}",
+    _PARQUET_SIGNATURE: "a Parquet file that was compressed as a whole. Decompress it.",
+}
+
+
+def list_source_files(path: Path) -> list[Path]:
+    """Return path if it is a file, or else the parts of the Parquet directory at path in order."""
+    if path.is_file():
+        return [path]
+    if not path.is_dir():
+        cause = "not a regular file" if path.exists() else "no such file"
+        raise DataError(f"{path}: {cause}. Pass a CSV file, or a Parquet file or directory.")
+    if (path / "_delta_log").exists():
+        raise DataError(f"{path}: a Delta table may still hold deleted rows. {_EXPORT_ADVICE}")
+    parts = _list_visible_files(path)
+    if other := next((part for part in parts if not is_parquet_file(part)), None):
+        raise DataError(
+            f"{path}: {other.relative_to(path)} is not a Parquet file. A directory is read as one "
+            "table, so it must hold only Parquet files."
+        )
+    if not parts:
+        raise DataError(f"{path}: the directory holds no Parquet files.")
+    return parts
+
+
+def is_parquet_file(path: Path) -> bool:
+    return path.suffix.lower() in PARQUET_SUFFIXES or _read_head(path).startswith(
+        _PARQUET_SIGNATURE
+    )
+
+
+def open_decompressed(path: Path) -> IO[bytes]:
+    """Open path for reading, through gzip, bzip2 or xz if its first bytes say so."""
+    head = _read_head(path)
+    for signature, open_file in _DECOMPRESSORS.items():
+        if re.match(signature, head):
+            file: IO[bytes] = open_file(path)
+            return file
+    return path.open("rb")
+
+
+def reject_unsupported_format(path: Path, head: bytes) -> None:
+    """Raise DataError if head, the first decompressed bytes of path, shows another format."""
+    for signature, description in _UNSUPPORTED_SIGNATURES.items():
+        if re.match(signature, head):
+            raise DataError(f"{path}: cannot be read, because it is {description}")
+
+
+def get_source_status(path: Path) -> SourceStatus:
+    """Return a value that changes whenever a file behind path is written, added or replaced."""
+    statuses = [(part, part.stat()) for part in list_source_files(path)]
+    return [(part, item.st_ino, item.st_size, item.st_ctime_ns) for part, item in statuses]
+
+
+def compute_source_digest(path: Path) -> str:
+    """Return the digest of the content behind path, the names of a directory's parts included."""
+    hasher = blake3()
+    for part in list_source_files(path):
+        hasher.update(repr((str(part.relative_to(path)), part.stat().st_size)).encode())
+        with part.open("rb") as file:
+            while chunk := file.read(1 << 20):
+                hasher.update(chunk)
+    return hasher.hexdigest()
+
+
+def _list_visible_files(directory: Path) -> list[Path]:
+    """Writers mark bookkeeping files, such as _SUCCESS, with a leading underscore or dot."""
+    entries = [
+        entry
+        for entry in directory.iterdir()
+        if not entry.name.startswith((".", "_")) or "=" in entry.name
+    ]
+    return [
+        file
+        for entry in sorted(entries, key=_get_natural_sort_key)
+        for file in (_list_visible_files(entry) if entry.is_dir() else [entry])
+    ]
+
+
+def _get_natural_sort_key(path: Path) -> tuple[str, str]:
+    """part-2 precedes part-10."""
+    return re.sub(r"\d+", lambda match: match[0].zfill(20), path.name), path.name
+
+
+def _read_head(path: Path) -> bytes:
+    try:
+        with path.open("rb") as file:
+            return file.read(SIGNATURE_BYTE_COUNT)
+    except OSError as error:
+        raise DataError(f"{path}: cannot be read: {error.strerror}") from error

@@ -1,0 +1,77 @@
+"""A possibly compressed file as lines of text, with errors that name the real cause."""
+
+import codecs
+import io
+import lzma
+import re
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TextIO
+
+from ringvet.data.errors import DataError, describe_option
+from ringvet.data.tables.sources import (
+    SIGNATURE_BYTE_COUNT,
+    open_decompressed,
+    reject_unsupported_format,
+)
+
+MAX_LINE_CHARACTER_COUNT = 1_000_000
+
+_BYTE_ORDER_MARKS = {
+    (codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE): "utf-32",
+    (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "utf-16",
+}
+
+
+@contextmanager
+def open_text(path: Path, encoding: str) -> Iterator[TextIO]:
+    """Open path as text. Errors of reading inside the block become DataError."""
+    head = b""
+    try:
+        with open_decompressed(path) as file:
+            head = file.read(SIGNATURE_BYTE_COUNT)
+            reject_unsupported_format(path, head)
+            if "\0" in head.decode(encoding, errors="ignore"):
+                raise UnicodeError("it contains NUL characters")
+            file.seek(0)
+            yield io.TextIOWrapper(file, encoding)
+    except UnicodeError as error:
+        raise DataError(f"{path}: {_explain_decoding_error(error, encoding, head)}") from error
+    except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
+        cause = getattr(error, "strerror", None) or f"damaged or truncated ({error})"
+        raise DataError(f"{path}: cannot be read: {cause}") from error
+
+
+def iterate_lines(file: TextIO, path: Path) -> Iterator[str]:
+    while line := file.readline(MAX_LINE_CHARACTER_COUNT + 1):
+        validate_line_length(len(line.removesuffix("\n")), path)
+        yield line
+
+
+def validate_line_length(character_count: int, path: Path) -> None:
+    if character_count > MAX_LINE_CHARACTER_COUNT:
+        raise DataError(
+            f"{path}: a line is longer than the limit of {MAX_LINE_CHARACTER_COUNT:,} characters. "
+            "Write one row per line, and remove columns of long text."
+        )
+
+
+def _explain_decoding_error(error: UnicodeError, encoding: str, head: bytes) -> str:
+    subject = f"not {encoding.removesuffix('-sig')} text"
+    for marks, name in _BYTE_ORDER_MARKS.items():
+        if head.startswith(marks):
+            return f"{subject}: it is marked as {name}. Set {describe_option('encoding', name)}."
+    if re.search(rb"[\x00-\x08\x0e-\x19]", head):
+        return (
+            f"{subject}: it contains control bytes. Export the rows as CSV or Parquet or, if it is "
+            f"text without a byte-order mark, set {describe_option('encoding', 'utf-16-le')}."
+        )
+    cause = str(error)
+    if isinstance(error, UnicodeDecodeError):
+        cause = f"{error.reason} in {error.object[max(0, error.start - 20) : error.end + 20]!r}"
+    return (
+        f"{subject}: {cause}. Save it as UTF-8, or name its encoding, such as "
+        f"{describe_option('encoding', 'cp1252')}."
+    )
