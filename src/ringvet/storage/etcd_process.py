@@ -2,98 +2,31 @@
 
 import asyncio
 import os
-import platform
 import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Mapping
-from dataclasses import dataclass
-from pathlib import Path
+from ipaddress import ip_address
 
 from ringvet.storage import exec_child
+from ringvet.storage.etcd_binary import build_environment
+from ringvet.storage.etcd_exit import ExitCause, parse_exit_cause
+from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.files import sync_directory, write_atomically
 from ringvet.storage.ledger import MAX_ENTRY_BYTES
 
-QUOTA_BYTES = 8 << 30
 MAX_LOG_FILE_BYTES = 16 << 20
 STOP_TIMEOUT_SECONDS = 0.5
-HEARTBEATS_PER_ELECTION_TIMEOUT = 10
-_ENVIRONMENT_ERRORS = (
-    "no space left on device",
-    "disk quota exceeded",
-    "read-only file system",
-    "permission denied",
-    "too many open files",
-    "address already in use",
-    "cannot assign requested address",
-    "cannot allocate memory",
-    "flag provided but not defined",
-)
+NAME_RESOLUTION_TIMEOUT_SECONDS = 30.0
+"""How long a joining etcd retries a peer's host name before it continues without it."""
 
 
-@dataclass(frozen=True)
-class EtcdSettings:
-    binary: Path
-    name: str
-    state_directory: Path
-    peer_addresses: Mapping[str, str]
-    """The advertised peer address of every member. It must be the same on all of them."""
-    client_address: str
-    peer_bind_address: str
-    client_bind_address: str
-    identity_path: Path
-    authority_path: Path
-    election_timeout_seconds: float
-
-    @property
-    def data_directory(self) -> Path:
-        return self.state_directory / "etcd"
-
-    @property
-    def log_path(self) -> Path:
-        return self.state_directory / "etcd.log"
-
-    @property
-    def pid_path(self) -> Path:
-        return self.state_directory / "etcd.pid"
-
-    def get_peer_url(self, name: str) -> str:
-        return f"https://{self.peer_addresses[name]}"
-
-    def build_arguments(self, cluster_token: str, is_new_cluster: bool) -> list[str]:
-        heartbeat_ms = round(1000 * self.election_timeout_seconds / HEARTBEATS_PER_ELECTION_TIMEOUT)
-        flags: dict[str, object] = {
-            "name": self.name,
-            "data-dir": self.data_directory,
-            "listen-peer-urls": f"https://{self.peer_bind_address}",
-            "listen-client-urls": f"https://{self.client_bind_address}",
-            "initial-advertise-peer-urls": self.get_peer_url(self.name),
-            "advertise-client-urls": f"https://{self.client_address}",
-            "initial-cluster": ",".join(f"{n}={self.get_peer_url(n)}" for n in self.peer_addresses),
-            "initial-cluster-token": cluster_token,
-            "initial-cluster-state": "new" if is_new_cluster else "existing",
-            "heartbeat-interval": heartbeat_ms,
-            "election-timeout": heartbeat_ms * HEARTBEATS_PER_ELECTION_TIMEOUT,
-            # A member that returns from a partition must not depose a working Raft leader.
-            "pre-vote": "true",
-            # etcd keeps this many entries, plus 5,000, in memory. The default is 100,000.
-            "snapshot-count": 1000,
-            "max-wals": 2,
-            "max-snapshots": 2,
-            "quota-backend-bytes": QUOTA_BYTES,
-            "max-request-bytes": 2 * MAX_ENTRY_BYTES,
-            "enable-grpc-gateway": "false",
-            # The source address of a peer behind NAT or a proxy is not in its certificate.
-            "experimental-peer-skip-client-san-verification": "true",
-            "logger": "zap",
-            "log-level": "warn",
-        }
-        for prefix in ("", "peer-"):
-            flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = self.identity_path
-            flags[f"{prefix}trusted-ca-file"] = self.authority_path
-            flags[f"{prefix}client-cert-auth"] = "true"
-        return [str(self.binary), *(f"--{flag}={value}" for flag, value in flags.items())]
+def _has_host_name(address: str) -> bool:
+    try:
+        ip_address(address.rpartition(":")[0].strip("[]"))
+    except ValueError:
+        return True
+    return False
 
 
 class EtcdProcess:
@@ -101,16 +34,16 @@ class EtcdProcess:
 
     def __init__(self, settings: EtcdSettings, cluster_token: str, is_new_cluster: bool) -> None:
         self._settings = settings
-        environment = {key: value for key, value in os.environ.items() if key[:5] != "ETCD_"}
-        environment |= {"NO_PROXY": "*", "no_proxy": "*", "GOMAXPROCS": "4"}
-        if platform.machine() in ("aarch64", "arm64"):
-            environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+        self._start_time = time.monotonic()
+        self.trusted_pem = settings.get_trusted_pem()
+        """etcd reads these certificates once, at its start."""
+        settings.trusted_certificates_path.write_bytes(self.trusted_pem)
         launcher = [sys.executable, "-IS", exec_child.__file__, str(os.getpid())]
         with settings.log_path.open("ab") as log_file:
             self._log_offset = log_file.tell()
             self._process = subprocess.Popen(
                 [*launcher, *settings.build_arguments(cluster_token, is_new_cluster)],
-                env=environment,
+                env=build_environment(),
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
@@ -122,6 +55,15 @@ class EtcdProcess:
     def exit_code(self) -> int | None:
         return self._process.poll()
 
+    @property
+    def is_resolving_names(self) -> bool:
+        """Whether etcd may be retrying a peer's host name, which precedes its first write."""
+        return (
+            time.monotonic() - self._start_time < NAME_RESOLUTION_TIMEOUT_SECONDS
+            and any(map(_has_host_name, self._settings.peer_addresses.values()))
+            and not (self._settings.data_directory / "member/wal").exists()
+        )
+
     def write_pid_file(self) -> None:
         write_atomically(self._settings.pid_path, b"%d\n" % self._process.pid)
 
@@ -130,15 +72,13 @@ class EtcdProcess:
             os.truncate(self._settings.log_path, 0)
             self._log_offset = 0
 
-    def find_environment_error(self) -> str | None:
-        """Return the cause of the exit if it says nothing about the member's data."""
-        free_bytes = shutil.disk_usage(self._settings.state_directory).free
-        if free_bytes < MAX_ENTRY_BYTES:
-            return _ENVIRONMENT_ERRORS[0]
+    def read_exit_cause(self) -> ExitCause:
+        # On a full disk etcd cannot log, and a write to its memory map looks like a damaged page.
+        if shutil.disk_usage(self._settings.state_directory).free < MAX_ENTRY_BYTES:
+            return ExitCause("no space left on device")
         with self._settings.log_path.open("rb") as log_file:
             log_file.seek(self._log_offset)
-            output = log_file.read().decode(errors="replace")
-        return next((error for error in _ENVIRONMENT_ERRORS if error in output), None)
+            return parse_exit_cause(log_file.read().decode(errors="replace"))
 
     async def stop(self) -> None:
         """SIGTERM lets a Raft leader hand over. Without a quorum that hangs, hence SIGKILL."""

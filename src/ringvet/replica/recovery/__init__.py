@@ -18,7 +18,7 @@ from ringvet.storage.entry_log import EntryLogError, archive_database, open_entr
 from ringvet.storage.etcd_binary import require_etcd
 from ringvet.storage.etcd_client import CHANNEL_OPTIONS, EtcdClient
 from ringvet.storage.etcd_ledger import LedgerDivergedError
-from ringvet.storage.etcd_process import EtcdSettings
+from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.ledger import LedgerRewoundError
 from ringvet.transport.access import AccessControl
 from ringvet.transport.channels import create_channel
@@ -35,15 +35,15 @@ def create_etcd_settings(config: ReplicaConfig, credentials: Credentials) -> Etc
     name = credentials.identity.name
     timeout_seconds = config.timeouts.heartbeat_timeout_seconds
     return EtcdSettings(
-        binary=require_etcd(),
+        program=require_etcd(),
         name=name,
         state_directory=config.state_directory,
         peer_addresses={replica.name: replica.etcd_peer_address for replica in config.replicas},
-        client_address=next(r.etcd_client_address for r in config.replicas if r.name == name),
+        client_addresses={replica.name: replica.etcd_client_address for replica in config.replicas},
         peer_bind_address=config.etcd_peer_bind_address,
         client_bind_address=config.etcd_client_bind_address,
         identity_path=credentials.identity_path,
-        authority_path=credentials.replica_authority_path,
+        get_trusted_pem=credentials.replica_authority_path.read_bytes,
         election_timeout_seconds=ELECTION_TIMEOUT_FRACTION * timeout_seconds,
     )
 

@@ -1,20 +1,24 @@
 """Starting a replica's etcd member once it is admitted, and judging why it exited."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
+from dataclasses import replace
 
 import structlog
 
 from ringvet.replica.recovery.admission import Start
+from ringvet.storage.etcd_binary import EtcdVersionError
+from ringvet.storage.etcd_checks import check_cluster_version, resolve_bind_addresses
 from ringvet.storage.etcd_client import EtcdClient, EtcdMember
-from ringvet.storage.etcd_process import EtcdProcess, EtcdSettings, remove_member_data
+from ringvet.storage.etcd_process import EtcdProcess, remove_member_data
+from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.etcd_wal import LogPosition, read_log_position
 from ringvet.storage.ledger import LedgerUnavailableError
 
 MAX_CRASH_COUNT = 3
 STABLE_UPTIME_SECONDS = 5.0
+TRUST_CHECK_INTERVAL_SECONDS = 0.1
 
 logger = structlog.get_logger()
 
@@ -45,12 +49,20 @@ class Member:
         self.failure: str | None = None
         """Why the member could not run, until it has run again."""
         self._clients = clients
+        self._join_addresses = settings.peer_addresses
         self._process: EtcdProcess | None = None
+        self._is_restarting = False
         self._crash_count = 0
 
     @property
     def is_running(self) -> bool:
-        return self._process is not None and self._process.exit_code is None
+        is_alive = self._process is not None and self._process.exit_code is None
+        return is_alive or self._is_restarting
+
+    @property
+    def is_resolving_names(self) -> bool:
+        """Whether the member may be healthy although it shows no progress."""
+        return self._process is not None and self._process.is_resolving_names
 
     async def read_position(self) -> None:
         try:
@@ -65,11 +77,16 @@ class Member:
     async def prepare_join(self, peer_names: Sequence[str]) -> None:
         """Make the stopped member's data redundant, and remove it. peer_names have a quorum."""
         name, client = self.settings.name, self._clients[peer_names[0]]
+        await asyncio.to_thread(resolve_bind_addresses, self.settings)
+        await asyncio.to_thread(check_cluster_version, self.settings, peer_names[0])
         await client.write_barrier()
         urls = {replica: self.settings.get_peer_url(replica) for replica in self._clients}
         members = identify_members(await client.list_members(), urls)
         if members[name].peer_urls != [urls[name]]:
             await client.update_peer_url(members[name].member_id, urls[name])
+        # etcd refuses to join with any other list, and [[replicas]] may lag behind a peer's move.
+        urls |= {peer: member.peer_urls[0] for peer, member in members.items() if peer != name}
+        self._join_addresses = {peer: url.removeprefix("https://") for peer, url in urls.items()}
         # A Raft leader remembers how much each member has acknowledged, and a member that has
         # less panics. A new Raft leader assumes nothing.
         leader_id = await client.get_raft_leader_id()
@@ -92,31 +109,63 @@ class Member:
 
     @asynccontextmanager
     async def run(self, start: Start, cluster_token: str) -> AsyncIterator[None]:
-        logger.info("etcd_starting", mode=start.name.lower(), position=self.position)
-        start_time = time.monotonic()
-        process = self._process = EtcdProcess(
-            self.settings, cluster_token, is_new_cluster=start is Start.BOOTSTRAP
+        settings = await asyncio.to_thread(resolve_bind_addresses, self.settings)
+        if start is Start.JOIN:
+            settings = replace(settings, peer_addresses=self._join_addresses)
+        version = str(settings.program.version)
+        logger.info(
+            "etcd_starting", mode=start.name.lower(), position=self.position, version=version
         )
+        self._process = EtcdProcess(settings, cluster_token, start is Start.BOOTSTRAP)
+        restart_task = asyncio.create_task(self._restart_on_trust_change(settings, cluster_token))
         try:
-            await asyncio.to_thread(process.write_pid_file)
+            await asyncio.to_thread(self._process.write_pid_file)
             yield
-            exit_code = process.exit_code
+            exit_code = self._process.exit_code
         finally:
-            await process.stop()
+            restart_task.cancel()
+            await self._process.stop()
             self.position = None
-        if exit_code is not None:
-            logger.warning("etcd_exited", exit_code=exit_code, log=str(self.settings.log_path))
+        with suppress(asyncio.InvalidStateError, asyncio.CancelledError):
+            restart_task.result()
         # A negative code is a signal from outside, which says nothing about the data.
         if exit_code is not None and exit_code > 0:
-            await self._handle_crash(process, time.monotonic() - start_time)
+            await self._handle_crash(self._process)
+        elif exit_code is not None:
+            logger.warning("etcd_exited", exit_code=exit_code)
 
-    async def _handle_crash(self, process: EtcdProcess, uptime_seconds: float) -> None:
-        if cause := process.find_environment_error():
-            self.failure = f"etcd cannot run: {cause}. See {self.settings.log_path}"
-            return
-        self._crash_count = self._crash_count + 1 if uptime_seconds < STABLE_UPTIME_SECONDS else 1
+    async def _restart_on_trust_change(self, settings: EtcdSettings, cluster_token: str) -> None:
+        """Make etcd drop a rotated key. A member that keeps its Raft log needs no admission."""
+        while (process := self._process) and process.exit_code is None:
+            if settings.get_trusted_pem() != process.trusted_pem:
+                logger.info("etcd_restarting", reason="a replica's certificate changed")
+                before = await asyncio.to_thread(read_log_position, settings.data_directory)
+                if process.exit_code is not None:
+                    return
+                self._is_restarting = True
+                try:
+                    await process.stop()
+                    after = await asyncio.to_thread(read_log_position, settings.data_directory)
+                    if not before.raft_index or after[:2] < before[:2]:
+                        return
+                    self._process = EtcdProcess(settings, cluster_token, is_new_cluster=False)
+                finally:
+                    self._is_restarting = False
+                await asyncio.to_thread(self._process.write_pid_file)
+            await asyncio.sleep(TRUST_CHECK_INTERVAL_SECONDS)
+
+    async def _handle_crash(self, process: EtcdProcess) -> None:
+        cause, settings = process.read_exit_cause(), self.settings
+        logger.warning("etcd_exited", exit_code=process.exit_code, cause=cause.message)
+        if cause.is_downgrade:
+            raise EtcdVersionError(
+                f"{settings.program} is older than the etcd that wrote {settings.data_directory} "
+                f"({cause.message}). Install that etcd release again. The data was kept."
+            )
+        self._crash_count += 1
         if self._crash_count >= MAX_CRASH_COUNT:
-            self.failure = f"etcd exits at every start. See {self.settings.log_path}"
-            if self._crash_count == MAX_CRASH_COUNT:
-                logger.error("etcd_data_corrupt", path=str(self.settings.data_directory))
+            self.failure = f"etcd exits at every start: {cause.message}. See {settings.log_path}"
+            if cause.is_corruption:
+                logger.error("etcd_data_corrupt", path=str(settings.data_directory))
                 await self.remove_data("corrupt")
+                self._crash_count = 0

@@ -29,7 +29,7 @@ from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.etcd_client import EtcdClient, Term
 from ringvet.storage.etcd_ledger import EtcdLedger
-from ringvet.storage.etcd_process import EtcdSettings
+from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.files import DiskFullError
 from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
 
