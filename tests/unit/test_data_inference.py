@@ -8,6 +8,7 @@ from ringvet.data import inference
 from ringvet.data.encoding import encode_features
 from ringvet.data.errors import DataError, SchemaError
 from ringvet.data.inference import infer_schema
+from ringvet.data.options import InputOptions
 from ringvet.data.schema import load_schema
 from ringvet.data.tables import delimited
 from ringvet.data.validation import validate_file
@@ -116,7 +117,7 @@ def test_timestamps_become_the_parts_that_vary(write_file, values, parts, name):
     schema = infer_schema([path], "fraud").schema
 
     assert [column.part for column in schema.columns] == parts
-    assert validate_file(path, schema).warnings == ()
+    assert validate_file(path, schema, InputOptions(time_zone="UTC")).warnings == ()
 
 
 def test_explicit_choices_override_the_inferred_kinds(write_file):
@@ -143,7 +144,7 @@ def test_explicit_choices_override_the_inferred_kinds(write_file):
             .otherwise(pl.lit("void")),
             '.*"void"',
         ),
-        (pl.format("${}", "amount"), "row 2: .* Remove the unit"),
+        (pl.format("{} km", "amount"), "row 2: .* Remove the unit"),
         (pl.col("amount").cast(pl.String).shift(-1, fill_value="oops"), 'row 2,001: "oops"'),
     ],
 )

@@ -34,7 +34,7 @@ _CODES = (
 _QUANTITIES = _split_set("""
     amount amt balance price value total sum limit count cnt cents fee income salary revenue risk
     score distance age avg mean max min rate ratio seconds minutes hour hours day days weeks
-    month months years duration elapsed since per by distinct unique""")
+    month months years per by distinct unique""")
 _MEASURE_PREFIXES = _split_set("num number nb n is has same")
 _DATES = _split_set("date datetime timestamp")
 _TIMES = _DATES | _split_set("time ts dt dttm epoch unix")
@@ -67,7 +67,7 @@ class ColumnName:
     @property
     def is_quantity(self) -> bool:
         has_prefix = len(self.words) > 1 and self.words[0] in _MEASURE_PREFIXES
-        return has_prefix or self._contains(_QUANTITIES)
+        return has_prefix or self._contains(_QUANTITIES | _DURATIONS)
 
     @property
     def is_code(self) -> bool:
@@ -104,8 +104,10 @@ class ColumnName:
 
     @property
     def is_time(self) -> bool:
-        is_named = self._contains(_TIMES) or self.words[-1] in _TIME_SUFFIXES
-        is_other_value = self.has_identifier_suffix or self.words[-1] in _QUANTITIES - {"seconds"}
+        last_word = self.words[-1]
+        has_suffix = last_word in _TIME_SUFFIXES or last_word.endswith(("time", "timestamp"))
+        is_named = has_suffix or self._contains(_TIMES)
+        is_other_value = self.has_identifier_suffix or last_word in _QUANTITIES - {"seconds"}
         return is_named and not is_other_value and not self._contains(_DURATIONS)
 
     @property

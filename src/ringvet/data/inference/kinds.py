@@ -9,14 +9,10 @@ from ringvet.data.inference.choices import Kind, Omission
 from ringvet.data.inference.column_names import ColumnName
 from ringvet.data.inference.public_codes import is_merchant_category_code
 from ringvet.data.inference.samples import FileSample
+from ringvet.data.inference.times import is_timestamp
 from ringvet.data.names import BOOLEAN_SPELLINGS, normalize_level
 from ringvet.data.parsing.numbers import match_numbers, match_numbers_with_units
 from ringvet.data.parsing.text import strip_text
-from ringvet.data.parsing.timestamps import (
-    convert_epoch_times,
-    convert_serial_dates,
-    match_timestamps,
-)
 
 # A column named like an identifier is a code, such as channel_id, up to this many values.
 _MAX_CODE_COUNT = 40
@@ -44,16 +40,20 @@ def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission
     if all(sample.batch.frame[name].is_null().all() for sample in samples):
         return Omission("every value is missing")
     raw_values = pl.concat(sample.get_values(name).cast(pl.String) for sample in samples)
-    values = strip_text(raw_values).drop_nulls()
+    text = strip_text(raw_values)
+    values = text.drop_nulls()
     if values.is_empty():
         return Omission("every value is missing")
     column_name = ColumnName.parse(name)
     if column_name.is_label_detail:
         return Omission("it describes the label", "--time, --numeric or --categorical")
-    if _is_timestamp(column_name, values):
+    present_values = raw_values.filter(text.is_not_null())
+    step = 1 + len(values) // _MAX_PATTERN_ROW_COUNT
+    if is_timestamp(column_name, present_values.gather_every(step), samples[0].table.options):
         is_birth_date = column_name.is_birth_date
         return Omission("it is a date of birth", "--time") if is_birth_date else Kind.TIMESTAMP
-    if _get_share(_thin_values(values).str.contains(_ADDRESS_PATTERN)) >= _MIN_PARSABLE_SHARE:
+    is_address = values.gather_every(step).str.contains(_ADDRESS_PATTERN)
+    if is_address.sum() >= _MIN_PARSABLE_SHARE * len(is_address):
         return _PERSONAL_DETAIL
     distinct_values = values.unique()
     is_varied = len(distinct_values) > min(_MAX_CODE_COUNT, len(values) / 2)
@@ -130,29 +130,6 @@ def _classify_integers(
     )
     is_code = is_long or has_leading_zeros or is_merchant_category
     return Kind.CATEGORICAL if is_code else Kind.NUMERIC
-
-
-def _get_share(matches: pl.Series) -> float:
-    return float(matches.sum()) / len(matches)
-
-
-def _thin_values(values: pl.Series) -> pl.Series:
-    return values.gather_every(1 + len(values) // _MAX_PATTERN_ROW_COUNT)
-
-
-def _is_timestamp(name: ColumnName, values: pl.Series) -> bool:
-    head = _thin_values(values)
-    is_number = match_numbers(head)
-    if not name.is_time and is_number.all():
-        return False
-    is_match = match_timestamps(head)
-    if name.is_time:
-        is_match |= convert_epoch_times(head).is_not_null()
-        if name.is_date:
-            is_match |= convert_serial_dates(head).is_not_null()
-    else:
-        is_match &= ~is_number
-    return _get_share(is_match) >= _MIN_PARSABLE_SHARE
 
 
 def _has_fractions(numbers: pl.Series) -> bool:

@@ -7,7 +7,8 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from ringvet.data.parsing.text import get_values, parse_labels
+from ringvet.data.parsing.labels import LabelParser
+from ringvet.data.parsing.text import get_values
 from ringvet.data.tables.base import RawBatch, Table
 
 # Fraud is sampled separately: a uniform sample of a large file would miss its tails.
@@ -31,10 +32,11 @@ class FileSample:
 def sample_file(table: Table, names: Sequence[str], label: str, quota: int) -> FileSample | None:
     """Return at most about quota rows, or None if the file has none. Every label is validated."""
     rng = np.random.default_rng(0)
+    label_parser = LabelParser(label, table.options)
     parts: list[pl.DataFrame] = []
     class_counts = np.zeros(2, dtype=np.int64)
     for batch in table.iterate_batches([*names, label]):
-        is_fraud = parse_labels(batch, label, table.options) > 0
+        is_fraud = label_parser.parse_column(batch) > 0
         class_counts += np.bincount(is_fraud, minlength=2)
         # Keeping the rows below a falling limit on a random priority leaves a uniform sample.
         legitimate_limit, fraud_limit = quota * _CLASS_SHARES / np.maximum(1, class_counts)

@@ -1,0 +1,42 @@
+"""Recognising a column of timestamps."""
+
+import polars as pl
+
+from ringvet.data.inference.column_names import ColumnName
+from ringvet.data.options import InputOptions
+from ringvet.data.parsing.numbers import match_numbers
+from ringvet.data.parsing.numeric_times import (
+    UNIX_TIME_FORMAT,
+    convert_epoch_times,
+    convert_serial_dates,
+)
+from ringvet.data.parsing.text import strip_text
+from ringvet.data.parsing.time_text import match_timestamp_format, match_timestamps
+
+# Above this share of timestamps, the other values are errors.
+_MIN_MATCHING_SHARE = 0.8
+# Ordinary numbers match a shorter format, such as %H%M, by chance.
+_MIN_DISTINCTIVE_LENGTH = 8
+
+
+def is_timestamp(name: ColumnName, values: pl.Series, options: InputOptions) -> bool:
+    """Return whether values, which are raw text and not missing, are timestamps."""
+    text = strip_text(values)
+    is_number = match_numbers(text)
+    if not name.is_time and is_number.all() and not options.timestamp_format:
+        return False
+    is_stated = match_timestamp_format(values, options)
+    is_match = is_stated | match_timestamps(text)
+    if name.is_date and is_stated.any():
+        # Reading the column then names the first row that does not match the format.
+        return True
+    if name.is_time:
+        is_match |= convert_epoch_times(text).is_not_null()
+        if name.is_date:
+            is_match |= convert_serial_dates(text).is_not_null()
+    else:
+        # Any ten digits may be a Unix time, so that format applies only to the name of a time.
+        is_calendar = options.timestamp_format != UNIX_TIME_FORMAT and not name.is_quantity
+        is_long = text.str.len_bytes() >= _MIN_DISTINCTIVE_LENGTH
+        is_match &= ~is_number | (is_stated & is_long & is_calendar)
+    return bool(is_match.sum() >= _MIN_MATCHING_SHARE * len(values))
