@@ -1,5 +1,7 @@
 """The in-process ring, end to end on a tiny model."""
 
+import asyncio
+
 import pytest
 
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
@@ -85,6 +87,24 @@ def test_ledger_of_a_vetted_run_with_a_rollback_verifies() -> None:
     state = fold_ledger(LedgerEntry.from_bytes(entry.to_bytes()) for entry in ring.entries)
     assert state.is_complete()
     assert state.model_dump() == ring.state.model_dump()
+
+
+def test_flag_that_lands_while_the_policy_works_supersedes_the_step(monkeypatch) -> None:
+    ring, _ = create_ring(EXPERIMENT, EXPERIMENT.create_workload())
+    while ring.state.tip.height < 12:
+        ring.run_step()
+    flag = ring.sign_action(FlagCheckpoint(checkpoint_id=ring.state.lineage[2]))
+
+    def flag_checkpoint(history):
+        monkeypatch.undo()
+        asyncio.run_coroutine_threadsafe(ring.term.append(flag), ring.loop).result()
+        return []
+
+    monkeypatch.setattr(ring.policy, "find_poisoned_updates", flag_checkpoint)
+    ring.run()
+
+    assert ring.entries[ring.state.last_flag_index + 1].record.kind == "restore"
+    assert ring.state.is_complete()
 
 
 @pytest.mark.parametrize("policy", ["safesplit", "zorro"])

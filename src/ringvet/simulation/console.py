@@ -51,6 +51,10 @@ class RunDisplay(Progress):
         def show_progress(summary: LedgerSummary) -> None:
             state, turn_count = summary.state, len(summary.list_turns())
             assert state is not None
+            for index, description in summary.interventions:
+                if index not in shown_ids:
+                    shown_ids.add(index)
+                    console.print(f"{title}: {description}")
             for attempt in summary.attempts.values():
                 if attempt.outcome != "open" and attempt.id not in shown_ids:
                     shown_ids.add(attempt.id)
@@ -118,11 +122,20 @@ def print_run_summary(directory: Path, report: RunReport) -> None:
     console.print(
         f"Time: {report.elapsed_seconds:.0f} s, {report.rows_per_second:,.0f} rows/s kept"
     )
+    if report.inactive_banks:
+        console.print(
+            f"Suspended or removed, so not exported: {', '.join(report.inactive_banks)}. A model "
+            "that such a bank exported earlier is not this release."
+        )
     print_next_steps(directory, report, "INPUT")
 
 
 def print_next_steps(directory: Path, report: RunReport, input_name: str) -> None:
-    bank = next(turn.bank for turn in report.turns if turn.in_final_model)
+    bank = next(
+        turn.bank
+        for turn in report.turns
+        if turn.in_final_model and turn.bank not in report.inactive_banks
+    )
     model_path = directory / "banks" / bank / "model"
     commands = [
         ["predict", model_path, input_name, "--output", "scores.csv"],

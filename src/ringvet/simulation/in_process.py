@@ -83,11 +83,11 @@ class InProcessRing:
         self.settings, self.participants, self.seed = settings, participants, seed
         self.policy, self.evidence = create_policy(settings), EvidenceLog()
         self.entries: list[LedgerEntry] = []
-        self._loop, self._directory = (
+        self.loop, self._directory = (
             asyncio.new_event_loop(),
             TemporaryDirectory(prefix="ringvet-"),
         )
-        weakref.finalize(self, self._loop.close)
+        weakref.finalize(self, self.loop.close)
         weakref.finalize(self, self._directory.cleanup)
         charter, self._signers = found_ring(settings, rules, list(participants), seed)
         self._log = RingLog(charter, self._signers[links.REPLICA_NAME])
@@ -106,7 +106,9 @@ class InProcessRing:
         row_counts = {name: item.dataset.row_count for name, item in self.participants.items()}
         seeds = (compute_digest(f"draw {index} of {self.seed}".encode()) for index in count())
         sessions = links.MemorySessions(row_counts)
-        term = Term(log, links.MemoryLeadership(), sessions, NO_TIMEOUTS, 0, seeds.__next__)
+        self.term = term = Term(
+            log, links.MemoryLeadership(), sessions, NO_TIMEOUTS, 0, seeds.__next__
+        )
         builder = CandidateBuilder(store, self.policy, BackboneTrainer(model, "cpu"))
         self._coordinator = self._client.coordinator = Coordinator(
             term, self.settings, self.policy, self.evidence, store, builder
@@ -116,7 +118,7 @@ class InProcessRing:
         )
         weights = create_initial_weights(model, self.seed)
         store.cache.weights.put(digest := compute_weights_digest(weights), weights)
-        self._loop.run_until_complete(
+        self.loop.run_until_complete(
             term.append(RunStarted(charter=log.charter, initial_digest=digest))
         )
 
@@ -136,27 +138,28 @@ class InProcessRing:
 
     def get_weights(self, checkpoint_id: int) -> Weights:
         digest = self.state.get_checkpoint(checkpoint_id).digest
-        return self._loop.run_until_complete(self._store.cache.get_weights(digest))
+        return self.loop.run_until_complete(self._store.cache.get_weights(digest))
 
     def get_delta(self, checkpoint_id: int) -> Delta:
         digest = self.state.get_checkpoint(checkpoint_id).artifacts[DELTA]
-        return self._loop.run_until_complete(self._store.cache.get_delta(digest))
+        return self.loop.run_until_complete(self._store.cache.get_delta(digest))
 
     def get_end_layers(self, bank: str, release_id: int | None = None) -> EndLayers:
         """Return the version of bank's end layers that is in step with the lineage or a release."""
-        return self._loop.run_until_complete(self._workspaces[bank].get_end_layers(release_id))[1]
+        return self.loop.run_until_complete(self._workspaces[bank].get_end_layers(release_id))[1]
 
     def load_end_layers(self, bank: str, attempt_id: int | None) -> EndLayers:
         """Return the end layers that a turn of bank trained, or the initial ones for None."""
         return self._workspaces[bank].end_layer_store.load(attempt_id)
 
-    def submit_action(self, action: Action) -> None:
-        """Apply an operator's command."""
+    def sign_action(self, action: Action) -> CommandApplied:
         signer, command_id = self._signers[OPERATOR_NAME], str(self.state.length)
         command = Command.create(signer, self.state.run_id, command_id=command_id, action=action)
-        self._loop.run_until_complete(
-            self._coordinator.term.append(CommandApplied(command=command))
-        )
+        return CommandApplied(command=command)
+
+    def submit_action(self, action: Action) -> None:
+        """Apply an operator's command."""
+        self.loop.run_until_complete(self.term.append(self.sign_action(action)))
 
     def run(self, on_release: Callable[[Checkpoint], None] = lambda release: None) -> None:
         """Run until the tip is released or the ring pauses."""
@@ -170,7 +173,7 @@ class InProcessRing:
         """Plan a lap, or decide the attempt that is due. Return False if the run is over."""
         if self.state.is_complete() or self.state.pause_reason is not None:
             return False
-        self._loop.run_until_complete(
+        self.loop.run_until_complete(
             run_until_first_completes(
                 self._coordinator.run_step(), self._receipts.run(), self._run_banks()
             )

@@ -35,6 +35,7 @@ class RunReport(Document):
     handoff_seconds_p99: float | None
     phase_seconds_p50: dict[str, float]
     bytes_to_banks_per_turn: float
+    inactive_banks: tuple[str, ...]
     watchlist: tuple[str, ...]
     turns: tuple[TurnReport, ...]
 
@@ -70,6 +71,7 @@ def create_report(
         handoff_seconds_p99=handoff.p99_seconds if handoff else None,
         phase_seconds_p50={phase: times.p50_seconds for phase, times in phases.items()},
         bytes_to_banks_per_turn=count_fetched_bytes(cluster) / len(turns),
+        inactive_banks=tuple(name for name in cluster.bank_configs if not state.is_active(name)),
         watchlist=tuple(describe_watchlist(summary)),
         turns=tuple(
             TurnReport.model_validate(

@@ -3,7 +3,7 @@
 import asyncio
 import fcntl
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
 from itertools import pairwise
 from pathlib import Path
@@ -13,8 +13,9 @@ import torch
 from ringvet.bank.serving import export_release
 from ringvet.dashboard.page import write_report
 from ringvet.errors import RingvetError
-from ringvet.protocol.commands import SetLapCount
+from ringvet.protocol.commands import Action, SetLapCount
 from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.report import RunReport, create_report
@@ -50,19 +51,22 @@ def lock_directory(directory: Path) -> Iterator[list[float]]:
 class RunMonitor:
     """Follows and verifies the ledger as an operator, and keeps RUN/ledger.jsonl current."""
 
-    def __init__(self, cluster: LocalCluster, on_progress: ProgressCallback | None) -> None:
+    def __init__(
+        self, cluster: LocalCluster, on_progress: ProgressCallback | None, actions: Sequence[Action]
+    ) -> None:
         self.summary = LedgerSummary()
         self._cluster, self._on_progress = cluster, on_progress
         self._entries: list[LedgerEntry] = []
+        self._actions = list(actions)
         self._has_set_lap_count = False
 
-    async def wait_for_completion(self) -> None:
+    async def wait_for_completion(self) -> RingState:
         async with self._cluster.create_operator_client() as client:
             while True:
                 self._cluster.raise_failure()
                 try:
-                    if await self._poll(client):
-                        return
+                    if await self._poll(client) and self.summary.state:
+                        return self.summary.state
                 except ClusterUnavailableError:
                     pass  # The cluster is starting, or electing a leader.
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -77,12 +81,19 @@ class RunMonitor:
         state, lap_count = self.summary.state, self._cluster.spec.rules.lap_count
         if state is None:
             return False
+        if self._actions:
+            await client.submit_command(self._actions[0])
+            del self._actions[0]
+            return False
         if lap_count and (state.lap_count or 0) < lap_count and not self._has_set_lap_count:
             await client.submit_command(SetLapCount(lap_count=lap_count))
             return False
         self._has_set_lap_count = True
         if self._entries[-1].record.type == "ring_paused":
-            raise RunError(f"the ring paused itself: {state.pause_reason}")
+            raise RunError(
+                f"the ring paused itself: {state.pause_reason}. For a simulation, repeat the "
+                "command with --flag-bank BANK or --reset-reference."
+            )
         return state.is_complete()
 
     def count_active_seconds(self, start_times: list[float]) -> float:
@@ -101,7 +112,7 @@ class RunMonitor:
             write_atomically(self._cluster.directory / "ledger.jsonl", lines)
 
 
-async def export_models(cluster: LocalCluster) -> None:
+async def export_models(cluster: LocalCluster, names: Sequence[str]) -> None:
     slots = asyncio.Semaphore(CONCURRENT_EXPORT_COUNT)
 
     async def export_bank_model(name: str) -> None:
@@ -110,15 +121,29 @@ async def export_models(cluster: LocalCluster) -> None:
                 cluster.bank_configs[name], cluster.directory / "banks" / name / "model"
             )
 
-    await asyncio.gather(*map(export_bank_model, cluster.bank_configs))
+    # Every export ends before a failure is raised, so that none overwrites a later one.
+    for result in await asyncio.gather(*map(export_bank_model, names), return_exceptions=True):
+        if result:
+            raise result
 
 
 async def train_and_export(
     cluster: LocalCluster, monitor: RunMonitor, disturb: Disturbance | None
 ) -> None:
     async with disturb(cluster) if disturb else nullcontext():
-        await monitor.wait_for_completion()
-    await export_models(cluster)
+        state = await monitor.wait_for_completion()
+    exported_release = None
+    # A flag that lands during the exports withdraws their release, and the run goes on.
+    while state.release is not exported_release:
+        exported_release = state.release
+        failure = None
+        try:
+            await export_models(cluster, list(filter(state.is_active, cluster.bank_configs)))
+        except RingvetError as error:
+            failure = error
+        state = await monitor.wait_for_completion()
+        if failure and state.release is exported_release:
+            raise failure
 
 
 def run_simulation(
@@ -126,11 +151,15 @@ def run_simulation(
     spec: ClusterSpec,
     on_progress: ProgressCallback | None = None,
     disturb: Disturbance | None = None,
+    actions: Sequence[Action] = (),
 ) -> RunReport:
-    """Train until the final release, resuming if directory holds a run. Leaves nothing running."""
+    """Train until the final release, resuming if directory holds a run. Leaves nothing running.
+
+    actions are an operator's commands, applied once the cluster has started.
+    """
     torch.set_num_threads(1)  # The cores belong to the children.
     with lock_directory(directory) as start_times, LocalCluster(directory, spec) as cluster:
-        monitor = RunMonitor(cluster, on_progress)
+        monitor = RunMonitor(cluster, on_progress, actions)
         try:
             asyncio.run(train_and_export(cluster, monitor, disturb))
         except KeyboardInterrupt:
