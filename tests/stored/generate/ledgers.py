@@ -199,8 +199,15 @@ def describe_ledger(data):
         (path := Path(file.name)).write_bytes(data)
         summary, output = summarize_ledger_file(path), verify_ledger_file(path, None, None)
     state = summary.state
+    entry_count, turn_counts, _, head_hash, _ = output.splitlines()
+    # Version 1 forgot all but two releases, and printed "none" once both of those were flagged.
+    release_id = max(
+        attempt.id
+        for attempt in summary.attempts.values()
+        if (attempt.kind, attempt.outcome) == ("release", "accepted") and not attempt.is_flagged
+    )
     return {
-        "verify_output": output.splitlines()[:4],
+        "verify_output": [entry_count, turn_counts, f"release: {release_id}", head_hash],
         "tip_id": state.tip.id,
         "lineage_turn_ids": sorted(summary.find_contributing_turns(state.tip.id)),
         "queued_turn_ids": [
