@@ -1,0 +1,57 @@
+"""A version 1 consortium continues from its kits and backups. See tests/stored/README.md."""
+
+import json
+import subprocess
+from contextlib import ExitStack
+
+from tests.commands import RINGVET, run_command
+from tests.stored_archives import assert_same_scores, assign_free_ports, extract_archive
+
+FOUNDER_ROLES = {"replica": "replica", "east": "bank", "north": "bank", "south": "bank"}
+
+
+def start_member(stack, role, directory):
+    log_file = stack.enter_context((directory / "log.jsonl").open("w"))
+    process = subprocess.Popen([RINGVET, role, "run"], cwd=directory, stderr=log_file)
+    stack.enter_context(process)
+    stack.callback(process.kill)
+
+
+def test_consortium_restores_scores_the_same_admits_a_bank_and_trains_another_lap(tmp_path):
+    directory = extract_archive("deployment", tmp_path)
+    stored_ledger = (directory / "replica/backup/ledger.jsonl").read_bytes()
+
+    def run_as(name, arguments):
+        return run_command(*arguments.split(), cwd=directory / name)
+
+    run_as("auditor", "enrol install ../operator/grants/auditor.grant.json")
+    assign_free_ports(directory)
+    for name, role in FOUNDER_ROLES.items():
+        run_as(name, f"{role} restore backup")
+    run_as("replica", "replica recover --yes")
+
+    with ExitStack() as stack:
+        for name, role in FOUNDER_ROLES.items():
+            start_member(stack, role, directory / name)
+        run_as("auditor", "status --wait complete --timeout 300")
+        output = run_as("south", "bank predict ../../inputs/scoring/european.csv --output new.csv")
+        assert "end layers" not in output
+        assert_same_scores(directory / "south/new.csv", directory / "expected-scores.csv")
+
+        run_as("operator", "member admit ../west/west.request.json")
+        grant, data = "../operator/grants/west.grant.json", "../../inputs/banks/west.parquet"
+        run_as("west", f"enrol install {grant} --data {data}")
+        start_member(stack, "bank", directory / "west")
+        run_as("operator", "status --wait connected --timeout 300")
+        run_as("operator", "consortium set-laps 3")
+        run_as("operator", "status --wait complete --timeout 300")
+        checkpoints = json.loads(run_as("operator", "checkpoint list --json"))
+        run_as("auditor", "ledger export")
+
+    new_checkpoints = [item for item in checkpoints if item["id"] >= stored_ledger.count(b"\n")]
+    assert {item["bank"] for item in new_checkpoints} == {"east", "north", "south", "west", None}
+    output = run_as("auditor", "ledger verify ledger.jsonl --root kit/root.pem")
+    assert f"release: {new_checkpoints[-1]['id']}" in output.splitlines()
+    run_as("replica", "replica backup backup")  # Extends the stored backup.
+    for path in ("auditor/ledger.jsonl", "replica/backup/ledger.jsonl"):
+        assert (directory / path).read_bytes().startswith(stored_ledger)
