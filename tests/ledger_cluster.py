@@ -4,8 +4,8 @@ import asyncio
 import os
 import shutil
 import signal
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import wraps
 from pathlib import Path
 from typing import Any
@@ -21,7 +21,7 @@ from ringvet.replica.recovery import ReplicaLedger, open_ledger
 from ringvet.simulation.cluster import find_free_address
 from ringvet.storage.ledger import Leadership, LeadershipLostError, LedgerUnavailableError
 from ringvet.transport.access import AccessControl
-from ringvet.transport.channels import create_server
+from ringvet.transport.channels import create_channel, create_server
 from ringvet.transport.credentials import Credentials
 
 BANK_NAMES = ["bank-0", "bank-1", "bank-2"]
@@ -96,6 +96,14 @@ class LedgerCluster:
             tasks[-1].cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
+    @contextmanager
+    def pause_member(self, name: str) -> Iterator[None]:
+        os.kill(pid := self.get_etcd_pid(name), signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
     def copy_disk(self, name: str) -> None:
         directory = self.configs[name].state_directory
         shutil.copytree(directory, directory.with_name("old-state"))
@@ -164,6 +172,16 @@ class LedgerCluster:
         for name in names:
             assert await self.get_length(name) == len(self.entries)
             assert await self.ledgers[name].read(0, len(self.entries) + 1) == self.entries
+
+
+def connect_etcd(cluster: LedgerCluster, name: str, credentials: Credentials | None = None):
+    address = cluster.configs[name].etcd_client_bind_address
+    return create_channel(address, credentials or cluster.credentials[name], name)
+
+
+def flip_bytes(directory: Path, pattern: str) -> None:
+    for path in directory.glob(pattern):
+        path.write_bytes(path.read_bytes().replace(b"turn_skipped", b"turn_skiPped"))
 
 
 @asynccontextmanager

@@ -32,8 +32,9 @@ def test_damaged_disk_and_lagging_peer_wait_for_the_up_to_date_replica(tmp_path,
         session.cluster.start(lagging)
         await observer.wait_until(
             "explanation",
-            lambda: any(
-                "has seen" in item.activity.awaiting for item in observer.statuses.values()
+            lambda: (
+                [item.activity.awaiting.split(":")[0] for item in observer.statuses.values()]
+                == [current, current]
             ),
         )
         await asyncio.sleep(OBSERVATION_SECONDS)

@@ -93,10 +93,9 @@ def test_restart_of_every_replica_resumes_the_same_lineage(tmp_path):
         for name in replicas:
             session.cluster.kill(name, restart=False)
         session.injector.send_signal(bank, signal.SIGCONT)
-        for name in replicas[1:]:
+        for name in replicas:
             session.cluster.start(name)
         await observer.wait_for_turns(3)
-        session.cluster.start(replicas[0])
 
         assert accepted_ids <= set(observer.state.checkpoints)
         assert attempt_id not in observer.state.checkpoints

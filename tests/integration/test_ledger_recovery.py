@@ -3,7 +3,6 @@
 import asyncio
 import os
 import signal
-from contextlib import suppress
 
 import pytest
 from aetcd.rpc.rpc_pb2 import StatusRequest
@@ -11,145 +10,22 @@ from aetcd.rpc.rpc_pb2_grpc import MaintenanceStub
 
 from ringvet.consortium.config import ConfigError
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.replica.recovery import create_etcd_settings
-from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
+from ringvet.replica.recovery.operations import discard_replica_state
 from ringvet.simulation.cluster import find_free_address
 from ringvet.storage import etcd_ledger
 from ringvet.storage.etcd_client import EtcdClient, Term
 from ringvet.storage.etcd_process import EtcdProcess
 from ringvet.storage.etcd_wal import read_log_position
-from ringvet.storage.ledger import CorruptEntryError, LedgerRewoundError, LedgerUnavailableError
-from ringvet.transport.channels import create_channel
+from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
 from ringvet.transport.credentials import Credentials
-from tests.ledger_cluster import BANK_NAMES, LedgerCluster, run_in_event_loop, run_ledger_cluster
-
-HOLE_CASES = pytest.mark.parametrize(
-    ("replica_count", "disk"), [(3, "old"), (3, "empty"), (5, "old"), (5, "empty")]
+from tests.ledger_cluster import (
+    BANK_NAMES,
+    LedgerCluster,
+    connect_etcd,
+    flip_bytes,
+    run_in_event_loop,
+    run_ledger_cluster,
 )
-
-
-async def open_hole(cluster: LedgerCluster, disk: str) -> tuple[list[str], list[str]]:
-    """Commit 20 entries on a bare majority, stop it, and take them from one of its disks.
-
-    Return the replicas that still hold the entries, and a majority that does not.
-    """
-    split = len(cluster.names) // 2
-    holders, (amnesiac, *laggards) = cluster.names[:split], cluster.names[split:]
-    await cluster.append("a", 5)
-    await cluster.check_entries(cluster.names)
-    await cluster.kill([amnesiac])
-    cluster.copy_disk(amnesiac)
-    await cluster.start([amnesiac])
-    await cluster.check_entries([amnesiac])
-    await cluster.kill(laggards)
-    await cluster.append("a", 20)
-    await cluster.kill([*holders, amnesiac])
-    cluster.replace_disk(amnesiac, disk)
-    return holders, [amnesiac, *laggards]
-
-
-def connect_etcd(cluster: LedgerCluster, name: str, credentials: Credentials | None = None):
-    address = cluster.configs[name].etcd_client_bind_address
-    return create_channel(address, credentials or cluster.credentials[name], name)
-
-
-@HOLE_CASES
-@run_in_event_loop
-async def test_unsupervised_etcd_loses_acknowledged_entries(tmp_path, replica_count, disk):
-    """The control: the same disks without admission. If etcd kept the entries, this would fail."""
-    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
-        _, majority = await open_hole(cluster, disk)
-        processes = []
-        try:
-            for name in reversed(majority):
-                cluster.configs[name].state_directory.mkdir(exist_ok=True)
-                settings = create_etcd_settings(cluster.configs[name], cluster.credentials[name])
-                processes.append(EtcdProcess(settings, "unused", is_new_cluster=False))
-                await asyncio.sleep(1)
-            async with connect_etcd(cluster, majority[-1]) as channel:
-                head = None
-                while head is None:
-                    await asyncio.sleep(0.1)
-                    if processes[-1].exit_code is not None:  # It started before any peer listened.
-                        processes.append(EtcdProcess(settings, "unused", is_new_cluster=False))
-                    with suppress(LedgerUnavailableError):
-                        head = await EtcdClient(channel).read_head()
-        finally:
-            await asyncio.gather(*(process.stop() for process in processes))
-
-        assert (len(cluster.entries), head.length) == (25, 5)
-
-
-@HOLE_CASES
-@run_in_event_loop
-async def test_forgetful_majority_waits_for_the_entries(tmp_path, replica_count, disk):
-    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
-        holders, majority = await open_hole(cluster, disk)
-
-        await cluster.start(majority)
-        for name in majority:
-            reason = await cluster.wait_for_reason(name, "bank-2 has seen 25 ledger entries")
-            assert reason.startswith(f"{', '.join(holders)}:")
-        await asyncio.sleep(3)
-        for name in majority:
-            assert not (cluster.configs[name].state_directory / "etcd.pid").exists()
-            with pytest.raises(LedgerUnavailableError):
-                await cluster.ledgers[name].get_length()
-
-        await cluster.start(holders[:1])
-        await cluster.append(majority[0])
-        await cluster.start(holders[1:])
-        await cluster.check_entries(cluster.names)
-
-
-@pytest.mark.parametrize("disk", ["old", "empty"])
-@run_in_event_loop
-async def test_all_replicas_together_need_no_witness(tmp_path, disk):
-    async with run_ledger_cluster(tmp_path, 3) as cluster:
-        holders, majority = await open_hole(cluster, disk)
-        cluster.witnesses.clear()
-
-        await cluster.start(majority)
-        await cluster.wait_for_reason("b", "0 of 3 have connected")
-        await cluster.start(holders)
-
-        await cluster.append("c")
-        await cluster.check_entries(cluster.names)
-
-
-@run_in_event_loop
-async def test_returning_replica_restores_entries_that_every_bank_withheld(tmp_path):
-    async with run_ledger_cluster(tmp_path, 3) as cluster:
-        await open_hole(cluster, "old")
-        cluster.witnesses = dict.fromkeys(BANK_NAMES)
-        await cluster.start("bc")
-        assert await cluster.get_length("b") == 5
-
-        await cluster.start("a")
-
-        await cluster.check_entries(cluster.names)
-
-
-@pytest.mark.parametrize("replica_count", [3, 5])
-@run_in_event_loop
-async def test_intact_majority_resumes_while_the_leader_stays_dead(tmp_path, replica_count):
-    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
-        majority = cluster.names[replica_count // 2 :]
-        await cluster.kill(majority[1:])
-        await cluster.append("a", 20)
-        await cluster.kill(list(cluster.tasks))
-        del cluster.witnesses["bank-0"]
-
-        await cluster.start(majority)
-
-        await cluster.append(majority[-1])
-        await cluster.check_entries(majority)
-
-
-def flip_bytes(directory, pattern):
-    for path in directory.glob(pattern):
-        data = path.read_bytes()
-        path.write_bytes(data.replace(b"turn_skipped", b"turn_skiPped"))
 
 
 @run_in_event_loop
@@ -176,17 +52,17 @@ async def test_replica_rejoins_a_live_quorum_with_any_disk(tmp_path):
 
 @pytest.mark.parametrize("pattern", ["etcd/member/wal/*.wal", "etcd/member/snap/db"])
 @run_in_event_loop
-async def test_corrupt_member_and_one_intact_peer_resume(tmp_path, pattern):
+async def test_corrupt_member_resumes_after_a_power_loss(tmp_path, pattern):
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         await cluster.append("a", 10)
         await asyncio.sleep(0.5)
         await cluster.kill(cluster.names)
         flip_bytes(cluster.configs["b"].state_directory, pattern)
 
-        await cluster.start("bc")
+        await cluster.start(cluster.names)
 
         await cluster.append("b")
-        await cluster.check_entries("bc")
+        await cluster.check_entries(cluster.names)
 
 
 @run_in_event_loop
@@ -203,10 +79,10 @@ async def test_empty_replica_reads_trimmed_entries_from_a_peer(tmp_path, monkeyp
         await cluster.kill(cluster.names)
         cluster.replace_disk("c", "empty")
 
-        await cluster.start("bc")
+        await cluster.start(cluster.names)
 
         await cluster.append("c")
-        await cluster.check_entries("bc")
+        await cluster.check_entries(cluster.names)
 
 
 @run_in_event_loop
@@ -321,46 +197,6 @@ async def test_etcd_fences_old_terms_commits_retries_once_and_refuses_banks(tmp_
 
 @pytest.mark.parametrize("replica_count", [1, 3])
 @run_in_event_loop
-async def test_loss_of_every_disk_is_not_a_first_start(tmp_path, replica_count):
-    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
-        await cluster.append("a", 5)
-        await cluster.kill(cluster.names)
-        for name in cluster.names:
-            cluster.replace_disk(name, "empty")
-        witnesses, cluster.witnesses = cluster.witnesses, {"bank-0": None}
-
-        await cluster.start(cluster.names)
-        await cluster.wait_for_reason("a", "confirm that this run is new")
-        cluster.witnesses = witnesses
-        await cluster.wait_for_reason("a", "a restored backup")
-
-        request_recovery(cluster.configs["a"])
-        cluster.entries.clear()
-        await cluster.check_entries(cluster.names)
-        assert {ledger.epoch for ledger in cluster.ledgers.values()} == {1}
-
-
-@run_in_event_loop
-async def test_forced_recovery_continues_and_the_absent_replica_follows(tmp_path):
-    async with run_ledger_cluster(tmp_path, 3) as cluster:
-        await open_hole(cluster, "empty")
-        await cluster.start("bc")
-        await cluster.wait_for_reason("b", "ringvet replica recover")
-
-        request_recovery(cluster.configs["b"])
-        del cluster.entries[5:]
-        await cluster.wait_until(lambda: cluster.ledgers["c"].epoch == 1)
-        await cluster.append("c", 3)
-        await cluster.start("a")
-        with pytest.raises(LedgerRewoundError, match=r"ledger\.sqlite\.abandoned-1"):
-            await cluster.tasks["a"]
-        await cluster.start("a")
-
-        await cluster.check_entries(cluster.names)
-
-
-@pytest.mark.parametrize("replica_count", [1, 3])
-@run_in_event_loop
 async def test_only_an_entry_that_a_replica_signed_closes_the_ledger(tmp_path, replica_count):
     async with run_ledger_cluster(tmp_path, replica_count) as cluster:
         conflicting = cluster.create_entry("a")
@@ -402,10 +238,13 @@ async def test_member_that_hangs_at_start_is_restarted_without_a_quorum(tmp_path
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         await cluster.append("a", 5)
         await cluster.check_entries(cluster.names)
-        await cluster.kill(["b", "c"])
+        await cluster.kill("c")
+        await cluster.append("a")
+        await cluster.kill("b")
         await cluster.wait_for_reason("a", "no quorum")
+        # b is admitted with an empty log, so the lagging c may not start and no quorum forms.
         cluster.replace_disk("b", "empty")
         monkeypatch.setattr(EtcdProcess, "write_pid_file", freeze_first_start)
-        await cluster.start(["b"])
-        await cluster.check_entries(["a", "b"])
+        await cluster.start(["b", "c"])
+        await cluster.check_entries(cluster.names)
         assert frozen_pids != [cluster.get_etcd_pid("b")]

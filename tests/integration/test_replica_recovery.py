@@ -37,7 +37,7 @@ async def wait_for_activity(session: FaultSession, name: str, text: str) -> None
     )
 
 
-def test_banks_expose_an_empty_disk_next_to_a_lagging_peer(tmp_path):
+def test_empty_disk_next_to_a_lagging_peer_waits_for_the_holder(tmp_path):
     async def lose_one_disk(session: FaultSession) -> None:
         cluster, observer = session.cluster, session.observer
         holder, amnesiac, laggard = cluster.spec.replica_names
@@ -51,7 +51,7 @@ def test_banks_expose_an_empty_disk_next_to_a_lagging_peer(tmp_path):
         cluster.start(amnesiac)
         cluster.start(laggard)
         await wait_for_activity(session, laggard, f"{holder}: ")
-        await wait_for_activity(session, amnesiac, "so a disk is old or empty")
+        await wait_for_activity(session, amnesiac, f"{holder}: ")
         cluster.start(holder)
         await observer.wait_for_turns(3)
 

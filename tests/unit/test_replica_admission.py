@@ -1,43 +1,122 @@
-from itertools import combinations
+from contextlib import nullcontext
+from itertools import product
 
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
-from ringvet.replica.recovery.admission import PeerStatus, Start, decide_start
-from ringvet.replica.recovery.layout import Epoch
+from ringvet.replica.recovery.admission import PeerStatus, Start, compute_quorum, decide_start
 from ringvet.replica.recovery.member import identify_members
-from ringvet.replica.recovery.witnesses import WitnessSummary
 from ringvet.storage.etcd_client import EtcdMember
 from ringvet.storage.etcd_wal import LogPosition
 from ringvet.storage.ledger import LedgerUnavailableError
+from tests.admission_model import NO_OBJECTION, ClusterModel, EntryLostError
 
-CONFIRMED = WitnessSummary(3, [], has_majority=True, is_grace_over=True, newest=None)
-positions = st.sampled_from([(0, 0), (2, 5), (2, 9), (3, 7)])
+SEED_COUNT = 300
+STEP_COUNT = 600
+OLD_LOG, COMMITTED_LOG = (1, 2), (1, 2, 3)
+LOGS = {"current": COMMITTED_LOG, "lagging": OLD_LOG, "old": OLD_LOG, "empty": ()}
+"""An old or empty disk belongs to a member that had acknowledged COMMITTED_LOG."""
 
 
-@given(st.sampled_from([3, 5, 7]).flatmap(lambda n: st.lists(positions, min_size=n, max_size=n)))
-def test_admitted_members_form_a_quorum_and_every_quorum_holds_a_best_log(log_ends):
-    statuses = [
-        PeerStatus(
-            name=str(index),
-            public_key="",
-            epoch=Epoch(),
-            ledger_length=0,
-            position=LogPosition(*end),
-        )
-        for index, end in enumerate(log_ends)
-    ]
-    names, quorum = [status.name for status in statuses], len(statuses) // 2 + 1
+@pytest.mark.parametrize("replica_count", [2, 3, 4, 5])
+def test_every_combination_of_disks_resumes_without_loss_after_a_power_loss(replica_count):
+    quorum, case_count = compute_quorum(replica_count), 0
+    for disks in product(LOGS, repeat=replica_count):
+        acknowledged_count = replica_count - disks.count("lagging")
+        if acknowledged_count < quorum or acknowledged_count - disks.count("current") >= quorum:
+            continue
+        model = ClusterModel(replica_count, seed=0)
+        model.committed = COMMITTED_LOG
+        for replica, disk in zip(model.replicas, disks, strict=True):
+            replica.phase, replica.log = "stopped", LOGS[disk]
 
-    admitted = [
-        own.position[:2]
-        for own in statuses
-        if isinstance(decide_start(own, [s for s in statuses if s != own], names, CONFIRMED), Start)
-    ]
+        model.run_without_faults(round_count=8)
 
-    assert len(admitted) >= quorum
-    assert all(max(log_ends) in members for members in combinations(admitted, quorum))
+        assert len(model.list_running()) == replica_count, disks
+        case_count += 1
+    assert case_count > replica_count
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_no_member_starts_without_a_quorum_while_a_replica_is_absent(replica_count):
+    names = list("abcde"[:replica_count])
+    states = [None, *product([LogPosition(), LogPosition(2, 2), LogPosition(3, 3)], (False, True))]
+    for combination in product(states, repeat=replica_count):
+        present = [
+            PeerStatus(name=name, position=state[0], is_member_running=state[1])
+            for name, state in zip(names, combination, strict=True)
+            if state
+        ]
+        absent = [name for name, state in zip(names, combination, strict=True) if not state]
+        if present and absent:
+            decision = decide_start(present[0], present[1:], names, NO_OBJECTION)
+            assert str(decision).startswith(f"{', '.join(absent)}:")
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_no_interleaving_loses_an_entry_or_blocks_the_restart(replica_count):
+    resume_count = 0
+    for seed in range(SEED_COUNT):
+        model = ClusterModel(replica_count, seed)
+        model.run_random_steps(STEP_COUNT)
+        resume_count += model.resume_count
+        model.run_without_faults(round_count=8)
+        assert len(model.list_running()) == replica_count, seed
+    assert resume_count > SEED_COUNT
+
+
+def accept_a_majority(own, peers, names, witnesses):
+    present_names = [status.name for status in (own, *peers)]
+    is_majority = len(present_names) >= compute_quorum(len(names))
+    return decide_start(own, peers, present_names if is_majority else names, witnesses)
+
+
+def start_every_member(own, peers, names, witnesses):
+    decision = decide_start(own, peers, names, witnesses)
+    return Start.RESUME if "is newer" in str(decision) else decision
+
+
+def skip_announcement(own, peers, names, witnesses):
+    decision = decide_start(own, peers, names, witnesses)
+    return Start.RESUME if decision is Start.ANNOUNCE else decision
+
+
+@pytest.mark.parametrize("rule", [accept_a_majority, start_every_member])
+def test_model_finds_the_loss_under_each_weaker_rule(rule):
+    with pytest.raises(EntryLostError):
+        for seed in range(SEED_COUNT):
+            ClusterModel(3, seed, rule).run_random_steps(STEP_COUNT)
+
+
+@pytest.mark.parametrize("rule", [decide_start, skip_announcement])
+def test_replica_that_decides_late_on_old_statuses_is_safe_only_with_the_announcement(rule):
+    model = ClusterModel(3, seed=0, rule=rule)
+    holder, damaged, late = model.replicas
+    late.phase = "stopped"
+    model.poll(late, holder)
+    model.poll(late, damaged)
+    model.append_entry([holder, damaged])
+    holder.has_quorum = damaged.has_quorum = False
+    damaged.phase, damaged.log = "stopped", ()
+
+    for _ in range(3):
+        model.poll(damaged, holder)
+        model.poll(damaged, late)
+        model.advance(damaged)
+    for _ in range(3):
+        model.advance(late)
+
+    assert damaged.phase == "running"
+    with pytest.raises(EntryLostError) if rule is skip_announcement else nullcontext():
+        model.check_quorums()
+
+
+def test_member_that_cannot_run_yields_its_start_to_another_lagging_one():
+    best = PeerStatus(name="a", position=LogPosition(3, 3), is_member_running=True)
+    failing = PeerStatus(name="b", position=LogPosition(2, 2), is_member_failing=True)
+    lagging = PeerStatus(name="c", position=LogPosition(2, 2))
+
+    assert decide_start(lagging, [best, failing], "abc", NO_OBJECTION) is Start.ANNOUNCE
+    assert decide_start(failing, [best, lagging], "abc", NO_OBJECTION).startswith("a, whose")
 
 
 def test_members_are_identified_without_a_published_name_or_after_a_move():

@@ -56,6 +56,7 @@ def restore_replica(backup_directory: Path, config: ConfigOption = None) -> None
 
     manifest = restore_backup(load_config(config), backup_directory)
     print(f"Restored {describe_backup(manifest)}.\nNext: ringvet replica run")
+    print("Unless a quorum of replicas kept their disks, then run: ringvet replica recover")
 
 
 @app.command("replace")
@@ -76,4 +77,4 @@ def recover_cluster(yes: YesOption = False, config: ConfigOption = None) -> None
     if not yes:
         typer.confirm("Abandon the entries that only absent replicas hold?", abort=True)
     request_recovery(replica_config)
-    print("The replica recovers now if it is running, and otherwise at its next start.")
+    print("The recovery begins once this replica runs and reaches a majority of the replicas.")

@@ -12,7 +12,12 @@ import structlog
 
 from ringvet.concurrency import ChangeNotifier
 from ringvet.errors import RingvetError
-from ringvet.storage.files import choose_archive_path, create_directory, sync_directory
+from ringvet.storage.files import (
+    choose_archive_path,
+    create_directory,
+    sync_directory,
+    write_atomically,
+)
 from ringvet.storage.ledger import CorruptEntryError, add_checksum, strip_checksum
 
 FORMAT_VERSION = 1
@@ -87,6 +92,11 @@ def archive_database(path: Path, label: str) -> Path:
     return archive_path
 
 
+def get_incomplete_marker_path(path: Path) -> Path:
+    """Return the file that exists while the database at path is known to be only a prefix."""
+    return Path(f"{path}.incomplete")
+
+
 def _is_corruption(error: sqlite3.Error | CorruptEntryError) -> bool:
     return not isinstance(error, sqlite3.Error) or (
         getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES
@@ -106,6 +116,7 @@ def _count_entries(path: Path) -> int:
     except (sqlite3.DatabaseError, CorruptEntryError) as error:
         if not _is_corruption(error):
             raise
+        write_atomically(get_incomplete_marker_path(path), b"")
         archive_path = archive_database(path, "corrupt")
         logger.error("ledger_file_corrupt", error=str(error), archive_path=str(archive_path))
     with closing(connect_database(path)) as connection:

@@ -99,11 +99,11 @@ async def open_ledger(
     """
     _check_replica_names(config, charter, credentials.identity.name)
     layout = StateLayout(config.state_directory)
-    witnesses = Witnesses(charter, get_state, config.timeouts.heartbeat_timeout_seconds)
     with layout.lock():
         try:
             async with AsyncExitStack() as stack:
                 log = await stack.enter_async_context(open_entry_log(layout.ledger_path))
+                witnesses = Witnesses(charter, get_state, config.timeouts.heartbeat_timeout_seconds)
                 ledger: ReplicaLedger
                 if len(config.replicas) == 1:
                     ledger = EmbeddedLedger(credentials.identity, layout, log, witnesses)

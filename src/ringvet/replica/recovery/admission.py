@@ -1,18 +1,18 @@
-"""When a replica's etcd member may start. Pure functions; see journal/etcd-recovery.md.
+"""When a replica's etcd member may start. Pure functions; journal/etcd-recovery.md has the proof.
 
-Raft assumes that a member remembers what it acknowledged. No member can tell from its own disk
-whether that holds, so every start needs one of these proofs:
+Raft assumes that a member remembers what it acknowledged. No stopped member can tell from its own
+disk whether that holds, so every start needs one of two proofs:
 
-1. The other members commit a write without it. A majority then holds everything committed.
-2. Every replica is present, so the best log holds everything committed.
-3. A majority is present, and their best log holds the newest entry that the banks have seen.
+1. The other members commit a write without it. A quorum of them then holds everything committed.
+2. Every replica is present and fewer than a quorum have lost data, so the best log holds it all.
+
+A bank can show that an entry is missing, but never that none is.
 """
 
 from collections.abc import Sequence
 from enum import Enum, auto
 
 from ringvet.protocol.document import Document
-from ringvet.replica.recovery.layout import Epoch
 from ringvet.replica.recovery.witnesses import Sighting, WitnessSummary
 from ringvet.storage.etcd_client import Term
 from ringvet.storage.etcd_wal import LogPosition
@@ -27,28 +27,40 @@ class PeerStatus(Document):
     """What replicas tell each other outside etcd, several times a second."""
 
     name: str
-    public_key: str
-    epoch: Epoch
-    ledger_length: int
+    public_key: str = ""
+    process_nonce: str = ""
+    epoch: int = 0
+    founder_nonces: tuple[str, ...] = ()
+    """The processes that were present when an operator forced this epoch."""
+    ledger_length: int = 0
     """The number of committed entries in the replica's local log."""
     witnessed_length: int = 0
     is_member_running: bool = False
+    """Also true once the replica has announced the member's start."""
     is_member_failing: bool = False
-    """The member exits soon after each start, so no peer should wait for it."""
     has_quorum: bool = False
     position: LogPosition | None = None
     """The end of the member's Raft log, read since it last had a quorum."""
+    position_age_seconds: float = 0.0
+    is_log_discarded: bool = False
+    """The replica removed the Raft log when nothing depended on it, so its absence is no loss."""
     term: Term | None = None
     reachable_peers: tuple[str, ...] = ()
 
 
 class Start(Enum):
+    ANNOUNCE = auto()
+    """Report the member as running, then decide again on statuses requested afterwards."""
     JOIN = auto()
     """Prove the peers' quorum with a write, then start empty and copy their log."""
     RESUME = auto()
     """Start with whatever the disk holds."""
     BOOTSTRAP = auto()
     """No member has seen an election: found a new etcd cluster."""
+
+
+def compute_quorum(replica_count: int) -> int:
+    return replica_count // 2 + 1
 
 
 def format_names(names: Sequence[str]) -> str:
@@ -63,8 +75,8 @@ def describe_missing_entries(
     source = format_names(absent_replicas) or "a restored backup"
     return (
         f"{source}: {holder} has seen {required_length} ledger entries, but the "
-        f"replicas present hold {length}, so a disk is old or empty. If the entries are lost for "
-        f"good, run {RECOVERY_HINT} to continue without them"
+        f"replicas present hold {length}, so a disk is old or empty. If no copy of the entries "
+        f"is left, run {RECOVERY_HINT} to continue without them"
     )
 
 
@@ -76,40 +88,72 @@ def describe_conflict(sighting: Sighting) -> str:
     )
 
 
+def describe_lost_data(cause: str, length: int) -> str:
+    return (
+        f"an operator: {cause}, so entries after the {length} that are left may be missing. "
+        f"Run {RECOVERY_HINT} to continue without them"
+    )
+
+
+def describe_absence(absent: Sequence[str], replica_count: int) -> str:
+    present_count = replica_count - len(absent)
+    advice = (
+        f". If a replica cannot return, {RECOVERY_HINT} abandons what only it holds"
+        if present_count >= compute_quorum(replica_count)
+        else ""
+    )
+    return (
+        f"{format_names(absent)}: {present_count} of {replica_count} replicas are up and have no "
+        f"running quorum, so only all {replica_count} can prove that no entry is missing{advice}"
+    )
+
+
+def find_pending_reports(witnesses: WitnessSummary, is_ledger_empty: bool) -> str | None:
+    """Return which banks must still get the chance to show an entry that every replica lacks.
+
+    This detects losses beyond what the replicas tolerate. It never replaces their proof.
+    """
+    silent_count = len(witnesses.silent_banks)
+    if is_ledger_empty and 2 * silent_count >= witnesses.bank_count:
+        return (
+            "a majority of the banks, because a first start and the loss of every disk look the "
+            f"same: {witnesses.bank_count - silent_count} of {witnesses.bank_count} have "
+            f"connected, not {format_names(witnesses.silent_banks)}"
+        )
+    if silent_count and not witnesses.is_grace_over:
+        return f"{format_names(witnesses.silent_banks)} to connect, or heartbeat_timeout_seconds"
+    return None
+
+
 def find_missing_proof(
     present: Sequence[PeerStatus], replica_names: Sequence[str], witnesses: WitnessSummary
 ) -> str | None:
-    """Return what is awaited before the present replicas are known to hold every entry."""
-    quorum = len(replica_names) // 2 + 1
-    present_names = {status.name for status in present}
-    absent = [name for name in replica_names if name not in present_names]
-    if len(present) < quorum:
-        return (
-            f"{quorum - len(present)} of {format_names(absent)}: "
-            f"{len(present)} of {len(replica_names)} replicas are up, and {quorum} are required"
-        )
-    positions = [status.position or LogPosition() for status in present]
-    length = max(max(positions).ledger_length, *(status.ledger_length for status in present))
+    """Return what is awaited before the best log in present is known to hold every entry."""
+    if absent := [name for name in replica_names if all(item.name != name for item in present)]:
+        return describe_absence(absent, len(replica_names))
+    positions = {status.name: status.position for status in present if status.position}
+    if unread := [name for name in replica_names if name not in positions]:
+        return f"{format_names(unread)} to read its etcd log"
+
+    best = max(positions.values())
+    stored_length = max(status.ledger_length for status in present)
+    length = max(best.ledger_length, stored_length)
     claims = [(status.witnessed_length, f"a bank of {status.name}") for status in present]
     if newest := witnesses.newest:
         claims.insert(0, (newest.entry_index + 1, newest.bank))
     required_length, holder = max(claims, key=lambda claim: claim[0])
     if required_length > length:
-        return describe_missing_entries(length, required_length, holder, absent)
+        return describe_missing_entries(length, required_length, holder, [])
 
-    stored_count = sum(position.raft_index > 0 for position in positions)
-    is_complete = not absent and stored_count >= quorum and length > 0
-    is_waived = is_complete or any(status.epoch.is_forced for status in present)
-    if witnesses.has_majority or (is_waived and witnesses.is_grace_over):
-        return None
-    silent_count = len(witnesses.silent_banks)
-    purpose = "no ledger entry is missing" if length else "this run is new"
-    alternative = f", or for {format_names(absent)}" if absent and length else ""
-    return (
-        f"a majority of the banks to confirm that {purpose}{alternative}: "
-        f"{witnesses.bank_count - silent_count} of {witnesses.bank_count} have connected, not "
-        f"{format_names(witnesses.silent_banks)}. To continue without them, run {RECOVERY_HINT}"
+    lost = sorted(
+        status.name
+        for status in present
+        if not (positions[status.name].raft_index or status.is_log_discarded)
     )
+    is_new_run = best.term <= FOUNDING_TERM and not length
+    if len(lost) >= compute_quorum(len(replica_names)) and not is_new_run:
+        return describe_lost_data(f"{format_names(lost)} have no etcd log", stored_length)
+    return find_pending_reports(witnesses, is_new_run)
 
 
 def decide_start(
@@ -120,26 +164,31 @@ def decide_start(
 ) -> Start | str:
     """Return how the stopped member of own may start, or what is awaited.
 
-    peers are the reachable replicas in the same epoch.
+    peers are the statuses in the same epoch that were requested since the member stopped or, if
+    own.is_member_running, since its start was announced.
     """
     if any(peer.has_quorum for peer in peers):
         return Start.JOIN
-    present = [own, *(peer for peer in peers if not peer.is_member_failing)]
-    positions = {status.name: status.position for status in present if status.position}
-    if unread := [status.name for status in present if status.name not in positions]:
-        return f"{format_names(unread)} to read its etcd log"
+    present = [own, *peers]
     if reason := find_missing_proof(present, replica_names, witnesses):
         return reason
-    best = max(position[:2] for position in positions.values())
-    if best[0] <= FOUNDING_TERM:
-        return Start.BOOTSTRAP
+    ends = {status.name: status.position[:2] for status in present if status.position}
+    best = max(ends.values())
+    is_founding = best[0] <= FOUNDING_TERM
     # Fewer than a quorum of the members behind may run, so every election includes a best log.
+    # Of two that announce at the same time at least one sees the other, and gives way.
     behind = sorted(
-        (not status.is_member_running, status.name)
-        for status in present
-        if positions[status.name][:2] < best
+        (status for status in present if ends[status.name] < best and not is_founding),
+        key=lambda status: (
+            not status.is_member_running,
+            status.is_member_running and status is own,
+            status.is_member_failing,
+            status.name,
+        ),
     )
-    if (True, own.name) not in behind[len(replica_names) // 2 :]:
-        return Start.RESUME
-    holders = [name for name, position in positions.items() if position[:2] == best]
-    return f"{format_names(holders)}, whose etcd log is newer, to form a quorum"
+    if own in behind[compute_quorum(len(replica_names)) - 1 :]:
+        holders = sorted(name for name, end in ends.items() if end == best)
+        return f"{format_names(holders)}, whose etcd log is newer, to form a quorum"
+    if not own.is_member_running:
+        return Start.ANNOUNCE
+    return Start.BOOTSTRAP if is_founding else Start.RESUME

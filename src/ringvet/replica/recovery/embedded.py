@@ -1,12 +1,12 @@
-"""The guard of a single replica's ledger, for which the banks are the only other evidence."""
+"""The guard of a single replica's ledger. Only a bank can expose an old copy of its disk."""
 
 import asyncio
 
 from ringvet.protocol.identity import Identity
 from ringvet.replica.recovery.admission import (
-    PeerStatus,
+    describe_lost_data,
     describe_missing_entries,
-    find_missing_proof,
+    find_pending_reports,
 )
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import (
@@ -15,8 +15,7 @@ from ringvet.replica.recovery.ledger import (
     ReplicaLedger,
 )
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.entry_log import EntryLog
-from ringvet.storage.etcd_wal import LogPosition
+from ringvet.storage.entry_log import EntryLog, get_incomplete_marker_path
 from ringvet.storage.sqlite_ledger import SqliteLedger
 
 
@@ -33,19 +32,20 @@ class EmbeddedLedger(ReplicaLedger):
         self._backend.end_term()
 
     async def _supervise_backend(self) -> None:
-        is_proven = False
+        is_admitted = False
         while True:
             if epoch := self._find_requested_epoch():
                 self._close("the recovery that an operator requested")
                 await self._enter_epoch(epoch)
+                is_admitted = True
             reason = await self._find_conflict() or self._find_missing_entries()
-            if not (reason or is_proven):
-                reason = self._find_missing_proof()
-                is_proven = reason is None
+            if not (reason or is_admitted):
+                reason = self._find_start_obstacle()
+                is_admitted = reason is None
             if reason:
                 self._close(reason)
             else:
-                await self._open()
+                self._open()
             await asyncio.sleep(START_CHECK_INTERVAL_SECONDS if reason else CHECK_INTERVAL_SECONDS)
 
     def _find_missing_entries(self) -> str | None:
@@ -54,12 +54,8 @@ class EmbeddedLedger(ReplicaLedger):
             return describe_missing_entries(length, newest.entry_index + 1, newest.bank, [])
         return None
 
-    def _find_missing_proof(self) -> str | None:
-        status = PeerStatus(
-            name=self._identity.name,
-            public_key=self._identity.public_key,
-            epoch=self._epoch,
-            ledger_length=self._log.length,
-            position=LogPosition(raft_index=self._log.length),
-        )
-        return find_missing_proof([status], [status.name], self._witnesses.summarize(self.epoch))
+    def _find_start_obstacle(self) -> str | None:
+        log = self._log
+        if get_incomplete_marker_path(log.path).exists():
+            return describe_lost_data(f"{log.path} was restored or found corrupt", log.length)
+        return find_pending_reports(self._witnesses.summarize(self.epoch), not log.length)

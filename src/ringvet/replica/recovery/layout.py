@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Literal
 
 import structlog
-from pydantic import NonNegativeInt, ValidationError
+from pydantic import ConfigDict, NonNegativeInt, ValidationError
 
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Document
@@ -20,10 +20,11 @@ logger = structlog.get_logger()
 class Epoch(Document):
     """The number of recoveries that an operator has forced. Each epoch has its own etcd cluster."""
 
+    # Version 1 files may also have is_forced, which must not override admission after a restart.
+    model_config = ConfigDict(extra="ignore")
+
     version: Literal[1] = 1
-    number: NonNegativeInt = 0
-    is_forced: bool = False
-    """True from the operator's command until the ledger opens: no bank's report is awaited."""
+    number: NonNegativeInt
 
 
 @dataclass(frozen=True)
@@ -47,21 +48,25 @@ class StateLayout:
         return self.directory / "recovery-requested"
 
     @property
+    def discarded_log_marker_path(self) -> Path:
+        return self.directory / "etcd.discarded"
+
+    @property
     def lock_path(self) -> Path:
         return self.directory / "lock"
 
-    def load_epoch(self) -> Epoch:
+    def load_epoch(self) -> int:
         """A replica that has lost the file learns the epoch from its ledger and its peers."""
         try:
-            return Epoch.model_validate_json(self.epoch_path.read_bytes())
+            return Epoch.model_validate_json(self.epoch_path.read_bytes()).number
         except FileNotFoundError:
-            return Epoch()
+            return 0
         except ValidationError:
             logger.error("epoch_file_corrupt", path=str(self.epoch_path))
-            return Epoch()
+            return 0
 
-    def save_epoch(self, epoch: Epoch) -> None:
-        write_atomically(self.epoch_path, epoch.to_bytes())
+    def save_epoch(self, epoch: int) -> None:
+        write_atomically(self.epoch_path, Epoch(number=epoch).to_bytes())
 
     @contextmanager
     def lock(self) -> Iterator[None]:

@@ -10,9 +10,10 @@ from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.protocol.identity import Identity
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.replica.recovery.admission import describe_conflict
-from ringvet.replica.recovery.layout import Epoch, StateLayout
+from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.entry_log import EntryLog, EntryLogError
+from ringvet.storage.entry_log import EntryLog, EntryLogError, get_incomplete_marker_path
+from ringvet.storage.files import sync_directory
 from ringvet.storage.ledger import Leadership, Ledger, LedgerUnavailableError
 
 CHECK_INTERVAL_SECONDS = 0.2
@@ -32,14 +33,10 @@ class ReplicaLedger(ABC):
         self._identity, self._layout, self._log, self._witnesses = identity, layout, log, witnesses
         self.initial_length = log.length
         """The number of entries that this replica's disk held when it started."""
-        self._epoch = layout.load_epoch()
+        self.epoch = layout.load_epoch()
+        """The number of recoveries that an operator has forced. New entries carry it."""
         self._wait_reason: str | None = "this replica to start"
         self._changes = ChangeNotifier()
-
-    @property
-    def epoch(self) -> int:
-        """The number of recoveries that an operator has forced. New entries carry it."""
-        return self._epoch.number
 
     def get_wait_reason(self) -> str | None:
         """Return what is awaited and from whom, or None if this replica is up to date."""
@@ -52,7 +49,7 @@ class ReplicaLedger(ABC):
         The returned event is set when the bank must report again.
         """
         self._witnesses.record(bank, entry, self._get_replica_keys())
-        return self._witnesses.reports_expired
+        return asyncio.Event()
 
     async def get_length(self) -> int:
         if self._wait_reason:
@@ -79,8 +76,7 @@ class ReplicaLedger(ABC):
     async def supervise(self) -> None:
         """Open and close the ledger as the evidence changes. Runs until cancelled."""
         for data in await self._log.read(max(0, self._log.length - 1), 1):
-            if (number := LedgerEntry.from_bytes(data).epoch) > self.epoch:
-                self._epoch = Epoch(number=number)
+            self.epoch = max(self.epoch, LedgerEntry.from_bytes(data).epoch)
         await run_until_first_completes(
             self._supervise_backend(), self._log.corruption_found.wait()
         )
@@ -103,25 +99,24 @@ class ReplicaLedger(ABC):
         conflict = await self._witnesses.find_conflict(self._log, self.epoch)
         return describe_conflict(conflict) if conflict else None
 
-    def _find_requested_epoch(self) -> Epoch | None:
+    def _find_requested_epoch(self) -> int | None:
         """Return the epoch that follows every known one, if an operator has asked for it."""
         if not self._layout.recovery_request_path.exists():
             return None
         newest = self._witnesses.get_newest(self.epoch)
-        return Epoch(number=(newest.epoch if newest else self.epoch) + 1, is_forced=True)
+        return (newest.epoch if newest else self.epoch) + 1
 
-    async def _enter_epoch(self, epoch: Epoch) -> None:
-        logger.warning("epoch_changed", epoch=epoch.number, ledger_length=self._log.length)
+    async def _enter_epoch(self, epoch: int) -> None:
+        logger.warning("epoch_changed", epoch=epoch, ledger_length=self._log.length)
         await asyncio.to_thread(self._layout.save_epoch, epoch)
-        self._epoch = epoch
+        self.epoch = epoch
         self._layout.recovery_request_path.unlink(missing_ok=True)
+        # A request that came back after a power loss would force a second recovery.
+        await asyncio.to_thread(sync_directory, self._layout.directory)
 
-    async def _open(self) -> None:
-        if self._epoch.is_forced:
-            epoch = Epoch(number=self.epoch)
-            await asyncio.to_thread(self._layout.save_epoch, epoch)
-            self._epoch = epoch
+    def _open(self) -> None:
         if self._wait_reason:
+            get_incomplete_marker_path(self._log.path).unlink(missing_ok=True)
             logger.info("ledger_opened", length=self._log.length, epoch=self.epoch)
             self._wait_reason = None
             self._changes.notify()

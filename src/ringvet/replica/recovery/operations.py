@@ -15,7 +15,12 @@ from ringvet.protocol.document import Digest, Document
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.protocol.records import CandidateSealed, CheckpointAccepted, RunStarted
 from ringvet.replica.recovery.layout import StateLayout
-from ringvet.storage.entry_log import connect_database, insert_entries, iterate_entries
+from ringvet.storage.entry_log import (
+    connect_database,
+    get_incomplete_marker_path,
+    insert_entries,
+    iterate_entries,
+)
 from ringvet.storage.files import (
     choose_archive_path,
     create_directory,
@@ -134,6 +139,7 @@ def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManif
             ObjectStore(layout.objects_directory),
         )
         _copy_objects(source, target, list(manifest.object_digests))
+        write_atomically(get_incomplete_marker_path(layout.ledger_path), b"")
         with closing(connect_database(layout.ledger_path)) as connection:
             insert_entries(connection, 0, entries)
     return manifest
@@ -143,7 +149,7 @@ def request_recovery(config: ReplicaConfig) -> None:
     """Make the replicas that are up continue from the longest ledger that any of them holds.
 
     Entries that only absent replicas or banks hold are abandoned. The replica acts on the
-    request at once if it is running, and otherwise at its next start.
+    request as soon as it is running and reaches a quorum of the replicas.
     """
     write_atomically(StateLayout(config.state_directory).recovery_request_path, b"")
 

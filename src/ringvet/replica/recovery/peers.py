@@ -7,7 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 import grpc
-from pydantic import NonNegativeInt
+from pydantic import NonNegativeInt, ValidationError
 
 from ringvet.concurrency import run_until_first_completes
 from ringvet.protocol.document import Document
@@ -49,6 +49,14 @@ class _Peer:
     """The status in the peer's last request, which is of unknown age."""
     failure_count: int = 0
 
+    def get_status(self, since: float) -> PeerStatus | None:
+        """Return the status without anything that was observed before the time since."""
+        if self.status is None or self.request_time < since:
+            return None
+        if self.status.position and self.request_time - self.status.position_age_seconds < since:
+            return self.status.model_copy(update={"position": None})
+        return self.status
+
     async def call(self, method_name: str, request: Document, timeout_seconds: float) -> bytes:
         method: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
             f"/{SERVICE_NAME}/{method_name}"
@@ -73,10 +81,11 @@ class Peers:
         peers = self._peers.items()
         return tuple(name for name, peer in peers if peer.failure_count < MAX_FAILURE_COUNT)
 
-    def list_statuses(self, since: float = 0.0) -> list[PeerStatus]:
-        """Return the statuses of the reachable peers that were produced after the time since."""
+    def list_statuses(self, since: float = 0.0, epoch: int | None = None) -> list[PeerStatus]:
+        """Return what the reachable peers in epoch, or in any, have reported after time since."""
         peers = [self._peers[name] for name in self.list_reachable_names()]
-        return [peer.status for peer in peers if peer.status and peer.request_time >= since]
+        statuses = filter(None, (peer.get_status(since) for peer in peers))
+        return [status for status in statuses if epoch in (None, status.epoch)]
 
     def is_poll_pending(self, since: float) -> bool:
         """Return whether some peer has neither answered nor failed a call made after since."""
@@ -87,7 +96,7 @@ class Peers:
         peers = [self._peers[name] for name in self.list_reachable_names()]
         statuses = [item for peer in peers for item in (peer.status, peer.inbound_status) if item]
         return max(
-            (max(s.ledger_length, s.witnessed_length) for s in statuses if s.epoch.number == epoch),
+            (max(s.ledger_length, s.witnessed_length) for s in statuses if s.epoch == epoch),
             default=0,
         )
 
@@ -115,7 +124,7 @@ class Peers:
                 entries = await self._log.read(span.start, max(0, span.stop - span.start))
                 while sum(map(len, entries)) > MAX_PAGE_BYTES:
                     entries.pop()
-                return EntryPage(epoch=self._get_own_status().epoch.number, entries=entries)
+                return EntryPage(epoch=self._get_own_status().epoch, entries=entries)
 
         handlers: dict[str, grpc.RpcMethodHandler[bytes, Document]] = {
             name: grpc.unary_unary_rpc_method_handler(method, response_serializer=Document.to_bytes)
@@ -126,7 +135,7 @@ class Peers:
 
     async def read_entries(self, start: int, stop: int) -> list[bytes]:
         """Return at least one entry of the range, from a peer with a quorum if there is one."""
-        epoch = self._get_own_status().epoch.number
+        epoch = self._get_own_status().epoch
         for status in sorted(self.list_statuses(), key=lambda item: not item.has_quorum):
             request = EntryRange(start=start, stop=stop)
             with suppress(grpc.aio.AioRpcError):
@@ -149,7 +158,7 @@ class Peers:
                 )
                 peer.status = PeerStatus.model_validate_json(reply)
                 peer.request_time, peer.failure_count = request_time, 0
-            except grpc.aio.AioRpcError:
+            except (grpc.aio.AioRpcError, ValidationError):  # The peer may run another release.
                 peer.failure_count += 1
             peer.attempt_time = request_time
             await asyncio.sleep(max(0, request_time + POLL_INTERVAL_SECONDS - time.monotonic()))

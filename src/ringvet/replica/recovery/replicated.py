@@ -1,7 +1,6 @@
 """The guard of a replicated ledger: admits this replica's etcd member, and watches over it."""
 
 import asyncio
-import random
 import time
 from collections.abc import Mapping
 
@@ -13,11 +12,10 @@ from ringvet.protocol.identity import Identity
 from ringvet.replica.recovery.admission import (
     PeerStatus,
     Start,
-    decide_start,
     describe_missing_entries,
     format_names,
 )
-from ringvet.replica.recovery.layout import Epoch, StateLayout
+from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import (
     CHECK_INTERVAL_SECONDS,
     START_CHECK_INTERVAL_SECONDS,
@@ -25,6 +23,8 @@ from ringvet.replica.recovery.ledger import (
 )
 from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.peers import Peers
+from ringvet.replica.recovery.startup import MemberStartup, NextEpoch
+from ringvet.replica.recovery.watchdog import MemberWatchdog
 from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.etcd_client import EtcdClient, Term
@@ -34,7 +34,6 @@ from ringvet.storage.files import DiskFullError
 from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
 
 FAILURE_RETRY_SECONDS = 1.0
-FIRST_CATCH_UP_TIMEOUT_SECONDS = 15.0
 CLUSTER_STALL_FACTOR = 5
 """How many heartbeat timeouts a term outlasts while no member of a running majority answers."""
 
@@ -64,27 +63,34 @@ class ReplicatedLedger(ReplicaLedger):
         self._backend = EtcdLedger(
             clients[identity.name], log, identity.name, self._may_take_over, self.peers.read_entries
         )
+        self._startup = MemberStartup(
+            self._member, self.peers, witnesses, self._layout, self._replica_names, self._get_status
+        )
+        self._watchdog = MemberWatchdog()
         self._has_quorum = False
-        self._catch_up_timeout_seconds = FIRST_CATCH_UP_TIMEOUT_SECONDS
 
     def _get_status(self) -> PeerStatus:
         leadership = self._backend.leadership
         return PeerStatus(
             name=self._identity.name,
             public_key=self._identity.public_key,
-            epoch=self._epoch,
+            process_nonce=self._startup.process_nonce,
+            epoch=self.epoch,
+            founder_nonces=self._startup.founder_nonces,
             ledger_length=self._log.length,
             witnessed_length=self._get_witnessed_length(),
-            is_member_running=self._member.is_running,
+            is_member_running=self._member.is_running or self._startup.is_announced,
             is_member_failing=self._member.failure is not None,
             has_quorum=self._has_quorum,
-            position=self._member.position,
+            position=self._startup.get_position(),
+            position_age_seconds=self._startup.get_position_age_seconds(),
+            is_log_discarded=self._startup.is_log_discarded,
             term=leadership.term if leadership else None,
             reachable_peers=self.peers.list_reachable_names(),
         )
 
-    def _list_peer_statuses(self, since: float = 0.0) -> list[PeerStatus]:
-        return [peer for peer in self.peers.list_statuses(since) if peer.epoch.number == self.epoch]
+    def _list_peer_statuses(self) -> list[PeerStatus]:
+        return self.peers.list_statuses(epoch=self.epoch)
 
     def _list_absent_names(self) -> list[str]:
         running = [peer.name for peer in self._list_peer_statuses() if peer.is_member_running]
@@ -104,10 +110,8 @@ class ReplicatedLedger(ReplicaLedger):
             return True
         return self.peers.is_term_abandoned(term, since)
 
-    def _find_next_epoch(self) -> Epoch | None:
-        epochs = [peer.epoch for peer in self.peers.list_statuses()]
-        newest = max([self._epoch, *epochs], key=lambda epoch: epoch.number)
-        return newest if newest.number > self.epoch else self._find_requested_epoch()
+    def _find_next_epoch(self) -> NextEpoch | None:
+        return self._startup.find_next_epoch(self._find_requested_epoch())
 
     async def _supervise_backend(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -118,42 +122,28 @@ class ReplicatedLedger(ReplicaLedger):
                     await self._run_member(await self._wait_for_admission())
                 except (OSError, DiskFullError) as error:
                     self._member.failure = str(error)
+                self._startup.is_announced = False
                 if self._member.failure:
                     self._close(f"an operator: {self._member.failure}")
                     await asyncio.sleep(FAILURE_RETRY_SECONDS)
 
     async def _wait_for_admission(self) -> Start:
-        start_time = time.monotonic()
-        self._witnesses.restart_count()
-        await self._member.read_position()
+        await self._startup.record_stop()
         while True:
-            if epoch := self._find_next_epoch():
-                await self._member.remove_data("previous-epoch")
-                await self._enter_epoch(epoch)
-            peers = self._list_peer_statuses(since=start_time)
-            if not any(peer.has_quorum for peer in peers) and self.peers.is_poll_pending(
-                start_time
-            ):
-                await asyncio.sleep(START_CHECK_INTERVAL_SECONDS)
-                continue
-            decision = decide_start(
-                self._get_status(),
-                peers,
-                self._replica_names,
-                self._witnesses.summarize(self.epoch),
-            )
-            if decision is Start.JOIN:
-                names = [peer.name for peer in peers if peer.has_quorum]
-                try:
-                    await self._member.prepare_join(names)
-                except LedgerUnavailableError as error:
-                    decision = f"{format_names(names)} to commit a write ({error})"
+            if next_epoch := self._find_next_epoch():
+                await self._startup.leave_epoch(next_epoch)
+                await self._enter_epoch(next_epoch.number)
+                if self._startup.is_announced:
+                    return Start.BOOTSTRAP
+            decision = await self._startup.try_admission()
             if isinstance(decision, Start):
                 return decision
-            self._close(decision)
+            if decision:
+                self._close(decision)
             await asyncio.sleep(START_CHECK_INTERVAL_SECONDS)
 
     async def _run_member(self, start: Start) -> None:
+        self._startup.record_start()
         if not self._member.failure:
             self._close("this replica's etcd member to catch up")
         try:
@@ -170,10 +160,9 @@ class ReplicatedLedger(ReplicaLedger):
 
     async def _monitor_member(self) -> None:
         """Return when the member has exited or must be admitted again."""
-        start_time = progress_time = time.monotonic()
+        start_time = time.monotonic()
         failure_time: float | None = None
-        # Members that block each other must not restart at the same instant and do so again.
-        timeout_factor = random.uniform(0.5, 1.0)
+        self._watchdog.record_start()
         while self._member.is_running and not self._find_next_epoch():
             previous_length = self._log.length
             try:
@@ -182,14 +171,9 @@ class ReplicatedLedger(ReplicaLedger):
             except (LedgerUnavailableError, EntryLogError) as error:
                 failure_time = failure_time or time.monotonic()
                 await self._handle_failure(error, time.monotonic() - failure_time)
-            now = time.monotonic()
-            self._member.record_uptime(now - start_time)
+            self._member.record_uptime(time.monotonic() - start_time)
             is_waiting = self._is_behind_quorum() or self._is_starting()
-            if self._log.length > previous_length or not is_waiting:
-                progress_time = now
-            elif now - progress_time > timeout_factor * self._catch_up_timeout_seconds:
-                logger.warning("etcd_member_stuck", seconds=round(now - progress_time, 1))
-                self._catch_up_timeout_seconds *= 2  # Copying a large ledger may take this long.
+            if self._watchdog.check_stall(is_waiting and self._log.length == previous_length):
                 return
             is_open = self._has_quorum and not self._wait_reason
             await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_open else START_CHECK_INTERVAL_SECONDS)
@@ -198,7 +182,7 @@ class ReplicatedLedger(ReplicaLedger):
         """Return whether the member has no Raft log yet.
 
         Two empty members that start together can hang before they write one. That must end even
-        if no peer has a quorum, since they then hold the seats that a quorum needs.
+        if no peer has a quorum, since they then keep the other lagging members from starting.
         """
         position = self._member.position
         return not self._has_quorum and not (position and position.raft_index)
@@ -219,7 +203,8 @@ class ReplicatedLedger(ReplicaLedger):
             (newest.entry_index + 1, newest.bank) if newest else (0, ""),
         )
         length = await self._backend.synchronize()
-        self._has_quorum, self._member.position = True, None
+        self._has_quorum = True
+        self._startup.record_quorum()
         self._member.record_success()
         if length < required_length:
             absent = self._list_absent_names()
@@ -227,8 +212,8 @@ class ReplicatedLedger(ReplicaLedger):
         elif reason := await self._find_conflict():
             self._close(reason)
         else:
-            self._catch_up_timeout_seconds = FIRST_CATCH_UP_TIMEOUT_SECONDS
-            await self._open()
+            self._watchdog.record_catch_up()
+            self._open()
             peers = self._list_peer_statuses()
             if sum(peer.has_quorum for peer in peers) == len(self._replica_names) - 1:
                 await self._backend.trim_entries(min(length, *(p.ledger_length for p in peers)))
@@ -238,7 +223,7 @@ class ReplicatedLedger(ReplicaLedger):
             self._close(f"an operator: {error}")
             return
         self._has_quorum = False
-        await self._member.read_position()
+        await self._startup.read_position()
         absent, peers = self._list_absent_names(), self._list_peer_statuses()
         # While an election or a slow disk stalls every member, no other replica could lead either.
         is_cluster_stalled = 2 * len(absent) < len(self._replica_names) and not any(

@@ -1,6 +1,5 @@
-"""The newest ledger entry that each bank has seen, which exposes a replica's old disk."""
+"""The newest ledger entry that each bank has seen, which can expose a replica's old disk."""
 
-import asyncio
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -28,8 +27,6 @@ class Sighting:
 class WitnessSummary:
     bank_count: int
     silent_banks: list[str]
-    has_majority: bool
-    """Every bank has reported, or a majority has and the rest have had the grace period."""
     is_grace_over: bool
     newest: Sighting | None
 
@@ -41,19 +38,9 @@ class Witnesses:
         self._run_id = charter.run_id
         self._founders = [parse_certificate(pem) for pem in charter.certificates]
         self._get_state = get_state
-        self._grace_seconds = grace_seconds
         self._unconfirmed: dict[str, Sighting] = {}
         self._reporters: set[str] = set()
-        self.reports_expired = asyncio.Event()
-        self._start_time = time.monotonic()
-        self._majority_time: float | None = None
-
-    def restart_count(self) -> None:
-        """Require new reports, because entries may have committed since the earlier ones."""
-        self._reporters.clear()
-        self.reports_expired.set()
-        self.reports_expired = asyncio.Event()
-        self._start_time, self._majority_time = time.monotonic(), None
+        self._grace_deadline = time.monotonic() + grace_seconds
 
     def record(self, bank: str, entry: LedgerEntry | None, peer_keys: Mapping[str, str]) -> None:
         """peer_keys are the replicas' current keys, which an old disk may not know."""
@@ -80,18 +67,13 @@ class Witnesses:
         )
 
     def summarize(self, epoch: int) -> WitnessSummary:
-        state, now = self._get_state(), time.monotonic()
+        state = self._get_state()
         founders = [identity.name for identity in self._founders if identity.role is Role.BANK]
         banks = state.list_members(Role.BANK) if state else founders
-        silent_banks = [bank for bank in banks if bank not in self._reporters]
-        if self._majority_time is None and 2 * len(silent_banks) < len(banks):
-            self._majority_time = now
-        waited_seconds = -1.0 if self._majority_time is None else now - self._majority_time
         return WitnessSummary(
             bank_count=len(banks),
-            silent_banks=silent_banks,
-            has_majority=not silent_banks or waited_seconds >= self._grace_seconds,
-            is_grace_over=now - self._start_time >= self._grace_seconds,
+            silent_banks=[bank for bank in banks if bank not in self._reporters],
+            is_grace_over=time.monotonic() >= self._grace_deadline,
             newest=self.get_newest(epoch),
         )
 

@@ -1,0 +1,133 @@
+"""Applies the admission rule to a replica's stopped etcd member."""
+
+import asyncio
+import math
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from ringvet.replica.recovery.admission import (
+    PeerStatus,
+    Start,
+    compute_quorum,
+    decide_start,
+    format_names,
+)
+from ringvet.replica.recovery.layout import StateLayout
+from ringvet.replica.recovery.member import Member
+from ringvet.replica.recovery.peers import Peers
+from ringvet.replica.recovery.witnesses import Witnesses
+from ringvet.storage.etcd_wal import LogPosition
+from ringvet.storage.files import write_atomically
+from ringvet.storage.ledger import LedgerUnavailableError
+
+
+class NextEpoch(NamedTuple):
+    number: int
+    founder_nonces: tuple[str, ...]
+
+
+class MemberStartup:
+    """Call record_stop when the member has stopped, then try_admission until it returns a Start."""
+
+    def __init__(
+        self,
+        member: Member,
+        peers: Peers,
+        witnesses: Witnesses,
+        layout: StateLayout,
+        replica_names: Sequence[str],
+        get_status: Callable[[], PeerStatus],
+    ) -> None:
+        self._member, self._peers, self._witnesses = member, peers, witnesses
+        self._marker_path = layout.discarded_log_marker_path
+        self._replica_names, self._get_status = replica_names, get_status
+        self.process_nonce = secrets.token_hex(8)
+        self.founder_nonces: tuple[str, ...] = ()
+        self.is_announced = False
+        self.is_log_discarded = self._marker_path.exists()
+        self._is_joining = False
+        self._creation_time = self._position_time = self._request_time = time.monotonic()
+
+    def get_position(self) -> LogPosition | None:
+        """A joining member is about to lose its log, so no peer may count on it."""
+        return None if self._is_joining else self._member.position
+
+    def get_position_age_seconds(self) -> float:
+        return max(0.0, time.monotonic() - self._position_time)
+
+    async def read_position(self) -> None:
+        start_time = time.monotonic()
+        await self._member.read_position()
+        self._position_time = start_time
+
+    async def record_stop(self) -> None:
+        self.is_announced, self._request_time = False, time.monotonic()
+        await self._member.read_position()
+        self._position_time = math.inf  # The log of a stopped member does not change.
+
+    def record_start(self) -> None:
+        self._position_time = time.monotonic()
+
+    def find_next_epoch(self, requested_number: int | None) -> NextEpoch | None:
+        """Return a peer's later epoch, or the requested one once a quorum can found it."""
+        peers, number = self._peers.list_statuses(), self._get_status().epoch
+        later = [
+            NextEpoch(peer.epoch, peer.founder_nonces) for peer in peers if peer.epoch > number
+        ]
+        if later or not requested_number or self._peers.is_poll_pending(self._creation_time):
+            return max(later, default=None)
+        nonces = (self.process_nonce, *(peer.process_nonce for peer in peers))
+        has_quorum = len(nonces) >= compute_quorum(len(self._replica_names))
+        return NextEpoch(requested_number, nonces) if has_quorum else None
+
+    async def leave_epoch(self, next_epoch: NextEpoch) -> None:
+        """A founder has acknowledged nothing in next_epoch, so its first start needs no proof."""
+        self.founder_nonces = next_epoch.founder_nonces
+        self.is_announced = self.process_nonce in self.founder_nonces
+        await self._discard_log(self.is_announced, "previous-epoch")
+
+    async def try_admission(self) -> Start | str | None:
+        """Return how the member may start, what is awaited, or None while statuses are due."""
+        own = self._get_status()
+        peers = self._peers.list_statuses(self._request_time, own.epoch)
+        quorum_names = [peer.name for peer in peers if peer.has_quorum]
+        if not quorum_names and self._peers.is_poll_pending(self._request_time):
+            return None
+        witnesses = self._witnesses.summarize(own.epoch)
+        decision = decide_start(own, peers, self._replica_names, witnesses)
+        if decision is Start.JOIN:
+            return await self._prepare_join(quorum_names)
+        if decision is Start.ANNOUNCE:
+            self.is_announced, self._request_time = True, time.monotonic()
+            return None
+        if isinstance(decision, str) and all(peer.position for peer in peers):
+            self.is_announced = False
+        return decision
+
+    async def _discard_log(self, is_redundant: bool, archive_suffix: str | None = None) -> None:
+        """Remove the Raft log. Unless is_redundant, a log that was lost still counts as lost."""
+        position = self._member.position
+        if is_redundant or (position and position.raft_index):
+            await asyncio.to_thread(write_atomically, self._marker_path, b"")
+            self.is_log_discarded = True
+        await self._member.remove_data(archive_suffix)
+
+    def record_quorum(self) -> None:
+        self._member.position = None
+        if self.is_log_discarded:
+            self.is_log_discarded = False
+            self._marker_path.unlink(missing_ok=True)
+
+    async def _prepare_join(self, quorum_names: Sequence[str]) -> Start | str:
+        self.is_announced, self._is_joining = False, True
+        try:
+            await self._member.prepare_join(quorum_names)
+            await self._discard_log(is_redundant=True)
+        except LedgerUnavailableError as error:
+            return f"{format_names(quorum_names)} to commit a write ({error})"
+        finally:
+            self._is_joining = False
+        self.is_announced = True
+        return Start.JOIN
