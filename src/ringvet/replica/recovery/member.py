@@ -75,7 +75,7 @@ class Member:
         self.position = LogPosition()
 
     async def prepare_join(self, peer_names: Sequence[str]) -> None:
-        """Make the stopped member's data redundant, and remove it. peer_names have a quorum."""
+        """Make the stopped member's data redundant. peer_names have a quorum."""
         name, client = self.settings.name, self._clients[peer_names[0]]
         await asyncio.to_thread(resolve_bind_addresses, self.settings)
         await asyncio.to_thread(check_cluster_version, self.settings, peer_names[0])
@@ -96,7 +96,6 @@ class Member:
             raise LedgerUnavailableError("the other members have no Raft leader")
         successors = successors or [peer for peer in members if peer not in (name, *leaders)]
         await self._clients[leaders[0]].move_raft_leader(members[successors[0]].member_id)
-        await self.remove_data()
 
     def record_success(self) -> None:
         self.failure, self._crash_count = None, 0

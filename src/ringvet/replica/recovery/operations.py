@@ -13,7 +13,7 @@ from ringvet.consortium.kits import load_charter
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
-from ringvet.protocol.records import CandidateSealed, CheckpointAccepted, RunStarted
+from ringvet.protocol.records import CandidateSealed, CheckpointAccepted, RunStarted, list_objects
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.storage.entry_log import (
     connect_database,
@@ -57,18 +57,18 @@ def _copy_objects(source: ObjectStore, target: ObjectStore, digests: list[str]) 
 
 
 def _list_accepted_objects(entries: list[bytes], source: ObjectStore) -> list[str]:
-    """Return every accepted delta, and the keyframes that source has."""
-    deltas, checkpoints, candidate = set(), set(), None
+    """Return every accepted artifact, and the keyframes that source has."""
+    artifacts, checkpoints, candidate = set(), set(), None
     for data in entries:
         match record := LedgerEntry.from_bytes(data).record:
             case RunStarted():
                 checkpoints.add(record.initial_digest)
             case CandidateSealed():
                 candidate = record
-            case CheckpointAccepted() if candidate and candidate.delta_digest:
-                deltas.add(candidate.delta_digest)
+            case CheckpointAccepted() if candidate and (digests := list_objects(candidate)):
+                artifacts.update(digests)
                 checkpoints.add(candidate.digest)
-    return sorted(deltas.union(filter(source.contains, checkpoints)))
+    return sorted(artifacts.union(filter(source.contains, checkpoints)))
 
 
 def _iterate_lines(path: Path) -> Iterator[bytes]:
