@@ -15,7 +15,7 @@ from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.trainer import Turn
 from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import Workspace
-from ringvet.concurrency import ComputeThread, run_until_first_completes
+from ringvet.concurrency import run_until_first_completes
 from ringvet.consortium.authority import Authority
 from ringvet.consortium.founding import found_consortium
 from ringvet.consortium.kits import PrivateKeys
@@ -95,8 +95,7 @@ class InProcessRing:
         self._client = links.MemoryClient()
         self._start_leader()
         self.state = self._log.state
-        thread = ComputeThread("banks")
-        self._workspaces = {name: self._create_workspace(name, thread) for name in participants}
+        self._workspaces = {name: self._create_workspace(name) for name in participants}
         self._verifiers = {name: Verifier(item) for name, item in self._workspaces.items()}
 
     def _start_leader(self) -> None:
@@ -122,14 +121,14 @@ class InProcessRing:
             term.append(RunStarted(charter=log.charter, initial_digest=digest))
         )
 
-    def _create_workspace(self, name: str, thread: ComputeThread) -> Workspace:
+    def _create_workspace(self, name: str) -> Workspace:
         seed = bytes.fromhex(compute_digest(f"end layers {self.seed}".encode()))
         store = EndLayerStore(Path(self._directory.name) / "banks" / name, self.settings, seed)
         view, participant = links.MemoryView(self._log), self.participants[name]
         workspace = Workspace(
             self._signers[name], self._client, view, self.settings, participant, store
         )
-        workspace.cache, workspace.thread = self._store.cache, thread
+        workspace.cache, workspace.thread = self._store.cache, links.InlineThread(name)
         return workspace
 
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import Self
 
-from ringvet.concurrency import ChangeNotifier
+from ringvet.concurrency import ChangeNotifier, ComputeThread, Parameters, Result
 from ringvet.protocol.identity import Identity
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Verdict
@@ -25,6 +25,18 @@ REPLICA_NAME = "replica"
 class MemorySigner:
     identity: Identity
     sign: Callable[[bytes], bytes]
+
+
+class InlineThread(ComputeThread):
+    """Blocks the event loop, since no heartbeat is due and switching threads costs time."""
+
+    async def run(
+        self,
+        function: Callable[Parameters, Result],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result:
+        return function(*args, **kwargs)
 
 
 class MemoryLeadership:
