@@ -98,6 +98,7 @@ VARIANTS = {
     "month_names": format_csv(
         time=["05-Jan-2026 18:00", "January 18, 2026 00:00", "3 Feb 26 13:30"]
     ),
+    "unix_times": format_csv(time=["1767636000", "1768694400000", "1770125400"]),
     "spreadsheet_days": format_csv(time=["46027.75", "46040", "46056.5625"]),
 }
 
@@ -149,7 +150,6 @@ def test_invalid_file_is_reported_with_location_and_cause(read_text, message):
     ("text", "options"),
     [
         (format_csv("~"), {"separator": "~"}),
-        (format_csv(time=["1767636000", "1768694400000", "1770125400"]), {"time_zone": "UTC"}),
         (CLEAN.encode("utf-16"), {"encoding": "utf-16"}),
         (format_csv(amount=["1234.5", "-999.0", "-20"]), {"missing_values": ["-999"]}),
         (
@@ -199,6 +199,7 @@ def test_decimal_separator_option_resolves_ambiguous_numbers(
         pl.col("merchant_code").cast(pl.String).cast(pl.Categorical),
         pl.col("merchant_code").cast(pl.String).cast(pl.Binary),
         pl.col("time").dt.replace_time_zone("America/Chicago"),
+        pl.col("time").dt.epoch("ms"),
         pl.col("is_fraud").cast(pl.Boolean),
         pl.concat_list("amount").alias("ignored_list"),
     ],

@@ -16,6 +16,14 @@ ModelName = StrEnum("ModelName", ["tiny", "small", "full"])
 ReplicaCount = Annotated[
     int | None, typer.Option(min=1, max=7, help="Default: 3, or 1 without etcd.")
 ]
+UTC_WARNING = (
+    'column "{name}" is in UTC at every bank, so the model learns UTC hours. For local hours, '
+    "pass --time-zone, or set time_zone under [input] in {data}/BANK.toml."
+)
+UNTRAINED_WARNING = (
+    "{path} has changed since the run completed, and the model has not trained on its new rows. "
+    "Pass --laps above {laps} to train on them."
+)
 
 
 def run_demo(
@@ -58,27 +66,56 @@ def simulate(
             "kill,partition,leader."
         ),
     ] = None,
+    flagged_banks: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--flag-bank",
+            help="Remove every turn of this bank from the run, and train the others again. "
+            "Repeatable.",
+        ),
+    ] = None,
+    reset_reference: Annotated[
+        bool,
+        typer.Option(
+            "--reset-reference", help="Resume a run that paused because no release was good enough."
+        ),
+    ] = False,
     *,
     input_flags: InputOptions,
 ) -> None:
     """Train on your own files, with one process for each replica and each bank."""
     from ringvet.data.schema import load_schema
+    from ringvet.protocol.commands import Action, FlagBanks, ResetReference
+    from ringvet.simulation import bank_files, bank_inputs
     from ringvet.simulation.console import RunDisplay, print_run_summary, print_warnings
     from ringvet.simulation.faults.plan import FaultPlan
     from ringvet.simulation.faults.scenarios import simulate_with_faults
     from ringvet.simulation.planning import (
         check_bank_files,
-        find_bank_files,
+        choose_replica_count,
         override_spec,
         plan_simulation,
         resolve_options,
     )
     from ringvet.simulation.run import run_simulation
+    from ringvet.storage.etcd_binary import require_etcd
 
-    bank_files, data_schema = find_bank_files(data), load_schema(schema)
+    actions: list[Action] = []
+    if flagged_banks:
+        actions.append(FlagBanks(names=tuple(sorted(set(flagged_banks)))))
+    if reset_reference:
+        actions.append(ResetReference())
+    if actions and faults is not None:
+        raise typer.BadParameter(
+            "cannot be combined with --flag-bank or --reset-reference", param_hint="--faults"
+        )
+    directory, data_schema = bank_files.scan_data_directory(data), load_schema(schema)
+    files = directory.bank_files
+    for reason in directory.skip_reasons:
+        print_warnings([f"skipped {reason}"])
     options = resolve_options(
         output,
-        bank_files,
+        files,
         data_schema,
         lap_count=laps,
         replica_count=replicas,
@@ -87,17 +124,28 @@ def simulate(
         policy=policy and policy.value,
         model=model and model.value,
     )
-    print_warnings(check_bank_files(bank_files, data_schema, input_flags))
-    spec = plan_simulation(bank_files, data_schema, input_options=input_flags, **options)
+    if (options.get("replica_count") or choose_replica_count()) > 1:
+        require_etcd()
+    inputs = bank_inputs.resolve_input_options(output, directory, input_flags)
+    utc_columns = bank_inputs.find_shared_utc_columns(files, data_schema, inputs)
+    inputs = {name: bank_inputs.add_utc_columns(inputs[name], utc_columns) for name in files}
+    for name in utc_columns:
+        print_warnings([UTC_WARNING.format(name=name, data=data)])
+    print_warnings(check_bank_files(files, data_schema, inputs))
+    spec = plan_simulation(files, data_schema, input_options=inputs, **options)
     if settings:
         spec = override_spec(output, spec, settings)
+    trained_data = bank_files.describe_data(files, spec.rules.lap_count or 0)
+    for name in bank_files.list_untrained_banks(output, trained_data):
+        print_warnings([UNTRAINED_WARNING.format(path=files[name], laps=spec.rules.lap_count)])
     with RunDisplay() as display:
         on_progress = display.add_run("Training", spec)
         if faults is None:
-            report = run_simulation(output, spec, on_progress)
+            report = run_simulation(output, spec, on_progress, actions=actions)
         else:
             plan = FaultPlan.parse(faults, spec.seed)
             report = simulate_with_faults(output, spec, plan, on_progress)
+    bank_files.record_trained_data(output, trained_data)
     print_run_summary(output, report)
     if faults is not None:
         typer.echo(f"The history breaks no promise. The faults are in {output / 'faults.json'}.")

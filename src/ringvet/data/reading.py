@@ -25,6 +25,8 @@ class FileReader:
     def __init__(self, path: Path, schema: Schema, options: InputOptions) -> None:
         self.table = open_table(Path(path), options, [*schema.source_names, schema.label])
         self._schema = schema
+        self.assumed_utc_columns: list[str] = []
+        """After a pass: the columns of Unix times that were read as UTC for lack of time_zone."""
 
     def iterate_frames(
         self, require_label: bool
@@ -37,7 +39,7 @@ class FileReader:
         numeric_names = [column.name for column in schema.columns if column.kind == "numeric"]
         level_names = [column.name for column in schema.columns if column.kind == "categorical"]
         number_parser = NumberParser(table, numeric_names)
-        timestamp_parsers = create_timestamp_parsers(table, schema).values()
+        timestamp_parsers = create_timestamp_parsers(table, schema)
         label_parser = LabelParser(schema.label, table.options)
         totals = TotalRowDetector(numeric_names)
         names = [*schema.source_names, schema.label] if require_label else schema.source_names
@@ -47,15 +49,18 @@ class FileReader:
             frame = pl.DataFrame(
                 [
                     *number_parser.parse_columns(batch),
-                    *(parser.parse_column(batch) for parser in timestamp_parsers),
+                    *(parser.parse_column(batch) for parser in timestamp_parsers.values()),
                     *(get_values(batch, name, table.options) for name in level_names),
                 ]
             )
             totals.add_batch(batch, frame)
             yield frame, label_parser.parse_column(batch) if require_label else None
         totals.reject_total_row()
-        for parser in timestamp_parsers:
+        for parser in timestamp_parsers.values():
             parser.reject_lost_times()
+        self.assumed_utc_columns = [
+            name for name, parser in timestamp_parsers.items() if parser.has_assumed_utc
+        ]
 
     def iterate_labelled_rows(self) -> Iterator[tuple[NDArray[np.float32], NDArray[np.float32]]]:
         """Yield (encoded rows, labels) in file order."""
@@ -75,4 +80,8 @@ def create_timestamp_parsers(table: Table, schema: Schema) -> dict[str, Timestam
     for column in schema.columns:
         if column.kind == "time":
             time_parts.setdefault(column.source, set()).add(column.part)
-    return {name: TimestampParser(table, name, parts) for name, parts in time_parts.items()}
+    # Models with a version 1 schema were trained on the UTC hours of Unix times.
+    return {
+        name: TimestampParser(table, name, parts, allow_utc_unix_time=schema.version == 1)
+        for name, parts in time_parts.items()
+    }

@@ -20,7 +20,7 @@ from ringvet.consortium.config import (
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.consortium.local import LocalKits, provision_local_consortium
-from ringvet.data.options import InputOptions
+from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.service import run_replica
@@ -44,7 +44,8 @@ class ClusterSpec:
     replica_count: int = 3
     seed: int = 0
     timeouts: Timeouts = field(default_factory=Timeouts)
-    input_options: InputOptions = field(default_factory=InputOptions)
+    input_options: Mapping[str, InputOptions] = field(default_factory=dict)
+    """By bank. An absent bank has the default options."""
     metrics_addresses: Mapping[str, str] = field(default_factory=dict)
     device: str = "cpu"
     bank_device: str = "cpu"
@@ -162,7 +163,7 @@ class LocalCluster(Supervisor):
             state_directory=kit.with_name("state"),
             replicas=tuple(self._route_addresses(name)),
             data_path=spec.bank_files[name].absolute(),
-            input=spec.input_options,
+            input=spec.input_options.get(name, DEFAULT_INPUT_OPTIONS),
             device=spec.bank_device,
             thread_count=spec.bank_thread_count,
         )

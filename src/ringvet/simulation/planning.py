@@ -19,7 +19,7 @@ from ringvet.model.schedule import choose_training_config
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
-from ringvet.protocol.validation import MINIMUM_BANK_COUNT
+from ringvet.simulation.bank_files import scan_data_directory
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.run import RunError
 from ringvet.storage.etcd_binary import find_etcd
@@ -27,42 +27,31 @@ from ringvet.storage.files import write_atomically
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.settings import LearningSettings
 
-DATA_SUFFIXES = (".csv", ".parquet")
 DEFAULT_REPLICA_COUNT = 3
 VALIDATION_THREAD_COUNT = 4
 RANK_POLICIES = ("safesplit", "zorro")
 
 
 def find_bank_files(directory: Path) -> dict[str, Path]:
-    """Return each bank's file, by its stem."""
-    if not directory.is_dir():
-        raise RunError(f"{directory} is not a directory. --data names one file per bank inside it.")
-    files: dict[str, Path] = {}
-    for path in sorted(directory.iterdir()):
-        if path.suffix.lower() in DATA_SUFFIXES and not path.name.startswith((".", "~$")):
-            if other := files.get(path.stem):
-                raise RunError(f"{other} and {path} both belong to bank {path.stem!r}. Remove one.")
-            files[path.stem] = path
-    if len(files) < MINIMUM_BANK_COUNT:
-        raise RunError(
-            f"{directory} holds {len(files)} CSV or Parquet files. A ring needs at least "
-            f"{MINIMUM_BANK_COUNT} banks, so that one can vet the other."
-        )
-    return files
+    return scan_data_directory(directory).bank_files
 
 
 def check_bank_files(
-    bank_files: Mapping[str, Path], schema: Schema, options: InputOptions
+    bank_files: Mapping[str, Path], schema: Schema, input_options: Mapping[str, InputOptions]
 ) -> list[str]:
     """Read every file before a run claims its directory. Return warnings, or raise DataError."""
 
-    def validate_unless_empty(path: Path) -> FileReport | None:
+    def validate_unless_empty(name: str) -> FileReport | None:
+        path, options = bank_files[name], input_options[name]
         return validate_file(path, schema, options) if count_rows(path, options) else None
 
     with ThreadPoolExecutor(VALIDATION_THREAD_COUNT) as executor:
-        reports = list(filter(None, executor.map(validate_unless_empty, bank_files.values())))
+        reports = list(filter(None, executor.map(validate_unless_empty, bank_files)))
     if not any(report.fraud_count for report in reports):
-        raise RunError(f"no row of any file has a true {schema.label!r}, so nothing can be learnt")
+        raise RunError(
+            f"no row of any file has a true {schema.label!r}, so nothing can be learnt. If another "
+            "value marks fraud, name it with --fraud-value."
+        )
     return [f"{report.path}: {warning}" for report in reports for warning in report.warnings]
 
 
@@ -105,11 +94,12 @@ def plan_simulation(
     replica_count: int | None = None,
     seed: int = 0,
     model: str = "small",
-    input_options: InputOptions = DEFAULT_INPUT_OPTIONS,
+    input_options: Mapping[str, InputOptions] | None = None,
     **learning_options: Any,
 ) -> ClusterSpec:
     """Return a cluster for bank_files. learning_options are those of plan_learning."""
-    row_counts = [count_rows(path, input_options) for path in bank_files.values()]
+    input_options = input_options or dict.fromkeys(bank_files, DEFAULT_INPUT_OPTIONS)
+    row_counts = [count_rows(path, input_options[name]) for name, path in bank_files.items()]
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. The full one has 7 verifiers working at once.
     core_count = (os.cpu_count() or 1) if model == "full" else 1
@@ -136,7 +126,7 @@ def override_spec(directory: Path, spec: ClusterSpec, settings_path: Path) -> Cl
     return replace(spec, settings=settings, rules=rules)
 
 
-def load_stored_options(directory: Path) -> dict[str, object]:
+def load_stored_options(directory: Path) -> dict[str, Any]:
     """Return the options with which the run in directory started, or {} for a new run."""
     if not (directory / CHARTER_FILE).exists():
         return {}
@@ -145,7 +135,7 @@ def load_stored_options(directory: Path) -> dict[str, object]:
     identities = list(map(parse_certificate, charter.certificates))
     preset = find_preset_name(settings.model, settings.data_schema.level_counts)
     return ({"model": preset} if preset in MODEL_PRESETS else {}) | {
-        "bank_names": [item.name for item in identities if item.role is Role.BANK],
+        "bank_names": {item.name for item in identities if item.role is Role.BANK},
         "schema": settings.data_schema,
         "replica_count": sum(item.role is Role.REPLICA for item in identities),
         "seed": charter.seed,
@@ -161,9 +151,16 @@ def resolve_options(
     """Fill options that are None from a run to be resumed, and refuse those that contradict it."""
     stored = load_stored_options(directory)
     given = {key: value for key, value in options.items() if value is not None}
-    for key, value in (given | {"bank_names": list(bank_names), "schema": schema}).items():
+    names = set(bank_names)
+    if other_names := sorted(names ^ stored.get("bank_names", names)):
+        raise RunError(
+            f"{directory} holds a run with different banks: {', '.join(map(repr, other_names))} "
+            "must be in both the run and --data, or in neither. Restore --data, or choose another "
+            "--output."
+        )
+    for key, value in (given | {"schema": schema}).items():
         if key != "lap_count" and stored.get(key, value) != value:
-            detail = "" if key in ("schema", "bank_names") else f" ({stored[key]}, not {value})"
+            detail = "" if key == "schema" else f" ({stored[key]}, not {value})"
             raise RunError(
                 f"{directory} holds a run with a different {key}{detail}. Resume it with its own "
                 "options, or choose another --output."

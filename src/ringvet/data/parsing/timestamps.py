@@ -9,6 +9,7 @@ import polars as pl
 from ringvet.data.errors import describe_option
 from ringvet.data.parsing.lost_times import LostTimeDetector
 from ringvet.data.parsing.numeric_times import (
+    UNIX_TIME_FORMAT,
     convert_epoch_times,
     convert_serial_dates,
     reject_calendar_digits,
@@ -54,20 +55,28 @@ class _WrittenTimes:
     offset_minutes: pl.Series
     has_date: pl.Series | None = None
     has_time: pl.Series | None = None
+    is_unix_time: bool = False
 
 
 class TimestampParser:
     """Parses one timestamp column. parts names what it must contain: "hour", "weekday".
 
-    Without parts, times are returned as written, so no time zone is needed.
+    Without parts, times are returned as written, so no time zone is needed. So are Unix times
+    with allow_utc_unix_time and no zone in the options; has_assumed_utc then becomes true.
     """
 
-    def __init__(self, table: Table, name: str, parts: Collection[str]) -> None:
+    def __init__(
+        self, table: Table, name: str, parts: Collection[str], allow_utc_unix_time: bool = False
+    ) -> None:
         self._table = table
         self._name = name
         self._parts = parts
         self._date_order: str | None = None
-        self._has_matched_format = self._is_unix_time = False
+        self._has_matched_format = self._has_checked_digits = False
+        options = table.options
+        has_zone = options.time_zone or options.unmarked_time_zone or options.utc_columns
+        self._assumes_utc = allow_utc_unix_time and not has_zone
+        self.has_assumed_utc = False
         self._lost_times = LostTimeDetector(name)
 
     def parse_column(self, batch: RawBatch) -> pl.Series:
@@ -75,7 +84,9 @@ class TimestampParser:
         name, options = self._name, self._table.options
         written = self._parse_values(batch, get_values(batch, name, options))
         times = written.times
-        if self._parts:
+        if written.is_unix_time and self._assumes_utc:
+            self.has_assumed_utc = True
+        elif self._parts:
             times = convert_times(batch, name, times, written.offset_minutes, options)
             if written.has_date is not None:
                 self._require_dates(batch, written.has_date, is_converted=times != written.times)
@@ -124,15 +135,17 @@ class TimestampParser:
         # polars fills in the year 1 for a format without one, which gives a wrong weekday.
         has_date = times.dt.year() > 1
         has_time = times.is_not_null() & bool(re.search("%-?[HIklTRrXcs+]", timestamp_format))
-        return _WrittenTimes(times, offsets, has_date, has_time)
+        return _WrittenTimes(
+            times, offsets, has_date, has_time, timestamp_format == UNIX_TIME_FORMAT
+        )
 
     def _parse_numbers(self, batch: RawBatch, text: pl.Series) -> _WrittenTimes | None:
         if (times := convert_epoch_times(text)).count():
-            if not self._is_unix_time:
+            if not self._has_checked_digits:
                 reject_calendar_digits(batch, self._name, text)
                 reject_rounded_numbers(batch, self._name, text)
-                self._is_unix_time = True
-            return _WrittenTimes(times, create_offsets(times, 0))
+                self._has_checked_digits = True
+            return _WrittenTimes(times, create_offsets(times, 0), is_unix_time=True)
         if (times := convert_serial_dates(text)).count():
             has_time = times != times.dt.truncate("1d")
             return _WrittenTimes(times, create_offsets(times, None), has_time=has_time)

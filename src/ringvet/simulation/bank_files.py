@@ -1,0 +1,103 @@
+"""The data directory of a simulation: which entry belongs to which bank, and what has changed."""
+
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from ringvet.consortium.documents import load_document
+from ringvet.data.errors import DataError
+from ringvet.data.tables.sources import compute_source_digest, is_parquet_file, list_source_files
+from ringvet.protocol.document import Digest, Document
+from ringvet.protocol.validation import MINIMUM_BANK_COUNT
+from ringvet.simulation.run import RunError
+from ringvet.storage.files import write_atomically
+
+TRAINED_DATA_FILE = "trained-data.json"
+
+_DATA_SUFFIX_PATTERN = re.compile(r"\.(?:csv|tsv|parquet|pq)(?:\.(?:gz|gzip|bz2|xz))?$", re.I)
+
+
+@dataclass(frozen=True)
+class DataDirectory:
+    """Each bank's data and options file by its name, and the reason for skipping other entries."""
+
+    bank_files: dict[str, Path]
+    option_files: dict[str, Path]
+    skip_reasons: list[str]
+
+
+class TrainedData(Document):
+    """The content of each bank's file when a run completed its newest lap."""
+
+    lap_count: int
+    digests: dict[str, Digest]
+
+
+def scan_data_directory(directory: Path) -> DataDirectory:
+    """Assign the entries of directory to banks. A bank's name is the entry's without suffixes."""
+    if not directory.is_dir():
+        raise RunError(f"{directory} is not a directory. --data names one file per bank inside it.")
+    files: dict[str, Path] = {}
+    reasons: dict[Path, str] = {}
+    for path in sorted(directory.iterdir()):
+        if reason := _find_skip_reason(path):
+            reasons[path] = reason
+            continue
+        name = _DATA_SUFFIX_PATTERN.sub("", path.name)
+        if other := files.get(name):
+            raise RunError(f"{other} and {path} both belong to bank {name!r}. Remove one.")
+        files[name] = path
+    option_files = {name: path for name in files if (path := directory / f"{name}.toml").is_file()}
+    skip_reasons = [reason for path, reason in reasons.items() if path not in option_files.values()]
+    if len(files) < MINIMUM_BANK_COUNT:
+        raise RunError(
+            f"{directory} holds {len(files)} CSV or Parquet files. A ring needs at least "
+            f"{MINIMUM_BANK_COUNT} banks, so that one can vet the other."
+            + "".join(f"\nSkipped {reason}" for reason in skip_reasons)
+        )
+    return DataDirectory(files, option_files, skip_reasons)
+
+
+def describe_data(bank_files: Mapping[str, Path], lap_count: int) -> TrainedData:
+    digests = {name: compute_source_digest(path) for name, path in bank_files.items()}
+    return TrainedData(lap_count=lap_count, digests=digests)
+
+
+def list_untrained_banks(run_directory: Path, data: TrainedData) -> list[str]:
+    """Return the banks whose file has changed since the run completed all of data's laps."""
+    trained = _load_covering_record(run_directory, data)
+    old_digests = trained.digests if trained else data.digests
+    return [name for name, digest in data.digests.items() if old_digests.get(name) != digest]
+
+
+def record_trained_data(run_directory: Path, data: TrainedData) -> None:
+    """Call once the run is complete. A start that trained no lap leaves the record unchanged."""
+    if _load_covering_record(run_directory, data) is None:
+        write_atomically(run_directory / TRAINED_DATA_FILE, data.to_bytes())
+
+
+def _load_covering_record(run_directory: Path, data: TrainedData) -> TrainedData | None:
+    path = run_directory / TRAINED_DATA_FILE
+    trained = load_document(TrainedData, path) if path.exists() else None
+    return trained if trained and trained.lap_count >= data.lap_count else None
+
+
+def _find_skip_reason(path: Path) -> str | None:
+    if path.name.startswith((".", "~$")):
+        return f"{path}: a hidden or temporary file."
+    if _DATA_SUFFIX_PATTERN.search(path.name):
+        return None
+    if path.is_dir():
+        try:
+            list_source_files(path)
+        except DataError as error:
+            return str(error)
+    elif path.suffix == ".toml":
+        return f"{path}: no bank is named {path.stem!r}, so these are no bank's input options."
+    elif path.suffix or not path.is_file() or not is_parquet_file(path):
+        return (
+            f"{path}: a bank's file ends in .csv, .tsv, .parquet or .pq, which .gz, .bz2 or .xz "
+            "may follow."
+        )
+    return None

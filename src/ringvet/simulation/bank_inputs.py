@@ -1,0 +1,78 @@
+"""Each simulated bank's input options: from flags, from its options file, or from the run."""
+
+from collections.abc import Mapping
+from itertools import islice
+from pathlib import Path
+
+from ringvet.consortium.config import parse_config, read_toml
+from ringvet.consortium.kits import CHARTER_FILE
+from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
+from ringvet.data.parsing.time_zones import UtcTimesError
+from ringvet.data.reading import create_timestamp_parsers
+from ringvet.data.schema import Schema
+from ringvet.data.tables import open_table
+from ringvet.protocol.document import Document
+from ringvet.simulation.bank_files import DataDirectory
+from ringvet.simulation.run import RunError
+
+
+class OptionsFile(Document):
+    """BANK.toml beside a bank's file, with the [input] table of a deployed bank."""
+
+    input: InputOptions = DEFAULT_INPUT_OPTIONS
+
+
+def resolve_input_options(
+    run_directory: Path, data: DataDirectory, flags: InputOptions
+) -> dict[str, InputOptions]:
+    """Return each bank's options. Its options file overrides flags; a resumed run keeps its own."""
+    options = {}
+    for name in data.bank_files:
+        config_path = run_directory / "banks" / name / "bank.toml"
+        is_resumed = (run_directory / CHARTER_FILE).exists() and config_path.exists()
+        stored = _load_stored_options(config_path) if is_resumed else DEFAULT_INPUT_OPTIONS
+        given = stored.apply_overrides(flags)
+        if path := data.option_files.get(name):
+            given = given.apply_overrides(parse_config(OptionsFile, read_toml(path), path).input)
+        for key, value in given:
+            if is_resumed and value != getattr(stored, key):
+                raise RunError(
+                    f"{run_directory} holds a run in which bank {name!r} has a different {key} "
+                    f"({getattr(stored, key)!r}, not {value!r}). Resume it with its own options, "
+                    f"change [input] in {config_path}, or choose another --output."
+                )
+        options[name] = given
+    return options
+
+
+def find_shared_utc_columns(
+    bank_files: Mapping[str, Path], schema: Schema, options: Mapping[str, InputOptions]
+) -> tuple[str, ...]:
+    """Return the timestamp columns that are in UTC at every bank, with no time_zone to convert to.
+
+    Such hours are comparable between the banks. Those of UTC beside local time are not.
+    """
+    names = [*dict.fromkeys(column.source for column in schema.columns if column.kind == "time")]
+    utc_names = set()
+    for bank, path in bank_files.items():
+        if not names:
+            break
+        table = open_table(path, options[bank], [*schema.source_names, schema.label])
+        parsers = create_timestamp_parsers(table, schema)
+        for batch in islice(table.iterate_batches(names), 1):
+            for name in names.copy():
+                try:
+                    if parsers[name].parse_column(batch).count():
+                        names.remove(name)
+                except UtcTimesError:
+                    utc_names.add(name)
+    return tuple(name for name in names if name in utc_names)
+
+
+def add_utc_columns(options: InputOptions, names: tuple[str, ...]) -> InputOptions:
+    utc_columns = tuple(dict.fromkeys(options.utc_columns + names))
+    return options.model_copy(update={"utc_columns": utc_columns})
+
+
+def _load_stored_options(config_path: Path) -> InputOptions:
+    return parse_config(InputOptions, read_toml(config_path).get("input", {}), config_path)
