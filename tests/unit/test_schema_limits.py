@@ -67,4 +67,15 @@ def test_sample_and_buckets_of_a_wide_file_are_bounded(tmp_path, monkeypatch):
 
     assert 15_000 < np.prod(samples[0].batch.frame.shape) < 25_000
     assert len(schema.columns) == 40
-    assert sum(column.bucket_count for column in schema.columns) <= 2048
+    assert {column.bucket_count for column in schema.columns} == {32}
+
+
+def test_parquet_file_read_in_passes_gives_the_schema_of_its_csv_copy(tmp_path, monkeypatch):
+    rng = np.random.default_rng(0)
+    frame = pl.DataFrame(rng.lognormal(size=(2000, 70)).round(2))
+    frame = frame.with_columns(y=pl.Series(rng.random(2000) < 0.1))
+    frame.write_csv(tmp_path / "a.csv")
+    frame.write_parquet(tmp_path / "a.parquet")
+    monkeypatch.setattr(inference, "SAMPLE_ROW_COUNT", 300)
+
+    assert infer_schema([tmp_path / "a.parquet"], "y") == infer_schema([tmp_path / "a.csv"], "y")

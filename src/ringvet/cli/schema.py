@@ -49,7 +49,7 @@ def infer_schema_file(
         typer.Option(
             min=1,
             help="The most levels, and the most hash buckets, per categorical column. "
-            "Default: 128, or fewer with more than 16 such columns.",
+            "Default: 256, or as few as 32 if several columns have many values.",
         ),
     ] = None,
     min_level_rows: Annotated[

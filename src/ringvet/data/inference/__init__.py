@@ -17,11 +17,11 @@ from ringvet.data.tables import open_table
 from ringvet.data.tables.base import Table
 
 SAMPLE_ROW_COUNT = 200_000
-SAMPLE_CELL_COUNT = 5_000_000
+SAMPLE_CELL_COUNT = 4_000_000
 """Bounds the memory that the sample of a wide file takes."""
 MAX_SCHEMA_BYTES = 3 << 19
 """Leaves a quarter of the ledger's first entry to the members' certificates."""
-_MIN_FILE_SAMPLE_ROW_COUNT = 50
+_MIN_FILE_SAMPLE_ROW_COUNT = 20
 _DEFAULT_LIMITS = VocabularyLimits()
 
 

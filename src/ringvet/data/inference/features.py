@@ -43,8 +43,11 @@ class FeatureFitter:
         self._required_keys, self._shared_keys = {*required_keys, *shared_keys}, shared_keys
         self._is_fraud = np.concatenate([sample.is_fraud for sample in samples])
         self._detector = LabelCopyDetector(label, samples)
-        categorical_count = list(kinds.values()).count(Kind.CATEGORICAL)
-        self._level_limit = limits.get_level_limit(max(1, categorical_count))
+        categories = (self._get_text(name) for name in kinds if kinds[name] is Kind.CATEGORICAL)
+        # Values that occur once do not count, because free text is left out.
+        self._level_limit = limits.choose_level_limit(
+            [int((values.unique_counts() > 1).sum()) for values in categories]
+        )
         numeric_names = [name for name, kind in kinds.items() if kind is Kind.NUMERIC]
         self._numbers = pl.concat(
             pl.DataFrame(NumberParser(sample.table, numeric_names).parse_columns(sample.batch))
@@ -61,7 +64,7 @@ class FeatureFitter:
             fit = fit_numeric_column(values, self._is_fraud, is_required, is_shared)
             result = fit if isinstance(fit, Omission) else Features([fit[0]], fit[1])
         elif kind is Kind.CATEGORICAL:
-            values = pl.concat(sample.get_values(name).cast(pl.String) for sample in self._samples)
+            values = self._get_text(name)
             result = self._fit_levels(values, is_required, is_shared)
         else:
             timestamps = self._parse_timestamps(name)
@@ -74,6 +77,9 @@ class FeatureFitter:
             return Omission(reason, kind.value)
         warning = f"{match.description}; unless it is known before the label is, use --exclude"
         return Features(result.columns, [*result.warnings, warning], result.level_origin)
+
+    def _get_text(self, name: str) -> pl.Series:
+        return pl.concat(sample.get_values(name).cast(pl.String) for sample in self._samples)
 
     def _fit_levels(
         self, values: pl.Series, is_required: bool, is_shared: bool

@@ -1,7 +1,7 @@
-"""A sample of a file's rows, uniform within each class and taken in one pass."""
+"""A sample of a file's rows, uniform within each class and taken in bounded memory."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import polars as pl
@@ -10,9 +10,12 @@ from numpy.typing import NDArray
 from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.parsing.text import get_values
 from ringvet.data.tables.base import RawBatch, Table
+from ringvet.data.tables.parquet import ParquetTable
 
 # Fraud is sampled separately: a uniform sample of a large file would miss its tails.
 _CLASS_SHARES = np.array([0.8, 0.2])
+# Reading a Parquet column loads its whole row group, so wide files are read in several passes.
+_PARQUET_PASS_COLUMN_COUNT = 32
 
 
 @dataclass(frozen=True)
@@ -31,6 +34,21 @@ class FileSample:
 
 def sample_file(table: Table, names: Sequence[str], label: str, quota: int) -> FileSample | None:
     """Return at most about quota rows, or None if the file has none. Every label is validated."""
+    if not isinstance(table, ParquetTable) or len(names) <= _PARQUET_PASS_COLUMN_COUNT:
+        return _sample_columns(table, names, label, quota)
+    starts = range(0, len(names), _PARQUET_PASS_COLUMN_COUNT)
+    groups = (names[start : start + _PARQUET_PASS_COLUMN_COUNT] for start in starts)
+    samples = [item for group in groups if (item := _sample_columns(table, group, label, quota))]
+    if not samples:
+        return None
+    frame = pl.DataFrame({item.name: item for sample in samples for item in sample.batch.frame})
+    return replace(samples[0], batch=replace(samples[0].batch, frame=frame))
+
+
+def _sample_columns(
+    table: Table, names: Sequence[str], label: str, quota: int
+) -> FileSample | None:
+    """The chosen rows depend on the labels and on quota only, not on names."""
     rng = np.random.default_rng(0)
     label_parser = LabelParser(label, table.options)
     parts: list[pl.DataFrame] = []

@@ -1,6 +1,7 @@
 """Choosing the levels and the hash buckets of a categorical column (journal/schema-privacy.md)."""
 
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,10 +16,12 @@ from ringvet.data.names import (
     normalize_decimal_level,
     normalize_level,
 )
+from ringvet.data.schema import MAX_BUCKET_COUNT
 
-DEFAULT_MAX_LEVEL_COUNT = 128
-# Without max_level_count, columns share this many levels and buckets, which bounds the head.
-_DEFAULT_TOTAL_LEVEL_COUNT = 2048
+# Without max_level_count, the limit is the first of these at which all columns together have at
+# most _DEFAULT_TOTAL_LEVEL_COUNT values. More would displace the numeric ramps.
+_DEFAULT_LEVEL_LIMITS = (256, 128, 64, 32)
+_DEFAULT_TOTAL_LEVEL_COUNT = 384
 _MIN_BUCKET_COUNT = 8
 _MIN_REPEAT_COUNT = 3
 _MIN_REPEATED_SHARE = 0.2
@@ -36,10 +39,14 @@ class VocabularyLimits:
     max_level_count: int | None = None
     min_level_row_count: int = 10
 
-    def get_level_limit(self, column_count: int) -> int:
-        """Return the limit for each of column_count categorical columns."""
-        share = max(2, _DEFAULT_TOTAL_LEVEL_COUNT // column_count)
-        return self.max_level_count or min(DEFAULT_MAX_LEVEL_COUNT, share)
+    def choose_level_limit(self, value_counts: Sequence[int]) -> int:
+        """Return the limit for categorical columns with value_counts distinct values each."""
+        if self.max_level_count:
+            return self.max_level_count
+        for limit in _DEFAULT_LEVEL_LIMITS:
+            if sum(min(count, limit) for count in value_counts) <= _DEFAULT_TOTAL_LEVEL_COUNT:
+                return limit
+        return min(_DEFAULT_LEVEL_LIMITS[-1], MAX_BUCKET_COUNT // len(value_counts))
 
 
 @dataclass(frozen=True)
@@ -125,6 +132,6 @@ def _choose_hash_seed(ranked_counts: dict[str, int], bucket_count: int) -> int:
     counts = np.array([ranked_counts[level] for level in levels])
     separated_row_counts = [
         counts[np.unique(buckets, return_index=True)[1]].sum()
-        for buckets in hashes.T % min(bucket_count, 1 << 8 * HASH_BYTES)
+        for buckets in hashes.T % bucket_count
     ]
     return int(np.argmax(separated_row_counts))
