@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections import Counter
 from contextlib import ExitStack
 
 from tests.commands import RINGVET, run_command
@@ -17,7 +18,16 @@ def start_member(stack, role, directory):
     stack.callback(process.kill)
 
 
-def test_consortium_restores_scores_the_same_admits_a_bank_and_trains_another_lap(tmp_path):
+def count_turns(checkpoints, release):
+    """Return each bank's number of turns among the ancestors of release."""
+    by_id, checkpoint, turn_counts = {item["id"]: item for item in checkpoints}, release, Counter()
+    while checkpoint := by_id.get(checkpoint["parent_id"]):
+        turn_counts[checkpoint["bank"]] += 1
+    del turn_counts[None]  # A restore has no bank.
+    return turn_counts
+
+
+def test_consortium_restores_scores_the_same_admits_a_bank_and_flags_stored_turns(tmp_path):
     directory = extract_archive("deployment", tmp_path)
     stored_ledger = (directory / "replica/backup/ledger.jsonl").read_bytes()
 
@@ -44,14 +54,17 @@ def test_consortium_restores_scores_the_same_admits_a_bank_and_trains_another_la
         start_member(stack, "bank", directory / "west")
         run_as("operator", "status --wait connected --timeout 300")
         run_as("operator", "consortium set-laps 3")
+        run_as("operator", "checkpoint flag --bank north")
         run_as("operator", "status --wait complete --timeout 300")
-        checkpoints = json.loads(run_as("operator", "checkpoint list --json"))
+        checkpoints = json.loads(run_as("operator", "checkpoint list --all --json"))
         run_as("auditor", "ledger export")
 
-    new_checkpoints = [item for item in checkpoints if item["id"] >= stored_ledger.count(b"\n")]
-    assert {item["bank"] for item in new_checkpoints} == {"east", "north", "south", "west", None}
+    (release,) = (item for item in checkpoints if item["status"] == "current release")
+    turn_counts = count_turns(checkpoints, release)
+    assert turn_counts.pop("west") >= 1
+    assert turn_counts == {"east": 3, "south": 3}
     output = run_as("auditor", "ledger verify ledger.jsonl --root kit/root.pem")
-    assert f"release: {new_checkpoints[-1]['id']}" in output.splitlines()
+    assert f"release: {release['id']}" in output.splitlines()
     run_as("replica", "replica backup backup")  # Extends the stored backup.
     for path in ("auditor/ledger.jsonl", "replica/backup/ledger.jsonl"):
         assert (directory / path).read_bytes().startswith(stored_ledger)
