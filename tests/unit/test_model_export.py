@@ -103,7 +103,7 @@ def test_untrusted_factory_is_not_imported(tmp_path, monkeypatch):
 
 def test_custom_model_example_trains_and_scores(tmp_path):
     environment = os.environ | {
-        "PYTHONPATH": str(EXAMPLES_DIRECTORY),
+        "PYTHONPATH": os.pathsep.join([str(EXAMPLES_DIRECTORY), *sys.path]),
         TRUSTED_FACTORY_VARIABLE: "custom_model:GatedModelFactory",
         "OMP_NUM_THREADS": "1",
     }

@@ -4,10 +4,10 @@ from pathlib import Path
 
 import torch
 
-from ringvet.data.loading import iterate_batches
 from ringvet.data.options import InputOptions
 from ringvet.model.export import ScoringModel
 from ringvet.model.metrics import compute_pr_auc, compute_recall, compute_threshold
+from ringvet.model.predict import DEFAULT_MISMATCH_POLICY, MismatchPolicy, iterate_scores
 from ringvet.protocol.document import Document
 
 
@@ -25,13 +25,19 @@ class Evaluation(Document):
 
 
 def evaluate_model(
-    model: ScoringModel, path: Path, options: InputOptions, false_positive_rate: float
+    model: ScoringModel,
+    path: Path,
+    options: InputOptions,
+    false_positive_rate: float,
+    policy: MismatchPolicy = DEFAULT_MISMATCH_POLICY,
 ) -> Evaluation:
     score_batches = [torch.empty(0, dtype=torch.float64)]
     label_batches = [torch.empty(0, dtype=torch.bool)]
-    for rows, batch_labels in iterate_batches(path, model.schema, options, require_label=True):
+    for batch_scores, batch_labels in iterate_scores(
+        model, path, options, policy, require_label=True
+    ):
         assert batch_labels is not None
-        score_batches.append(model.compute_scores(rows))
+        score_batches.append(batch_scores)
         label_batches.append(batch_labels.bool())
     scores, labels = torch.cat(score_batches), torch.cat(label_batches)
     return Evaluation(

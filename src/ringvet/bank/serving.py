@@ -1,5 +1,6 @@
 """A bank's model from the live cluster: the current release with the bank's own end layers."""
 
+import asyncio
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -7,9 +8,12 @@ from pathlib import Path
 import structlog
 
 from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.profile_store import ProfileStore
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_end_layer_seed, load_settings
+from ringvet.data.checks.profile import TrainingProfile
+from ringvet.data.options import InputOptions
 from ringvet.errors import RingvetError
 from ringvet.model.backbone import load_backbone
 from ringvet.model.end_layers import EndLayers
@@ -37,6 +41,8 @@ class Release:
     settings: LearningSettings
     weights: Weights
     end_layers: EndLayers
+    input_options: InputOptions
+    profile: TrainingProfile | None
     provenance: dict[str, str | int]
     missing_turn_count: int
     """The bank's turns in the release that are newer than its stored end layers."""
@@ -45,7 +51,13 @@ class Release:
         backbone = load_backbone(self.settings.model, self.weights, device)
         schema = self.settings.data_schema
         return ScoringModel(
-            self.settings.model, schema, self.provenance, backbone, self.end_layers.eval()
+            self.settings.model,
+            schema,
+            self.provenance,
+            backbone,
+            self.end_layers.eval(),
+            self.input_options,
+            self.profile,
         )
 
 
@@ -97,6 +109,10 @@ async def load_release(config: BankConfig, release_id: int | None = None) -> Rel
         settings=settings,
         weights=deserialize_weights(data, count_parameters(settings.model)),
         end_layers=store.load(version),
+        input_options=config.input,
+        profile=await asyncio.to_thread(
+            ProfileStore(config).find_profile, settings.data_schema, version
+        ),
         provenance={
             "run_id": state.run_id,
             "checkpoint_id": checkpoint.id,
@@ -133,6 +149,8 @@ async def export_release(
         release.weights,
         release.end_layers,
         release.provenance,
+        release.input_options,
+        release.profile,
     )
     logger.info("release_exported", checkpoint_id=release.id, digest=release.digest)
     return release

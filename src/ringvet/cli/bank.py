@@ -1,25 +1,25 @@
 """`ringvet bank`: run a bank, and score transactions with the current release."""
 
 import asyncio
-import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from ringvet.cli import input_options
+from ringvet.cli.input_options import add_input_flags
 from ringvet.cli.member_options import ConfigOption, JsonOption
+from ringvet.cli.predict import AllowMismatchOption, print_warning
+from ringvet.data.options import InputOptions
 
 if TYPE_CHECKING:
     from ringvet.bank.serving import Release
     from ringvet.consortium.config import BankConfig
-    from ringvet.data.options import InputOptions
     from ringvet.model.export import ScoringModel
 
 app = typer.Typer(help="Run a bank, and score with the current release.", no_args_is_help=True)
 
 InputArgument = Annotated[
-    Path, typer.Argument(metavar="INPUT", exists=True, dir_okay=False, help="CSV or Parquet file.")
+    Path, typer.Argument(metavar="INPUT", exists=True, help="CSV or Parquet file.")
 ]
 ReleaseOption = Annotated[
     int | None, typer.Option("--release", help="Checkpoint id. Default: the current release.")
@@ -35,15 +35,14 @@ def load_config(path: Path | None) -> "BankConfig":
 
 def warn_about_missing_end_layers(release: "Release") -> None:
     if release.missing_turn_count:
-        print(
-            f"warning: the end layers of this bank's last {release.missing_turn_count} turns are "
-            "missing, so older ones are used. `ringvet bank restore` brings them back.",
-            file=sys.stderr,
+        print_warning(
+            f"the end layers of this bank's last {release.missing_turn_count} turns are "
+            "missing, so older ones are used. `ringvet bank restore` brings them back."
         )
 
 
 def load_model(
-    config_path: Path | None, release_id: int | None, flags: "InputOptions"
+    config_path: Path | None, release_id: int | None, flags: InputOptions
 ) -> "tuple[ScoringModel, InputOptions]":
     """Return the release's model, and the bank's input options with flags applied."""
     config = load_config(config_path)
@@ -53,8 +52,7 @@ def load_model(
     release = asyncio.run(load_release(config, release_id))
     warn_about_missing_end_layers(release)
     set_thread_count(release.settings.model, config.thread_count)
-    options = config.input.model_copy(update=flags.model_dump(exclude_unset=True))
-    return release.build_model(config.device), options
+    return release.build_model(config.device), release.input_options.apply_overrides(flags)
 
 
 @app.command("run")
@@ -68,29 +66,27 @@ def run_bank(config: ConfigOption = None) -> None:
 
 
 @app.command("predict")
+@add_input_flags
 def predict_scores(
     input_path: InputArgument,
     output: Annotated[Path, typer.Option(help="CSV file with one fraud_score for each row.")],
     release_id: ReleaseOption = None,
     config: ConfigOption = None,
-    separator: input_options.Separator = None,
-    decimal_separator: input_options.DecimalSeparator = None,
-    encoding: input_options.Encoding = None,
-    timestamp_format: input_options.TimestampFormat = None,
-    missing_values: input_options.MissingValues = None,
+    allow_mismatch: AllowMismatchOption = False,
+    *,
+    input_flags: InputOptions,
 ) -> None:
     """Score a file, after the cluster has confirmed that the release is not flagged."""
-    from ringvet.model.predict import write_scores
+    from ringvet.model.predict import MismatchPolicy, write_scores
 
-    flags = input_options.create_input_options(
-        separator, decimal_separator, encoding, timestamp_format, missing_values
-    )
-    model, options = load_model(config, release_id, flags)
-    row_count = write_scores(model, input_path, output, options)
+    model, options = load_model(config, release_id, input_flags)
+    policy = MismatchPolicy(allow_mismatch, print_warning)
+    row_count = write_scores(model, input_path, output, options, policy)
     print(f"Wrote {row_count:,} scores from release {model.release['checkpoint_id']} to {output}.")
 
 
 @app.command("evaluate")
+@add_input_flags
 def evaluate_release(
     input_path: InputArgument,
     false_positive_rate: Annotated[
@@ -99,20 +95,17 @@ def evaluate_release(
     release_id: ReleaseOption = None,
     as_json: JsonOption = False,
     config: ConfigOption = None,
-    separator: input_options.Separator = None,
-    decimal_separator: input_options.DecimalSeparator = None,
-    encoding: input_options.Encoding = None,
-    timestamp_format: input_options.TimestampFormat = None,
-    missing_values: input_options.MissingValues = None,
+    allow_mismatch: AllowMismatchOption = False,
+    *,
+    input_flags: InputOptions,
 ) -> None:
     """Measure PR-AUC and recall on a labelled file that the bank did not train on."""
     from ringvet.bank.evaluation import evaluate_model
+    from ringvet.model.predict import MismatchPolicy
 
-    flags = input_options.create_input_options(
-        separator, decimal_separator, encoding, timestamp_format, missing_values
-    )
-    model, options = load_model(config, release_id, flags)
-    result = evaluate_model(model, input_path, options, false_positive_rate)
+    model, options = load_model(config, release_id, input_flags)
+    policy = MismatchPolicy(allow_mismatch, print_warning)
+    result = evaluate_model(model, input_path, options, false_positive_rate, policy)
     if as_json:
         print(result.model_dump_json(indent=2))
         return
@@ -146,7 +139,7 @@ def back_up_end_layers(
     output_directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
     config: ConfigOption = None,
 ) -> None:
-    """Copy the bank's end layers. The bank may be running."""
+    """Copy the bank's end layers and training profiles. The bank may be running."""
     from ringvet.bank import backup
 
     manifest = backup.back_up_end_layers(load_config(config), output_directory)

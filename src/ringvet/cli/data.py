@@ -5,7 +5,8 @@ from typing import Annotated, Literal
 
 import typer
 
-from ringvet.cli import input_options
+from ringvet.cli.input_options import add_input_flags
+from ringvet.data.options import InputOptions
 
 app = typer.Typer(help="Generate synthetic data, and check a bank's file.", no_args_is_help=True)
 
@@ -70,6 +71,7 @@ def generate_data(
 
 
 @app.command("validate")
+@add_input_flags
 def validate_data(
     files: Annotated[list[Path], typer.Argument(help="CSV or Parquet files.")],
     schema_path: Annotated[Path, typer.Option("--schema", help="The consortium's schema.")] = Path(
@@ -81,11 +83,8 @@ def validate_data(
     as_json: Annotated[
         bool, typer.Option("--json", help="Print one JSON report per line, with every column.")
     ] = False,
-    separator: input_options.Separator = None,
-    decimal_separator: input_options.DecimalSeparator = None,
-    encoding: input_options.Encoding = None,
-    timestamp_format: input_options.TimestampFormat = None,
-    missing_values: input_options.MissingValues = None,
+    *,
+    input_flags: InputOptions,
 ) -> None:
     """Read every row as a bank would. Exits with status 1 if any file is invalid."""
     from ringvet.data.errors import DataError
@@ -93,13 +92,10 @@ def validate_data(
     from ringvet.data.validation import validate_file
 
     schema = load_schema(schema_path)
-    options = input_options.create_input_options(
-        separator, decimal_separator, encoding, timestamp_format, missing_values
-    )
     has_invalid_file = False
     for path in files:
         try:
-            report = validate_file(path, schema, options, require_label=not unlabelled)
+            report = validate_file(path, schema, input_flags, require_label=not unlabelled)
         except DataError as error:
             has_invalid_file = True
             typer.echo(f"error: {error}", err=True)

@@ -5,9 +5,22 @@ from typing import Annotated
 
 import typer
 
-from ringvet.cli import input_options
+from ringvet.cli.input_options import add_input_flags
+from ringvet.data.options import InputOptions
+
+AllowMismatchOption = Annotated[
+    bool,
+    typer.Option(
+        "--allow-mismatch", help="Score a file that differs grossly from the training rows."
+    ),
+]
 
 
+def print_warning(message: str) -> None:
+    typer.echo(f"warning: {message}", err=True)
+
+
+@add_input_flags
 def predict(
     model: Annotated[Path, typer.Argument(help="An exported model, such as RUN/banks/BANK/model.")],
     input_path: Annotated[
@@ -15,21 +28,18 @@ def predict(
     ],
     output: Annotated[Path, typer.Option(help="CSV file with one fraud_score per input row.")],
     device: Annotated[str, typer.Option(help="cpu, cuda, cuda:N or auto.")] = "cpu",
-    separator: input_options.Separator = None,
-    decimal_separator: input_options.DecimalSeparator = None,
-    encoding: input_options.Encoding = None,
-    timestamp_format: input_options.TimestampFormat = None,
-    missing_values: input_options.MissingValues = None,
+    allow_mismatch: AllowMismatchOption = False,
+    *,
+    input_flags: InputOptions,
 ) -> None:
-    """Score transactions with an exported model."""
+    """Score transactions with an exported model. Input flags override the exported options."""
     from ringvet.model.export import load_model
-    from ringvet.model.predict import write_scores
+    from ringvet.model.predict import MismatchPolicy, write_scores
     from ringvet.model.threads import set_thread_count
 
-    options = input_options.create_input_options(
-        separator, decimal_separator, encoding, timestamp_format, missing_values
-    )
     scoring_model = load_model(model, device)
     set_thread_count(scoring_model.config)
-    row_count = write_scores(scoring_model, input_path, output, options)
+    options = scoring_model.input_options.apply_overrides(input_flags)
+    policy = MismatchPolicy(allow_mismatch, print_warning)
+    row_count = write_scores(scoring_model, input_path, output, options, policy)
     typer.echo(f"Wrote {row_count:,} scores to {output}.")

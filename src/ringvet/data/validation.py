@@ -1,19 +1,22 @@
 """Checking a whole file against a schema."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
+from pydantic import computed_field
 
+from ringvet.data.checks import check_batch
+from ringvet.data.checks.findings import Finding, rank_findings
+from ringvet.data.checks.sampling import RowSampler
+from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.encoding import encode_features
 from ringvet.data.errors import DataError, quote_text
 from ringvet.data.names import normalize_name
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import ENCODED_LIMIT, MISSING_INDEX, UNSEEN_INDEX, Schema
 from ringvet.protocol.document import Document
-
-_MAX_MISSING_SHARE = 0.95
-_MAX_UNSEEN_SHARE = 0.5
-_MAX_CLIPPED_SHARE = 0.1
 
 
 class ColumnReport(Document):
@@ -33,7 +36,12 @@ class FileReport(Document):
     fraud_count: int | None
     ignored_columns: tuple[str, ...]
     columns: tuple[ColumnReport, ...]
-    warnings: tuple[str, ...]
+    findings: tuple[Finding, ...]
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def warnings(self) -> tuple[str, ...]:
+        return tuple(finding.message for finding in self.findings)
 
     def format_summary(self) -> str:
         fraud_text = "" if self.fraud_count is None else f", {self.fraud_count:,} of them fraud"
@@ -51,17 +59,15 @@ def validate_file(
 ) -> FileReport:
     """Read every row as training would; raise DataError at the first that is invalid."""
     reader = FileReader(path, schema, options)
-    batches = (
-        reader.iterate_labelled_rows()
-        if require_label
-        else ((rows, np.empty(0, dtype=np.float32)) for rows in reader.iterate_rows())
-    )
+    sampler = RowSampler()
     is_categorical = np.array(schema.level_counts) > 0
     counts = np.zeros((3, len(schema.columns)))
     row_count = fraud_count = 0
-    for rows, labels in batches:
+    for frame, labels in reader.iterate_frames(require_label):
+        sampler.add_rows(frame)
+        rows = encode_features(frame, schema)
         row_count += len(rows)
-        fraud_count += int(labels.sum())
+        fraud_count += 0 if labels is None else int(labels.sum())
         counts[0] += np.where(is_categorical, rows == MISSING_INDEX, np.isnan(rows)).sum(axis=0)
         counts[1] += is_categorical * (rows == UNSEEN_INDEX).sum(axis=0)
         counts[2] += ~is_categorical * (np.abs(rows) >= ENCODED_LIMIT).sum(axis=0)
@@ -75,11 +81,8 @@ def validate_file(
             schema.columns, (counts.T / row_count).tolist(), strict=True
         )
     )
-    warnings = [warning for column in columns for warning in _list_column_warnings(column)]
-    if require_label and fraud_count == 0:
-        warnings.append("no row is labelled as fraud")
-    elif fraud_count > row_count / 2:
-        warnings.append("most rows are labelled as fraud; 1, true and yes must mean fraud")
+    findings = check_batch(compute_statistics(sampler.sample, schema), profile=None)
+    label_finding = _check_labels(row_count, fraud_count) if require_label else None
     used_keys = set(map(normalize_name, [*schema.source_names, schema.label]))
     return FileReport(
         path=path,
@@ -89,18 +92,34 @@ def validate_file(
             name for name in reader.table.header if normalize_name(name) not in used_keys
         ),
         columns=columns,
-        warnings=tuple(warnings),
+        findings=tuple(rank_findings([*findings, label_finding])),
     )
 
 
-def _list_column_warnings(column: ColumnReport) -> list[str]:
-    checks = [
-        (column.missing_share, _MAX_MISSING_SHARE, "are missing"),
-        (column.unseen_share, _MAX_UNSEEN_SHARE, "are not levels in the schema; check the codes"),
-        (column.clipped_share, _MAX_CLIPPED_SHARE, "are outside the scaled range; check the unit"),
-    ]
+def merge_warnings(reports: Sequence[FileReport]) -> list[str]:
+    """Return one warning for each column and cause in reports, the most important first.
+
+    Each describes the worst file and names the others, so none has to be left out.
+    """
+    pairs = [(finding, report.path) for report in reports for finding in report.findings]
+    groups: dict[tuple[str | None, str], tuple[str, list[str]]] = {}
+    for finding, path in sorted(pairs, key=lambda pair: pair[0].rank):
+        key = finding.column, finding.cause
+        if key in groups:
+            groups[key][1].append(path.name)
+        else:
+            groups[key] = f"{path}: {finding.message}", []
     return [
-        f'column "{column.name}": {share:.0%} of the values {cause}'
-        for share, limit, cause in checks
-        if share > limit
+        f"{message} (also in {', '.join(names)})" if names else message
+        for message, names in groups.values()
     ]
+
+
+def _check_labels(row_count: int, fraud_count: int) -> Finding | None:
+    if fraud_count == 0:
+        detail = "no row is labelled as fraud"
+        return Finding(cause="no_fraud", column=None, detail=detail, affected_share=0)
+    if fraud_count > row_count / 2:
+        detail = "most rows are labelled as fraud; check which label value means fraud"
+        return Finding(cause="mostly_fraud", column=None, detail=detail, affected_share=1)
+    return None

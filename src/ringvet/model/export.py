@@ -1,4 +1,4 @@
-"""A bank's self-contained copy of a release: the backbone, its end layers and the schema."""
+"""A bank's self-contained copy of a release: the backbone, its end layers and its input checks."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -11,6 +11,8 @@ from pydantic import ValidationError
 from safetensors import SafetensorError, safe_open
 from torch import Tensor
 
+from ringvet.data.checks.profile import TrainingProfile
+from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
 from ringvet.errors import RingvetError
 from ringvet.model.backbone import Backbone, load_backbone
@@ -32,14 +34,16 @@ class InvalidModelError(RingvetError):
 
 
 class Manifest(Document):
-    """The metadata of an exported model."""
+    """The metadata of an exported model. Version 1 has no input_options and no profile."""
 
-    version: Literal[1] = 1
+    version: Literal[1, 2] = 2
     model: ModelConfig
     data_schema: Schema
     release: dict[str, str | int]
     weights_digest: Digest
     end_layers_digest: Digest
+    input_options: InputOptions = DEFAULT_INPUT_OPTIONS
+    profile: TrainingProfile | None = None
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,8 @@ class ScoringModel:
     release: Mapping[str, str | int]
     backbone: Backbone
     end_layers: EndLayers
+    input_options: InputOptions = DEFAULT_INPUT_OPTIONS
+    profile: TrainingProfile | None = None
 
     @torch.no_grad()
     def compute_logits(self, rows: Tensor) -> Tensor:
@@ -75,6 +81,8 @@ def export_model(
     weights: Weights,
     end_layers: EndLayers,
     release: Mapping[str, str | int],
+    input_options: InputOptions = DEFAULT_INPUT_OPTIONS,
+    profile: TrainingProfile | None = None,
 ) -> None:
     """Write the model to directory as one file, atomically replacing any earlier export."""
     manifest = Manifest(
@@ -83,6 +91,8 @@ def export_model(
         release=dict(release),
         weights_digest=compute_weights_digest(weights),
         end_layers_digest=compute_digest(end_layers.to_bytes()),
+        input_options=input_options,
+        profile=profile,
     )
     tensors = {_BACKBONE_KEY: weights, **end_layers.state_dict()}
     data = safetensors.torch.save(tensors, {_MANIFEST_KEY: manifest.model_dump_json()})
@@ -103,7 +113,13 @@ def load_model(directory: Path, device: str = "cpu") -> ScoringModel:
         raise InvalidModelError(f"{path} is corrupt: its digests do not match. Export it again.")
     backbone = load_backbone(manifest.model, weights, device)
     return ScoringModel(
-        manifest.model, manifest.data_schema, manifest.release, backbone, end_layers.eval()
+        manifest.model,
+        manifest.data_schema,
+        manifest.release,
+        backbone,
+        end_layers.eval(),
+        manifest.input_options,
+        manifest.profile,
     )
 
 
@@ -119,5 +135,5 @@ def _read_model_file(path: Path) -> tuple[Manifest, dict[str, Tensor]]:
             return manifest, {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
     except (SafetensorError, ValidationError, KeyError) as error:
         raise InvalidModelError(
-            f"{path} is not a version 1 ringvet model, or is corrupt: {error}"
+            f"{path} is not a version 1 or 2 ringvet model, or is corrupt: {error}"
         ) from error

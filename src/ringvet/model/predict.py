@@ -1,11 +1,21 @@
 """Streaming prediction from a data file to a CSV file of scores."""
 
+import warnings
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 import polars as pl
+import torch
+from torch import Tensor
 
-from ringvet.data.loading import iterate_batches
-from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
+from ringvet.data.checks import check_batch
+from ringvet.data.checks.findings import Finding
+from ringvet.data.checks.sampling import RowSampler
+from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.encoding import encode_features
+from ringvet.data.options import InputOptions
+from ringvet.data.reading import FileReader
 from ringvet.errors import RingvetError
 from ringvet.model.export import ScoringModel
 from ringvet.storage.files import open_atomically
@@ -17,26 +27,75 @@ class PredictionError(RingvetError):
     """The scores cannot be written where they were requested."""
 
 
+class MismatchError(RingvetError):
+    """The rows differ so much from the training rows that their scores would be wrong."""
+
+
+@dataclass(frozen=True)
+class MismatchPolicy:
+    """What scoring does with the findings for its input."""
+
+    allow_mismatch: bool = False
+    report_warning: Callable[[str], None] = warnings.warn
+
+    def enforce(self, source: str, findings: Sequence[Finding]) -> None:
+        """Raise MismatchError if a finding is gross and not allowed; otherwise report each."""
+        if not self.allow_mismatch and any(finding.is_gross for finding in findings):
+            lines = [("" if item.is_gross else "warning: ") + item.message for item in findings]
+            raise MismatchError(
+                "\n  ".join([f"{source} does not match what the model was trained on:", *lines])
+                + "\nCorrect the input, or pass --allow-mismatch to score it as it is."
+            )
+        for finding in findings:
+            self.report_warning(f"{source}: {finding.message}")
+
+
+DEFAULT_MISMATCH_POLICY = MismatchPolicy()
+
+
+def iterate_scores(
+    model: ScoringModel,
+    path: Path,
+    options: InputOptions,
+    policy: MismatchPolicy,
+    require_label: bool,
+) -> Iterator[tuple[Tensor, Tensor | None]]:
+    """Yield (scores, labels) in file order. They are valid only once the iteration has ended.
+
+    The whole file is judged, after its last batch, because a sorted file starts untypically.
+    """
+    sampler = RowSampler()
+    for frame, labels in FileReader(path, model.schema, options).iterate_frames(require_label):
+        sampler.add_rows(frame)
+        scores = model.compute_scores(torch.from_numpy(encode_features(frame, model.schema)))
+        yield scores, None if labels is None else torch.from_numpy(labels)
+    statistics = compute_statistics(sampler.sample, model.schema)
+    policy.enforce(str(path), check_batch(statistics, model.profile))
+
+
 def write_scores(
     model: ScoringModel,
     input_path: Path,
     output_path: Path,
-    options: InputOptions = DEFAULT_INPUT_OPTIONS,
+    options: InputOptions | None = None,
+    policy: MismatchPolicy = DEFAULT_MISMATCH_POLICY,
 ) -> int:
     """Write one score per input row, in order, and return the row count.
 
-    Memory does not grow with the file. output_path changes only if every row was scored.
+    options defaults to the model's. Memory does not grow with the file. output_path changes only
+    if every row was scored and policy accepted the file.
     """
     if output_path.is_dir() or output_path.resolve() == input_path.resolve():
         cause = "a directory" if output_path.is_dir() else "the input file"
         raise PredictionError(f"--output {output_path} is {cause}. Name a new CSV file.")
     if output_path.suffix.lower() == ".parquet":
         raise PredictionError(f"--output {output_path}: scores are CSV. Use the suffix .csv.")
+    options = options or model.input_options
     row_count = 0
     with open_atomically(output_path) as file:
         file.write(f"{SCORE_COLUMN}\n".encode())
-        for rows, _ in iterate_batches(input_path, model.schema, options, require_label=False):
-            scores = pl.DataFrame({SCORE_COLUMN: model.compute_scores(rows).numpy()})
-            file.write(scores.write_csv(include_header=False).encode())
-            row_count += len(rows)
+        for scores, _ in iterate_scores(model, input_path, options, policy, require_label=False):
+            frame = pl.DataFrame({SCORE_COLUMN: scores.numpy()})
+            file.write(frame.write_csv(include_header=False).encode())
+            row_count += len(scores)
     return row_count

@@ -1,0 +1,90 @@
+"""Finding what is readable but probably wrong in a batch of rows. No function here does I/O."""
+
+from ringvet.data.checks.codes import check_codes_against_schema, compare_codes
+from ringvet.data.checks.findings import (
+    MIN_GROSS_ROW_COUNT,
+    Finding,
+    compute_lower_bound,
+    rank_findings,
+)
+from ringvet.data.checks.magnitudes import Reference, expand_histogram
+from ringvet.data.checks.numbers import check_numbers_against_schema, compare_numbers
+from ringvet.data.checks.profile import (
+    CodeProfile,
+    ColumnProfile,
+    NumberProfile,
+    TimeProfile,
+    TrainingProfile,
+)
+from ringvet.data.checks.statistics import (
+    BatchStatistics,
+    CodeStatistics,
+    NumberStatistics,
+    TimeStatistics,
+)
+from ringvet.data.checks.swaps import find_swapped_columns
+from ringvet.data.checks.times import compare_times
+
+_MIN_MISSING_EXCESS, _MIN_GROSS_MISSING_EXCESS = 0.15, 0.5
+_MIN_GROSS_MISSING_SHARE = 0.9
+
+
+def check_batch(batch: BatchStatistics, profile: TrainingProfile | None) -> list[Finding]:
+    """Return the findings, most important first: against profile, or else against the schema."""
+    if profile is None or not profile.columns:
+        return rank_findings(_check_against_schema(name, batch) for name in batch.columns)
+    findings: list[Finding | None] = []
+    numeric_columns = {}
+    for name, statistics in batch.columns.items():
+        findings.append(_compare_missing_share(name, batch, profile.columns[name]))
+        match statistics, profile.columns[name].values if statistics.value_count else None:
+            case NumberStatistics() as numbers, NumberProfile(histograms=histograms):
+                numeric_columns[name] = numbers, Reference(list(map(expand_histogram, histograms)))
+            case CodeStatistics() as codes, CodeProfile() as code_profile:
+                findings.append(compare_codes(codes, code_profile))
+            case TimeStatistics() as times, TimeProfile() as time_profile:
+                findings.append(compare_times(name, times, time_profile))
+    swaps = find_swapped_columns(numeric_columns)
+    for name, (numbers, reference) in numeric_columns.items():
+        findings.append(
+            swaps.get(name) or compare_numbers(numbers, reference, profile.has_fraud_rows)
+        )
+    return rank_findings(findings)
+
+
+def _check_against_schema(name: str, batch: BatchStatistics) -> Finding | None:
+    statistics = batch.columns[name]
+    if statistics.value_count == 0:
+        if batch.row_count < MIN_GROSS_ROW_COUNT:
+            return None
+        # Not gross, since the schema does not say whether this bank ever had the column.
+        detail = "100% of the values are missing"
+        return Finding(cause="missing", column=name, detail=detail, affected_share=1)
+    if isinstance(statistics, NumberStatistics):
+        return check_numbers_against_schema(statistics)
+    if isinstance(statistics, CodeStatistics):
+        return check_codes_against_schema(statistics)
+    return None
+
+
+def _compare_missing_share(
+    name: str, batch: BatchStatistics, profile: ColumnProfile
+) -> Finding | None:
+    share = 1 - batch.columns[name].value_count / batch.row_count
+    if share > profile.max_missing_share:
+        training_share = profile.max_missing_share
+        excess = compute_lower_bound(share, batch.row_count) - training_share
+    else:
+        training_share = profile.min_missing_share
+        excess = compute_lower_bound(1 - share, batch.row_count) - (1 - training_share)
+    if excess <= _MIN_MISSING_EXCESS:
+        return None
+    return Finding(
+        cause="missing",
+        column=name,
+        detail=f"{share:.0%} of the values are missing, against {training_share:.0%} in the "
+        "training rows",
+        affected_share=abs(share - training_share),
+        is_gross=batch.row_count >= MIN_GROSS_ROW_COUNT
+        and share >= max(_MIN_GROSS_MISSING_SHARE, training_share + _MIN_GROSS_MISSING_EXCESS),
+    )

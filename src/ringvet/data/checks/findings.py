@@ -1,0 +1,49 @@
+"""What a check reports, and the order in which findings are shown."""
+
+import math
+from collections.abc import Iterable
+
+from ringvet.data.errors import quote_text
+from ringvet.protocol.document import Document
+
+MIN_GROSS_ROW_COUNT = 20
+"""Fewer rows may differ from the training rows in any way by chance, sentinels apart."""
+_CONFIDENCE_DEVIATIONS = 3.0
+
+
+class Finding(Document):
+    """Something that is readable but probably wrong. Scoring refuses a file for a gross one."""
+
+    cause: str
+    column: str | None
+    detail: str
+    affected_share: float
+    is_gross: bool = False
+
+    @property
+    def message(self) -> str:
+        if self.column is None:
+            return self.detail
+        return f"column {quote_text(self.column)}: {self.detail}"
+
+    @property
+    def rank(self) -> tuple[bool, float]:
+        """The sort key; the most important finding has the lowest."""
+        return not self.is_gross, -round(self.affected_share, 1)
+
+
+def rank_findings(findings: Iterable[Finding | None]) -> list[Finding]:
+    return sorted(filter(None, findings), key=lambda finding: finding.rank)
+
+
+def compute_lower_bound(share: float, row_count: int) -> float:
+    """Return Wilson's lower bound on the population share behind share of row_count rows."""
+    weight = _CONFIDENCE_DEVIATIONS**2 / row_count
+    radius = math.sqrt(max(0.0, weight * share * (1 - share)) + weight**2 / 4)
+    return (share + weight / 2 - radius) / (1 + weight)
+
+
+def has_enough_evidence(row_count: int, distinct_count: int, min_distinct_count: int) -> bool:
+    """Return whether rows can show a gross mismatch. One customer's rows repeat a few values."""
+    is_varied = distinct_count >= min_distinct_count
+    return row_count >= MIN_GROSS_ROW_COUNT * (1 if is_varied else 10)

@@ -1,0 +1,75 @@
+"""Histograms of numbers on one signed logarithmic grid.
+
+Every column shares the grid, so another unit is a shift, and two columns compare bin by bin.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+Histogram = NDArray[np.float64]
+
+BINS_PER_DECADE = 8
+_MIN_EXPONENT, _MAX_EXPONENT = -8, 16
+_MAGNITUDE_BIN_COUNT = (_MAX_EXPONENT - _MIN_EXPONENT) * BINS_PER_DECADE
+ZERO_BIN = _MAGNITUDE_BIN_COUNT
+BIN_COUNT = 2 * _MAGNITUDE_BIN_COUNT + 1
+_OFFSETS = np.arange(BIN_COUNT) - ZERO_BIN
+_DISTANCES = np.where(
+    np.sign(_OFFSETS)[:, None] == np.sign(_OFFSETS), np.abs(_OFFSETS[:, None] - _OFFSETS), np.inf
+)
+_RANGE_MARGIN_BIN_COUNT = BINS_PER_DECADE // 2
+
+
+def _create_kernel(deviation: float) -> NDArray[np.float64]:
+    weights = np.exp(-0.5 * (_DISTANCES / deviation) ** 2)
+    return np.asarray(weights / weights.sum(axis=1, keepdims=True))
+
+
+# The wide part and the floor bound what one unusual value can cost.
+_SMOOTHING = 0.89 * _create_kernel(0.7) + 0.1 * _create_kernel(4.0) + 0.01 / BIN_COUNT
+
+
+def find_bins(numbers: NDArray[np.float64]) -> NDArray[np.int64]:
+    """Return the bin index of each of numbers, none of which is NaN."""
+    exponents = np.log10(np.maximum(np.abs(numbers), 10.0**_MIN_EXPONENT)) - _MIN_EXPONENT
+    offsets = np.minimum(np.rint(exponents * BINS_PER_DECADE) + 1, _MAGNITUDE_BIN_COUNT)
+    return np.asarray(ZERO_BIN + np.sign(numbers) * offsets, dtype=np.int64)
+
+
+def create_histogram(numbers: NDArray[np.float64]) -> Histogram:
+    """Return the share of numbers in each bin."""
+    return np.bincount(find_bins(numbers), minlength=BIN_COUNT) / max(1, len(numbers))
+
+
+def expand_histogram(shares: Mapping[int, float]) -> Histogram:
+    histogram = np.zeros(BIN_COUNT)
+    histogram[list(shares)] = list(shares.values())
+    return histogram
+
+
+def shift_histogram(histogram: Histogram, bin_count: int) -> Histogram:
+    """Return the histogram of the values times 10 ** (bin_count / BINS_PER_DECADE)."""
+    offsets = np.clip(np.abs(_OFFSETS) + bin_count, 1, _MAGNITUDE_BIN_COUNT)
+    return np.bincount(ZERO_BIN + np.sign(_OFFSETS) * offsets, histogram, BIN_COUNT).astype(float)
+
+
+class Reference:
+    """One column's training distribution, for any share of fraud among the compared rows."""
+
+    def __init__(self, class_histograms: Sequence[Histogram]) -> None:
+        self.envelope: Histogram = np.max(class_histograms, axis=0)
+        mean = np.mean(class_histograms, axis=0)
+        mixtures = np.array([mean, *(0.9 * item + 0.1 * mean for item in class_histograms)])
+        self._log_densities = np.log(mixtures @ _SMOOTHING)
+
+    def compute_divergence(self, histogram: Histogram) -> float:
+        """Return the log-likelihood per value by which the best mixture trails histogram itself."""
+        own_likelihood = histogram @ np.log(histogram @ _SMOOTHING)
+        return float(own_likelihood - (self._log_densities @ histogram).max())
+
+    def compute_outside_share(self, histogram: Histogram) -> float:
+        """Return the share of histogram that is over half a decade from every training value."""
+        is_near = (_DISTANCES[self.envelope > 0] <= _RANGE_MARGIN_BIN_COUNT).any(axis=0)
+        return float(histogram[~is_near].sum())

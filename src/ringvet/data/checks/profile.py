@@ -1,0 +1,167 @@
+"""A summary of a bank's training rows that contains none of their values.
+
+An export may be handed on, so numbers appear as shares of bins that are 33% wide, and codes as
+their format and a hash so short that many other values have it too.
+"""
+
+import re
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Literal
+
+import numpy as np
+from blake3 import blake3
+from pydantic import Field
+
+from ringvet.data.checks.magnitudes import BIN_COUNT
+from ringvet.data.checks.sampling import RowSampler
+from ringvet.data.checks.statistics import (
+    BatchStatistics,
+    CodeStatistics,
+    NumberStatistics,
+    compute_statistics,
+)
+from ringvet.data.options import InputOptions
+from ringvet.data.reading import FileReader
+from ringvet.data.schema import Schema
+from ringvet.protocol.document import Document
+
+MIN_CLASS_ROW_COUNT = 20
+"""A class with fewer rows is left out, since its histograms would describe single rows."""
+_MIN_BUCKET_COUNT, _MAX_BUCKET_COUNT = 256, 16_384
+_BUCKETS_PER_CODE = 6
+_MAX_EXACT_LENGTH = 5
+
+Share = Annotated[float, Field(ge=0, le=1)]
+Bin = Annotated[int, Field(ge=0, lt=BIN_COUNT)]
+
+
+class NumberProfile(Document):
+    """One histogram, without its empty bins, for each class that has values."""
+
+    kind: Literal["numeric"] = "numeric"
+    histograms: tuple[dict[Bin, Share], ...]
+
+
+class CodeProfile(Document):
+    """The values that the schema does not list, as a bit for each hash bucket that has one."""
+
+    kind: Literal["categorical"] = "categorical"
+    bucket_bits: bytes = Field(min_length=1)
+    formats: tuple[str, ...]
+    diversity: float
+    expected_new_share: Share
+    """The Good-Turing estimate of the share of later rows whose value is new."""
+
+    def contains_code(self, code: str) -> bool:
+        bucket = _find_bucket(code, 8 * len(self.bucket_bits))
+        return bool(self.bucket_bits[bucket // 8] >> bucket % 8 & 1)
+
+    def compute_occupancy(self) -> float:
+        """Return the probability that contains_code is true for a code that is new."""
+        return int.from_bytes(self.bucket_bits).bit_count() / (8 * len(self.bucket_bits))
+
+
+class TimeProfile(Document):
+    """The largest share of exact midnights in a class, and the shares of the hours of each."""
+
+    kind: Literal["time"] = "time"
+    midnight_share: Share
+    hour_shares: tuple[Annotated[tuple[Share, ...], Field(min_length=24, max_length=24)], ...]
+
+
+ValueProfile = Annotated[NumberProfile | CodeProfile | TimeProfile, Field(discriminator="kind")]
+
+
+class ColumnProfile(Document):
+    """The lowest and highest missing share of a class. values is None if all are missing."""
+
+    min_missing_share: Share
+    max_missing_share: Share
+    values: ValueProfile | None
+
+
+class TrainingProfile(Document):
+    """columns is empty if the file had too few rows to summarize."""
+
+    version: Literal[1] = 1
+    has_fraud_rows: bool
+    columns: dict[str, ColumnProfile]
+
+
+def create_file_profile(path: Path, schema: Schema, options: InputOptions) -> TrainingProfile:
+    """Return the profile of a labelled file; raise DataError if it is invalid."""
+    legitimate, fraud = RowSampler(), RowSampler()
+    for frame, labels in FileReader(path, schema, options).iterate_frames(require_label=True):
+        assert labels is not None
+        legitimate.add_rows(frame.filter(labels == 0))
+        fraud.add_rows(frame.filter(labels == 1))
+    return create_profile(
+        *(compute_statistics(item.sample, schema) for item in (legitimate, fraud))
+    )
+
+
+def create_profile(legitimate: BatchStatistics, fraud: BatchStatistics) -> TrainingProfile:
+    classes = [item for item in (legitimate, fraud) if item.row_count >= MIN_CLASS_ROW_COUNT]
+    columns = {}
+    for name in classes[0].columns if classes else ():
+        missing_shares = [1 - item.columns[name].value_count / item.row_count for item in classes]
+        columns[name] = ColumnProfile(
+            min_missing_share=_round_share(min(missing_shares)),
+            max_missing_share=_round_share(max(missing_shares)),
+            values=_profile_values(name, classes),
+        )
+    return TrainingProfile(has_fraud_rows=fraud.row_count >= MIN_CLASS_ROW_COUNT, columns=columns)
+
+
+def describe_format(code: str) -> str:
+    """Return the character classes and the length of code, the latter coarsely if it is long."""
+    classes = re.sub(r"\d", "0", re.sub(r"[^\W\d_]", "a", code))
+    length = len(code) if len(code) <= _MAX_EXACT_LENGTH else "long"
+    return f"{length}:{''.join(sorted(set(classes)))}"
+
+
+def _profile_values(name: str, classes: Iterable[BatchStatistics]) -> ValueProfile | None:
+    histograms, midnight_shares, hour_shares = [], [], []
+    code_statistics = []
+    for statistics in (item.columns[name] for item in classes):
+        if statistics.value_count < MIN_CLASS_ROW_COUNT:
+            continue
+        if isinstance(statistics, CodeStatistics):
+            code_statistics.append(statistics)
+        elif isinstance(statistics, NumberStatistics):
+            shares = enumerate(statistics.histogram)
+            histograms.append({index: _round_share(share) for index, share in shares if share})
+        else:
+            midnight_shares.append(_round_share(statistics.midnight_share))
+            hour_shares.append(tuple(map(_round_share, statistics.hour_shares)))
+    if code_statistics:
+        return _profile_codes(code_statistics)
+    if hour_shares:
+        return TimeProfile(midnight_share=max(midnight_shares), hour_shares=tuple(hour_shares))
+    return NumberProfile(histograms=tuple(histograms)) if histograms else None
+
+
+def _profile_codes(classes: list[CodeStatistics]) -> CodeProfile:
+    codes = {code for item in classes for code in item.unlisted_counts}
+    bucket_count = int(
+        np.clip(_BUCKETS_PER_CODE * len(codes), _MIN_BUCKET_COUNT, _MAX_BUCKET_COUNT)
+    )
+    bits = np.zeros(bucket_count // 8 * 8, dtype=bool)
+    bits[[_find_bucket(code, len(bits)) for code in codes]] = True
+    main_class = classes[0]
+    singleton_count = sum(count == 1 for count in main_class.unlisted_counts.values())
+    return CodeProfile(
+        bucket_bits=np.packbits(bits, bitorder="little").tobytes(),
+        formats=tuple(sorted(set(map(describe_format, codes)))),
+        diversity=round(main_class.estimate_diversity(), 1),
+        expected_new_share=_round_share(singleton_count / main_class.value_count),
+    )
+
+
+def _find_bucket(code: str, bucket_count: int) -> int:
+    return int.from_bytes(blake3(code.encode()).digest(4)) % bucket_count
+
+
+def _round_share(share: float) -> float:
+    return float(f"{share:.2g}")

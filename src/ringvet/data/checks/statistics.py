@@ -1,0 +1,131 @@
+"""The statistics of a batch of parsed rows, which are all that the checks read of it."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from ringvet.data.checks.magnitudes import Histogram, create_histogram
+from ringvet.data.encoding import encode_column
+from ringvet.data.names import normalize_level
+from ringvet.data.schema import (
+    ENCODED_LIMIT,
+    FIRST_LEVEL_INDEX,
+    MISSING_INDEX,
+    CategoricalColumn,
+    NumericColumn,
+    Schema,
+)
+from ringvet.data.sentinels import Sentinel, find_sentinel
+
+
+@dataclass(frozen=True)
+class NumberStatistics:
+    """Shares are of the value_count values that are not missing."""
+
+    column: NumericColumn
+    value_count: int
+    distinct_count: int
+    median: float
+    is_integral: bool
+    clipped_share: float
+    histogram: Histogram
+    sentinel: Sentinel | None
+
+
+@dataclass(frozen=True)
+class CodeStatistics:
+    """The row count of each normalized value, by whether the schema lists it."""
+
+    column: CategoricalColumn
+    listed_counts: Counter[str]
+    unlisted_counts: Counter[str]
+
+    @property
+    def value_count(self) -> int:
+        return self.listed_counts.total() + self.unlisted_counts.total()
+
+    def estimate_diversity(self) -> float:
+        """Return the effective number of values, 1 / P(two rows agree), at any sample size."""
+        counts = [*self.listed_counts.values(), *self.unlisted_counts.values()]
+        equal_pair_count = sum(count * (count - 1) for count in counts)
+        return self.value_count * (self.value_count - 1) / max(1, equal_pair_count)
+
+
+@dataclass(frozen=True)
+class TimeStatistics:
+    """has_hour_feature is false if the schema reads only the weekday."""
+
+    has_hour_feature: bool
+    value_count: int
+    midnight_share: float
+    hour_shares: NDArray[np.float64]
+
+
+ColumnStatistics = NumberStatistics | CodeStatistics | TimeStatistics
+
+
+@dataclass(frozen=True)
+class BatchStatistics:
+    """columns is keyed by the name of the source column, in the schema's order."""
+
+    row_count: int
+    columns: dict[str, ColumnStatistics]
+
+
+def compute_statistics(frame: pl.DataFrame, schema: Schema) -> BatchStatistics:
+    """Return the statistics of a frame of parsed source columns, such as FileReader yields."""
+    if frame.is_empty():
+        return BatchStatistics(0, {})
+    hour_sources = {
+        item.source for item in schema.columns if item.kind == "time" and item.part == "hour"
+    }
+    columns: dict[str, ColumnStatistics] = {}
+    for name, column in {column.source: column for column in schema.columns}.items():
+        values = frame[name].drop_nulls()
+        if column.kind == "numeric":
+            columns[name] = _summarize_numbers(values.cast(pl.Float64).drop_nans(), column)
+        elif column.kind == "categorical":
+            columns[name] = _summarize_codes(values, column)
+        else:
+            columns[name] = _summarize_times(values, name in hour_sources)
+    return BatchStatistics(frame.height, columns)
+
+
+def _summarize_numbers(values: pl.Series, column: NumericColumn) -> NumberStatistics:
+    numbers = values.to_numpy()
+    finite_numbers = np.sort(numbers[np.isfinite(numbers)])
+    clipped_count = (np.abs(encode_column(values, column)) >= ENCODED_LIMIT).sum()
+    return NumberStatistics(
+        column,
+        value_count=len(numbers),
+        distinct_count=len(np.unique(finite_numbers)),
+        median=float(finite_numbers[len(finite_numbers) // 2]) if len(finite_numbers) else 0.0,
+        is_integral=np.allclose(finite_numbers, finite_numbers.round(), rtol=1e-7),
+        clipped_share=float(clipped_count / max(1, len(numbers))),
+        histogram=create_histogram(numbers),
+        sentinel=find_sentinel(finite_numbers),
+    )
+
+
+def _summarize_codes(values: pl.Series, column: CategoricalColumn) -> CodeStatistics:
+    texts, counts = values.cast(pl.String).alias("value").value_counts().get_columns()
+    statistics = CodeStatistics(column, Counter(), Counter())
+    for text, count, index in zip(texts, counts, column.encode_values(texts), strict=True):
+        if 0 <= index - FIRST_LEVEL_INDEX < len(column.levels):
+            statistics.listed_counts[column.levels[int(index) - FIRST_LEVEL_INDEX]] += count
+        elif index != MISSING_INDEX:
+            statistics.unlisted_counts[normalize_level(text)] += count
+    return statistics
+
+
+def _summarize_times(values: pl.Series, has_hour_feature: bool) -> TimeStatistics:
+    divisor = max(1, len(values))
+    return TimeStatistics(
+        has_hour_feature,
+        value_count=len(values),
+        midnight_share=float((values.dt.time().to_physical() == 0).sum()) / divisor,
+        hour_shares=np.bincount(values.dt.hour().to_numpy(), minlength=24) / divisor,
+    )

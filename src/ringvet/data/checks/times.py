@@ -1,0 +1,40 @@
+"""Checks of a timestamp column."""
+
+import numpy as np
+
+from ringvet.data.checks.findings import MIN_GROSS_ROW_COUNT, Finding
+from ringvet.data.checks.profile import TimeProfile
+from ringvet.data.checks.statistics import TimeStatistics
+
+_MIN_MIDNIGHT_SHARE, _MAX_TRAINING_MIDNIGHT_SHARE = 0.95, 0.5
+_MIN_SHIFT_ROW_COUNT = 1000
+_MIN_SHIFT_HOURS = 2
+# Total variation distances of the hours from the training rows', as they are and after the shift.
+_MIN_DISTANCE, _MAX_RESIDUAL_SHARE = 0.1, 0.4
+
+
+def compare_times(name: str, times: TimeStatistics, profile: TimeProfile) -> Finding | None:
+    """Report a lost time of day, or hours that match the training rows' only after a shift."""
+    if not times.has_hour_feature or times.value_count < MIN_GROSS_ROW_COUNT:
+        return None
+    if times.midnight_share >= _MIN_MIDNIGHT_SHARE:
+        if profile.midnight_share > _MAX_TRAINING_MIDNIGHT_SHARE:
+            return None
+        share = times.midnight_share
+        detail = f"{share:.0%} of the times are exactly midnight; export the time of day"
+        return Finding(
+            cause="time", column=name, detail=detail, affected_share=share, is_gross=True
+        )
+    shifted_shares = np.array([np.roll(times.hour_shares, -hours) for hours in range(24)])
+    differences = shifted_shares[:, None] - np.array(profile.hour_shares)
+    distances = np.abs(differences).sum(axis=2).min(axis=1) / 2
+    hours = (int(distances.argmin()) + 12) % 24 - 12
+    if (
+        times.value_count < _MIN_SHIFT_ROW_COUNT
+        or abs(hours) < _MIN_SHIFT_HOURS
+        or distances[0] < _MIN_DISTANCE
+        or distances.min() > _MAX_RESIDUAL_SHARE * distances[0]
+    ):
+        return None
+    detail = f"the times are shifted by {hours:+} hours from the training rows; check the time zone"
+    return Finding(cause="time", column=name, detail=detail, affected_share=1)
