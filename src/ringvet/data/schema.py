@@ -64,7 +64,7 @@ _FILE_HEADER = """\
 class Schema(Document):
     """The label and the feature columns, in encoded order.
 
-    Version 2 adds optional fields to the columns. Without them, both versions encode alike.
+    Version 2 adds hash buckets, and needs the bank's time zone to read Unix times.
     """
 
     version: Literal[1, 2] = 1
