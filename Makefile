@@ -2,6 +2,8 @@ PYTHON ?= python3
 BIN := .venv/bin
 # Most integration tests run a whole cluster, so a worker needs several cores.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
+# Debian 11, 12 and 13 have etcd 3.3, 3.4 and 3.5. tests/etcd_programs.py finds them here.
+TEST_ETCD := $(patsubst %,.venv/etcd-versions/%,bullseye bookworm trixie)
 
 .PHONY: install demo test lint proto lock
 
@@ -13,14 +15,17 @@ install: .venv/.installed $(BIN)/etcd
 	touch $@
 
 $(BIN)/etcd: | .venv/.installed
-	scripts/install-etcd $(BIN)
+	scripts/install-etcd $@
+
+.venv/etcd-versions/%: | .venv/.installed
+	scripts/install-etcd $@ $*
 
 demo: install
 	$(BIN)/ringvet demo
 
-test: install
+test: install $(TEST_ETCD)
 	scripts/install-chromium
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadgroup
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadgroup -rfEs
 
 lint: install
 	$(BIN)/ruff check .

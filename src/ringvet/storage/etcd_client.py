@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -47,6 +48,13 @@ class EtcdMember:
     name: str
     """Empty until the member has published it through Raft."""
     peer_urls: list[str]
+
+
+@dataclass(frozen=True)
+class DatabaseUsage:
+    file_bytes: int
+    used_bytes: int
+    has_space_alarm: bool
 
 
 def _format_entry_key(index: int) -> bytes:
@@ -125,11 +133,14 @@ class EtcdClient:
             return True
         return [item.value for item in response.responses[0].response_range.kvs] == values[-1:]
 
-    async def delete_entries(self, stop: int) -> None:
+    async def delete_entries(self, stop: int, wait_for_compaction: bool = False) -> None:
         """Delete the entries before index stop, and free every old revision. The length stays."""
+        timeout_seconds = BULK_TIMEOUT_SECONDS if wait_for_compaction else REQUEST_TIMEOUT_SECONDS
         request = rpc.DeleteRangeRequest(key=ENTRY_KEY_PREFIX, range_end=_format_entry_key(stop))
-        response = await _call(self._kv.DeleteRange, request)
-        await _call(self._kv.Compact, rpc.CompactionRequest(revision=response.header.revision))
+        revision = (await _call(self._kv.DeleteRange, request, timeout_seconds)).header.revision
+        request = rpc.CompactionRequest(revision=revision, physical=wait_for_compaction)
+        with suppress(LedgerUnavailableError):  # Also raised if revision is compacted already.
+            await _call(self._kv.Compact, request, timeout_seconds)
 
     async def replace_term(self, expected: Term | None, term: Term) -> bool:
         condition = _compare_value(TERM_KEY, expected.to_bytes() if expected else None)
@@ -172,3 +183,19 @@ class EtcdClient:
         """Transfer Raft leadership. Only the current Raft leader accepts this call."""
         request = rpc.MoveLeaderRequest(targetID=member_id)
         await _call(self._maintenance.MoveLeader, request, 3 * REQUEST_TIMEOUT_SECONDS)
+
+    async def get_usage(self) -> DatabaseUsage:
+        status = await _call(self._maintenance.Status, rpc.StatusRequest())
+        has_space_alarm = any("NOSPACE" in error for error in status.errors)
+        return DatabaseUsage(status.dbSize, status.dbSizeInUse, has_space_alarm)
+
+    async def defragment(self) -> None:
+        await _call(self._maintenance.Defragment, rpc.DefragmentRequest(), BULK_TIMEOUT_SECONDS)
+
+    async def disarm_space_alarms(self) -> None:
+        """Include those of other members, which may be down. One that is full raises it again."""
+        alarm, request = self._maintenance.Alarm, rpc.AlarmRequest
+        for item in (await _call(alarm, request(action=request.GET, alarm=rpc.NOSPACE))).alarms:
+            await _call(
+                alarm, request(action=request.DEACTIVATE, memberID=item.memberID, alarm=rpc.NOSPACE)
+            )

@@ -56,6 +56,8 @@ class EtcdLedger:
         self.client, self.log = client, log
         self.leadership: EtcdLeadership | None = None
         """The term that this replica holds or is about to claim."""
+        self.published_length = 0
+        """The end of the entries that etcd had lost and received again from the local log."""
         self._replica_name = replica_name
         self._may_take_over, self._read_from_peer = may_take_over, read_from_peer
         self._deleted_count = 0
@@ -97,6 +99,7 @@ class EtcdLedger:
         """Call when the etcd member has stopped. Its successor may hold other data."""
         self.end_term("this replica's etcd member stopped")
         self._term, self._compared_length, self._deleted_count = None, 0, 0
+        self.published_length = 0
 
     async def synchronize(self) -> int:
         """Copy entries in whichever direction they are missing, and return the length."""
@@ -192,7 +195,8 @@ class EtcdLedger:
         while len(entries) > 1 and sum(map(len, entries)) > MAX_ENTRY_BYTES:
             entries.pop()
         logger.info("entries_published", start=start, count=len(entries))
-        await self.client.append_entries(start, entries, None, BULK_TIMEOUT_SECONDS)
+        if await self.client.append_entries(start, entries, None, BULK_TIMEOUT_SECONDS):
+            self.published_length = start + len(entries)
 
 
 class EtcdLeadership:

@@ -35,6 +35,10 @@ class EtcdSettings:
     election_timeout_seconds: float
 
     @property
+    def quota_bytes(self) -> int:
+        return QUOTA_BYTES
+
+    @property
     def data_directory(self) -> Path:
         return self.state_directory / "etcd"
 
@@ -76,7 +80,7 @@ class EtcdSettings:
             # etcd keeps this many entries, plus 5,000, in memory. The default is up to 100,000.
             "snapshot-count": 1000,
             "max-wals": 2,
-            "quota-backend-bytes": QUOTA_BYTES,
+            "quota-backend-bytes": self.quota_bytes,
             "max-request-bytes": 2 * MAX_ENTRY_BYTES,
             "enable-grpc-gateway": "false",
             "logger": "zap",
