@@ -12,6 +12,9 @@ from ringvet.consortium.local import provision_local_consortium
 from ringvet.consortium.settings import choose_default_settings
 from ringvet.data.schema import save_schema
 from ringvet.errors import RingvetError
+from ringvet.replica.recovery import create_etcd_settings
+from ringvet.replica.recovery.admission import Start
+from ringvet.replica.recovery.member import MAX_CRASH_COUNT, Member
 from ringvet.simulation.generators import GENERATORS
 from tests.commands import run_command
 from tests.etcd_programs import (
@@ -72,6 +75,14 @@ async def test_decoded_wal_agrees_with_etcd(tmp_path, monkeypatch, release):
         await check_position(cluster, "a")
 
 
+async def crash_member(cluster, name):
+    """Start the member without admission, which might replace its data before etcd reads it."""
+    member = Member(create_etcd_settings(cluster.configs[name], cluster.credentials[name]), {})
+    for _ in range(MAX_CRASH_COUNT):
+        async with member.run(Start.RESUME, "unused"):
+            await cluster.wait_until(lambda: not member.is_running)
+
+
 def overwrite_database_pages(directory):
     """Keep the two meta pages, so that bbolt opens the file and then crashes."""
     path = directory / "etcd/member/snap/db"
@@ -97,6 +108,8 @@ async def test_members_rejoin_resume_and_replace_corrupt_data(tmp_path, monkeypa
             await cluster.check_entries(cluster.names)
             await cluster.kill(cluster.names)
             damage_data(cluster.configs[name].state_directory)
+            await crash_member(cluster, name)
+            assert f"{name}/etcd.corrupt" in list_archives(cluster)
             await cluster.start(cluster.names)
             await cluster.append(name)
 

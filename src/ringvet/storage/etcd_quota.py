@@ -1,6 +1,7 @@
 """Keeps a member's database below etcd's quota, and clears the NOSPACE alarm if it was not."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -10,12 +11,14 @@ from ringvet.storage.etcd_client import EtcdClient
 from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
 
 CHECK_INTERVAL_SECONDS = 1.0
+IDLE_FACTOR = 4
+"""The pause after a check, relative to its duration: a defragmentation blocks the member."""
 RECLAIM_FRACTION = 0.5
 """The size of the database file, relative to the quota, above which space is reclaimed."""
 DISARM_FRACTION = 0.75
 """The size below which the alarm is cleared."""
 MIN_DEFRAGMENT_FRACTION = 0.125
-"""The free space that justifies a defragmentation, which blocks the member."""
+"""The free space that justifies a defragmentation while etcd still accepts writes."""
 
 logger = structlog.get_logger()
 
@@ -34,9 +37,11 @@ class QuotaGuard:
 
     async def check_continuously(self) -> None:
         while True:
+            start_time = time.monotonic()
             with suppress(LedgerUnavailableError, CorruptEntryError):  # synchronize reports these.
                 await self._check_usage()
-            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            duration_seconds = time.monotonic() - start_time
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS + IDLE_FACTOR * duration_seconds)
 
     async def _check_usage(self) -> None:
         usage = await self._client.get_usage()
@@ -59,8 +64,10 @@ class QuotaGuard:
         length = min((await self._client.read_head()).length, self._get_copied_length())
         # The retry of an append reads the last entry back.
         await self._client.delete_entries(max(length - 1, 0), wait_for_compaction=True)
-        # The quota limits the file, which only a defragmentation shrinks.
+        # The quota limits the file, which only a defragmentation shrinks. During an alarm
+        # used_bytes is stale, because bbolt counts pages as free only at a later write.
         usage = await self._client.get_usage()
-        if usage.file_bytes - usage.used_bytes > MIN_DEFRAGMENT_FRACTION * self._quota_bytes:
-            logger.info("etcd_defragmenting", file_bytes=usage.file_bytes, used=usage.used_bytes)
+        free_bytes = usage.file_bytes - usage.used_bytes
+        if usage.has_space_alarm or free_bytes > MIN_DEFRAGMENT_FRACTION * self._quota_bytes:
+            logger.info("etcd_defragmenting", file_bytes=usage.file_bytes, free_bytes=free_bytes)
             await self._client.defragment()

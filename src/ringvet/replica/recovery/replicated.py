@@ -12,6 +12,7 @@ from ringvet.protocol.identity import Identity
 from ringvet.replica.recovery.admission import (
     PeerStatus,
     Start,
+    compute_quorum,
     describe_missing_entries,
     format_names,
 )
@@ -29,6 +30,7 @@ from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.etcd_client import EtcdClient, Term
 from ringvet.storage.etcd_ledger import EtcdLedger
+from ringvet.storage.etcd_quota import QuotaGuard
 from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.files import DiskFullError
 from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
@@ -60,13 +62,15 @@ class ReplicatedLedger(ReplicaLedger):
         self._timeout_seconds = config.timeouts.heartbeat_timeout_seconds
         self._member = Member(settings, clients)
         self.peers = Peers(peer_channels, log, self._get_status, self._timeout_seconds)
+        client = clients[identity.name]
         self._backend = EtcdLedger(
-            clients[identity.name], log, identity.name, self._may_take_over, self.peers.read_entries
+            client, log, identity.name, self._may_take_over, self.peers.read_entries
         )
         self._startup = MemberStartup(
             self._member, self.peers, witnesses, self._layout, self._replica_names, self._get_status
         )
         self._watchdog = MemberWatchdog()
+        self._quota_guard = QuotaGuard(client, settings.quota_bytes, self._get_copied_length)
         self._has_quorum = False
 
     def _get_status(self) -> PeerStatus:
@@ -96,6 +100,13 @@ class ReplicatedLedger(ReplicaLedger):
         running = [peer.name for peer in self._list_peer_statuses() if peer.is_member_running]
         return [name for name in self._replica_names if name not in (self._identity.name, *running)]
 
+    def _get_copied_length(self) -> int:
+        """Return how many entries a majority of logs hold, or etcd received from this one."""
+        statuses = [self._get_status(), *self._list_peer_statuses()]
+        lengths = sorted((item.ledger_length for item in statuses if item.has_quorum), reverse=True)
+        quorum = compute_quorum(len(self._replica_names))
+        return max([self._backend.published_length, *lengths[quorum - 1 :]])
+
     def _get_replica_keys(self) -> dict[str, str]:
         peer_keys = {peer.name: peer.public_key for peer in self.peers.list_statuses()}
         return peer_keys | super()._get_replica_keys()
@@ -117,6 +128,7 @@ class ReplicatedLedger(ReplicaLedger):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.peers.poll_continuously())
             tasks.create_task(self._backend.copy_continuously())
+            tasks.create_task(self._quota_guard.check_continuously())
             while True:
                 try:
                     await self._run_member(await self._wait_for_admission())
@@ -173,7 +185,8 @@ class ReplicatedLedger(ReplicaLedger):
                 await self._handle_failure(error, time.monotonic() - failure_time)
             self._member.record_uptime(time.monotonic() - start_time)
             is_waiting = self._is_behind_quorum() or self._is_starting()
-            if self._watchdog.check_stall(is_waiting and self._log.length == previous_length):
+            is_stalled = is_waiting and self._log.length == previous_length
+            if self._watchdog.check_stall(is_stalled and not self._member.is_resolving_names):
                 return
             is_open = self._has_quorum and not self._wait_reason
             await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_open else START_CHECK_INTERVAL_SECONDS)
@@ -209,7 +222,7 @@ class ReplicatedLedger(ReplicaLedger):
         if length < required_length:
             absent = self._list_absent_names()
             self._close(describe_missing_entries(length, required_length, holder, absent))
-        elif reason := await self._find_conflict():
+        elif reason := await self._find_conflict() or self._quota_guard.wait_reason:
             self._close(reason)
         else:
             self._watchdog.record_catch_up()
