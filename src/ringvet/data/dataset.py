@@ -1,7 +1,8 @@
 """A bank's encoded rows, sampled by class."""
 
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import Protocol, Self
 
 import numpy as np
 import polars as pl
@@ -9,12 +10,33 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from ringvet.data.cache import StoredRows, open_cache
+from ringvet.data.cache import open_cache
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
+from ringvet.data.split import split_indexes
 
-Rows = NDArray[np.float32] | StoredRows
+_HASHED_VALUE_COUNT = 1 << 18
+
+
+class Rows(Protocol):
+    """The encoded rows of one class: an array, StoredRows or a selection of either."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, indexes: NDArray[np.int64], /) -> NDArray[np.float32]: ...
+
+
+@dataclass(frozen=True)
+class _SelectedRows:
+    rows: Rows
+    indexes: NDArray[np.int64]
+
+    def __len__(self) -> int:
+        return len(self.indexes)
+
+    def __getitem__(self, indexes: NDArray[np.int64]) -> NDArray[np.float32]:
+        return self.rows[self.indexes[indexes]]
 
 
 class Dataset:
@@ -41,6 +63,22 @@ class Dataset:
         """Return row_count legitimate rows drawn with replacement, or 0 rows if there are none."""
         return _sample_rows(self._legitimate_rows, row_count, generator)
 
+    def get_first_rows(self, fraud_count: int, legitimate_count: int) -> tuple[Tensor, Tensor]:
+        """Return at most that many rows of each class, and their boolean labels."""
+        fraud = self._fraud_rows[np.arange(min(fraud_count, self.fraud_count))]
+        legitimate = self._legitimate_rows[np.arange(min(legitimate_count, self.legitimate_count))]
+        rows = torch.from_numpy(np.concatenate([fraud, legitimate]))
+        return rows, torch.arange(len(rows)) < len(fraud)
+
+    def split_rows(self, held_out_fraction: float) -> tuple["Dataset", "Dataset"]:
+        """Return the training rows and the held-out rows, without copying them.
+
+        The held-out rows are ordered by hash, so their first rows are a stable random sample.
+        """
+        fraud, held_out_fraud = _split_rows(self._fraud_rows, held_out_fraction)
+        legitimate, held_out_legitimate = _split_rows(self._legitimate_rows, held_out_fraction)
+        return Dataset(fraud, legitimate), Dataset(held_out_fraud, held_out_legitimate)
+
 
 def encode_frame(frame: pl.DataFrame, schema: Schema) -> tuple[Tensor, Tensor]:
     """Return the encoded rows and float32 labels of a typed frame, such as a generator's."""
@@ -53,6 +91,16 @@ def open_dataset(
 ) -> Dataset:
     """Return the labelled rows of the file at path, through an encoded copy in cache_directory."""
     return Dataset(*open_cache(Path(path), schema, Path(cache_directory), options))
+
+
+def _split_rows(rows: Rows, held_out_fraction: float) -> tuple[Rows, Rows]:
+    chunk_row_count = max(1, _HASHED_VALUE_COUNT // rows[np.arange(0)].shape[1])
+    chunks = (
+        rows[np.arange(start, min(len(rows), start + chunk_row_count))]
+        for start in range(0, len(rows), chunk_row_count)
+    )
+    training, held_out = split_indexes(chunks, held_out_fraction)
+    return _SelectedRows(rows, training), _SelectedRows(rows, held_out)
 
 
 def _sample_rows(rows: Rows, row_count: int, generator: torch.Generator) -> Tensor:
