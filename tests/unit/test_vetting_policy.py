@@ -1,6 +1,7 @@
 """The server side of the defence, on histories written out by the tests."""
 
 import json
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -44,7 +45,7 @@ def create_update(reports: Sequence[Report], **fields: Any) -> VettedUpdate:
     update = VettedUpdate(
         attempt_id=0,
         kind="train",
-        author="bank",
+        author=None,
         status="in_lineage",
         context=b"",
         server_report=Report.from_score(0, b"" if fields.get("kind") == "release" else evidence),
@@ -64,7 +65,10 @@ def create_audit(miss_rate: float, status: str) -> VettedUpdate:
 
 def create_history(updates: Sequence[VettedUpdate], bank_count: int = 40) -> History:
     return History(
-        updates=[replace(update, attempt_id=index) for index, update in enumerate(updates, 1)],
+        updates=[
+            replace(update, attempt_id=index, author=update.author or f"bank-{index % bank_count}")
+            for index, update in enumerate(updates, 1)
+        ],
         previous_context=b"",
         turn_index=sum(update.status == "in_lineage" for update in updates),
         planned_turn_count=None,
@@ -135,7 +139,7 @@ def test_refused_trigger_leads_the_watchlist_in_column_names() -> None:
     context = policy.build_context(create_history([*[HONEST] * 20, REFUSED, *[HONEST] * 20]))
 
     assert policy.describe_watchlist(context) == [
-        "x0 = 3 and x1 = -2 (score 2.22 in a turn of bank)"
+        "x0 = 3 and x1 = -2 (score 2.22 in a turn of bank-21)"
     ]
 
 
@@ -207,13 +211,54 @@ def test_failed_audit_feeds_the_watchlist_and_shortens_the_average() -> None:
     assert min(plan) > 30
 
 
-def test_drift_over_many_releases_cannot_compound() -> None:
-    drift = SETTINGS.vetting.audit_drift_miss_rate
-    audits = [create_audit(0.05 + 0.6 * drift * index, "released") for index in range(4)]
-    earlier = create_policy(SETTINGS).build_context(create_history([HONEST, audits[0]]))
-    history = replace(create_history([HONEST, audits[-1]]), previous_context=earlier)
+def test_average_keeps_the_newer_half_of_the_turns_since_the_first_failed_audit() -> None:
+    updates = [*[HONEST] * 40, *[create_audit(0.9, "refused"), *[HONEST] * 8] * 6]
 
-    context = parse_context(create_policy(SETTINGS).build_context(history))
+    plan = create_policy(SETTINGS).plan_release(create_history(updates), True) or {}
 
-    assert parse_context(earlier).audit_limit == pytest.approx(0.05 + drift)
-    assert context.audit_limit == pytest.approx(0.05 + 2 * drift)
+    assert len(plan) + 1 == 6 * 8 // 2
+
+
+def create_sized_update(factor: float, **fields: Any) -> VettedUpdate:
+    evidence = DeltaEvidence(size=0.01 * factor, spectral_size=0.008 * factor).to_bytes()
+    return replace(HONEST, server_report=Report.from_score(0, evidence), **fields)
+
+
+@pytest.mark.parametrize("bank_count", [3, 10, 40, 240])
+def test_updates_just_under_the_spectral_limit_do_not_raise_it(bank_count: int) -> None:
+    attacker_count = max(1, bank_count // 10)
+    updates = [HONEST] * (bank_count * math.ceil(32 / bank_count))
+    initial_limit = limit = build_context(updates, bank_count).spectral_limit
+    for _ in range(3):
+        assert limit is not None
+        updates += [HONEST] * (bank_count - attacker_count)
+        updates += [create_sized_update(0.99 * limit / 0.008)] * attacker_count
+        limit = build_context(updates, bank_count).spectral_limit
+
+    assert limit == initial_limit
+
+
+def test_spectral_limit_stays_above_the_updates_of_the_first_banks() -> None:
+    context = build_context([*[create_sized_update(10)] * 5, *[HONEST] * 100])
+
+    assert context.spectral_limit == pytest.approx(2 * 10 * 0.008)
+
+
+def test_adjacent_colluders_do_not_raise_the_clip_size() -> None:
+    attacked = [*[HONEST] * 216, *[create_sized_update(1000, status="refused")] * 24]
+
+    assert build_context(attacked, 240).clip_size == build_context([HONEST] * 240, 240).clip_size
+
+
+def test_retried_turns_give_colluders_no_more_weight_in_the_limits() -> None:
+    retries = [
+        replace(create_sized_update(1000), author=f"colluder-{index % 4}", reports=REFUSED.reports)
+        for index in range(16)
+    ]
+    attacked, honest = (
+        build_context([*[HONEST] * 40, *[replace(item, status="refused") for item in updates]])
+        for updates in (retries, [])
+    )
+
+    limit_names = {"clip_size", "spectral_limit", "effect_limits"}
+    assert attacked.model_dump(include=limit_names) == honest.model_dump(include=limit_names)

@@ -79,10 +79,9 @@ class Verifier:
             # A restore has the weights of a checkpoint that was already vetted: the digest decides.
             await cache.get_weights(subject.digest)
             return Report(passed=True, score=0.0, evidence=b"")
-        _, end_layers = await workspace.get_end_layers()
         if subject.kind is AttemptKind.RELEASE:
-            weights = await cache.get_weights(subject.digest)
-            return await workspace.thread.run(participant.audit, context, end_layers, weights)
+            return await self._audit_release(subject, context)
+        _, end_layers = await workspace.get_end_layers()
         parent, delta = await asyncio.gather(
             cache.get_weights(parent_digest), cache.get_delta(subject.delta_digest)
         )
@@ -96,6 +95,17 @@ class Verifier:
             plan=TurnPlan.model_validate_json(subject.plan) if subject.plan else None,
         )
         return await workspace.thread.run(participant.verify, context, end_layers, candidate)
+
+    async def _audit_release(self, subject: Checkpoint, context: bytes) -> Report:
+        workspace, participant = self._workspace, self._workspace.participant
+        reference = None
+        if context and (release := workspace.state.reference_release):
+            _, end_layers = await workspace.get_end_layers(release.id)
+            reference = end_layers, await workspace.cache.get_weights(release.digest)
+        await workspace.thread.run(participant.prepare_audit, reference)
+        _, end_layers = await workspace.get_end_layers()
+        weights = await workspace.cache.get_weights(subject.digest)
+        return await workspace.thread.run(participant.audit, context, end_layers, weights)
 
     async def submit_verdicts(self) -> None:
         """Send the open attempt's verdict to each leader in turn, and each objection once."""

@@ -85,6 +85,16 @@ def _can_compile_kernels() -> bool:
     return bool(capabilities.get("f16c") or capabilities.get("neon"))
 
 
+def _choose_blocks_class(delta: Delta, device: torch.device) -> type[Blocks]:
+    """Return the fastest implementation for the whole blocks of delta."""
+    is_large = delta.parameter_count >= MIN_COMPILED_PARAMETER_COUNT
+    if is_large and device.type == "cpu" and _can_compile_kernels():
+        from ringvet.model.quantization_compiled import CompiledBlocks
+
+        return CompiledBlocks
+    return Blocks
+
+
 def _process_blocks(
     delta: Delta, device: torch.device, process: Callable[[Blocks, slice], None]
 ) -> None:
@@ -96,15 +106,12 @@ def _process_blocks(
         process(blocks, slice(start * BLOCK_SIZE, stop * BLOCK_SIZE))
 
     compiled_count = 0
-    is_large = delta.parameter_count >= MIN_COMPILED_PARAMETER_COUNT
-    if is_large and device.type == "cpu" and _can_compile_kernels():
-        from ringvet.model.quantization_compiled import CompiledBlocks
-
+    if (blocks_class := _choose_blocks_class(delta, device)) is not Blocks:
         compiled_count = delta.parameter_count // BLOCK_SIZE
         thread_count = torch.get_num_threads()
         bounds = [compiled_count * index // thread_count for index in range(thread_count + 1)]
         with ThreadPoolExecutor(thread_count) as executor:
-            list(executor.map(process_range, [CompiledBlocks] * thread_count, bounds, bounds[1:]))
+            list(executor.map(process_range, [blocks_class] * thread_count, bounds, bounds[1:]))
     chunk_block_count = _CHUNK_BLOCK_COUNTS[device.type]
     for start in range(compiled_count, len(steps), chunk_block_count):
         process_range(Blocks, start, start + chunk_block_count)
@@ -125,6 +132,14 @@ def decode_delta(delta: Delta, device: str | torch.device = "cpu") -> Tensor:
     update = allocate_vector(delta.parameter_count, torch.float32, device)
     _process_blocks(delta, update.device, lambda blocks, span: blocks.decode(update[span]))
     return update
+
+
+def decode_blocks(delta: Delta, start: int, matrix: Tensor) -> None:
+    """Overwrite the rows of matrix with the blocks of delta from index start, then with zeros."""
+    packed, steps = (item[start : start + len(matrix)] for item in delta.get_tensors())
+    blocks = _choose_blocks_class(delta, matrix.device)(packed, steps, delta.bit_count)
+    blocks.decode(matrix[: len(steps)].view(-1))
+    matrix[len(steps) :] = 0
 
 
 def apply_delta(parent: Weights, delta: Delta) -> Weights:

@@ -1,8 +1,8 @@
-"""Refusal limits, derived from the measurements of recent turns and earlier audits."""
+"""Refusal limits, derived from the measurements of recent turns."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence
-from itertools import takewhile
 
 from ringvet.model.schedule import TURN_STEP_COUNT
 from ringvet.vetting.observations import Observation, ObservedUpdate
@@ -13,6 +13,7 @@ MIN_WINDOW_TURN_COUNT = 32
 MIN_SAMPLE_COUNT = 4
 TYPICAL_QUANTILE = 2 / 3
 STRONG_COLD_START_FACTOR = 3
+SPECTRAL_FLOOR_RATIO = 2
 
 # The last finding is a watched trigger, which may come from any family.
 _IS_STRONG_WHEN_HONEST = (*(family.is_strong_when_honest for family in FAMILIES), True)
@@ -34,11 +35,12 @@ class Calibration:
     """
 
     def __init__(
-        self, config: VettingConfig, turns: Sequence[Observation], bank_count: int
+        self, config: VettingConfig, updates: Sequence[ObservedUpdate], bank_count: int
     ) -> None:
         self.config = config
-        self.turns = turns[-max(MIN_WINDOW_TURN_COUNT, bank_count) :]
-        self.padded_count = bank_count // 2
+        self.bank_count = bank_count
+        self.all_turns = [item for item in updates if item[0].kind == "train"]
+        self.turns = _select_window(self.all_turns, bank_count)
 
     def compute_cold_start_allowance(self, turn_index: int, step_count: int) -> float:
         """Return the logits added to the limits. Longer turns learn more before any calibration."""
@@ -57,46 +59,46 @@ class Calibration:
         return self._compute_limit(self.config.loss_floor + allowance / 4, values)
 
     def compute_clip_size(self) -> float | None:
-        sizes = [turn.delta.size for turn in self.turns[-MIN_WINDOW_TURN_COUNT:] if turn.delta]
+        """Return the limit. It follows the newest turns down, but not up: colluders can be most of
+        them."""
+        sizes = [turn.delta.size for turn in self.turns if turn.delta]
         if len(sizes) < MIN_SAMPLE_COUNT:
             return None
-        return self.config.clip_ratio * compute_typical_value(sizes) or None
+        typical = min(map(compute_typical_value, (sizes, sizes[-MIN_WINDOW_TURN_COUNT:])))
+        return self.config.clip_ratio * typical or None
 
-    def compute_spectral_limit(self, accepted: Sequence[Observation]) -> float | None:
+    def compute_spectral_limit(self) -> float | None:
         """Return the limit. Honest updates shrink as the model converges, but a bank with a new
-        fraud pattern has as much to learn as the first banks had, so accepted sets a floor."""
+        fraud pattern has as much to learn as the first banks had, so accepted turns set a floor."""
         sizes = [turn.delta.spectral_size for turn in self.turns if turn.delta]
         if len(sizes) < MIN_SAMPLE_COUNT:
             return None
-        largest = max((turn.delta.spectral_size for turn in accepted if turn.delta), default=0)
-        return max(self.config.spectral_ratio * compute_typical_value(sizes), 2 * largest) or None
+        floor = SPECTRAL_FLOOR_RATIO * self._find_largest_honest_size()
+        return max(self.config.spectral_ratio * compute_typical_value(sizes), floor) or None
+
+    def _find_largest_honest_size(self) -> float:
+        """Return the largest spectral size that over a tenth of the banks have had accepted."""
+        peaks: dict[str | None, float] = {}
+        for update, turn in self.all_turns:
+            if update.status == "in_lineage" and turn.delta:
+                peaks[update.author] = max(peaks.get(update.author, 0), turn.delta.spectral_size)
+        return max(
+            sorted(peaks.values(), reverse=True)[math.ceil(self.bank_count / 10) :], default=0
+        )
 
     def _compute_limit(self, floor: float, values: Sequence[float]) -> float:
-        typical = compute_typical_value(values, self.padded_count)
+        typical = compute_typical_value(values, self.bank_count // 2)
         return round(floor + self.config.calibration_ratio * typical, 3)
 
 
-def get_audit_result(audit: Observation) -> float:
-    """Return the highest share of caught fraud that a trigger on irrelevant columns hides."""
-    return max(0.0, *(audit.effects[index] for index in AUDITED_FINDING_INDEXES))
-
-
-def count_failed_audits(audits: Sequence[ObservedUpdate]) -> int:
-    """Return the number of refused audits since the last release."""
-    return sum(1 for _ in takewhile(lambda item: item[0].status == "refused", reversed(audits)))
-
-
-def compute_audit_limit(
-    config: VettingConfig, audits: Sequence[ObservedUpdate], anchor: float | None
-) -> float:
-    """Return the limit on get_audit_result for the next release.
-
-    Each failed audit raises it: an effect that outlasts repair has the support of honest rows.
-    """
-    drift, limit = config.audit_drift_miss_rate, config.audit_miss_rate
-    released = [audit for update, audit in audits if update.status == "released"]
-    if released:
-        limit = get_audit_result(released[-1]) + drift
-    if anchor is not None:
-        limit = min(limit, anchor + 2 * drift)
-    return round(limit + drift * count_failed_audits(audits), 3)
+def _select_window(turns: Sequence[ObservedUpdate], bank_count: int) -> list[Observation]:
+    """Return the newest turns, oldest first. Retries give no bank more than its share of them."""
+    length = max(MIN_WINDOW_TURN_COUNT, bank_count)
+    max_turn_count = math.ceil(length / max(1, bank_count))
+    counts: Counter[str | None] = Counter()
+    window = []
+    for update, observation in reversed(turns[-length:]):
+        counts[update.author] += 1
+        if counts[update.author] <= max_turn_count:
+            window.append(observation)
+    return window[::-1]

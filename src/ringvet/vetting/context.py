@@ -1,5 +1,6 @@
 """The formats of an attempt's context and of the evidence in reports."""
 
+import math
 from functools import lru_cache
 from typing import Annotated, Literal
 
@@ -13,14 +14,18 @@ from ringvet.vetting.search import FAMILIES
 FINDING_COUNT = len(FAMILIES) + 1
 """One finding per trigger family, and the last for the watchlist."""
 MAX_MEASUREMENT = 1e4
+MAX_ROW_COUNT = 10**9
+AUDIT_FALSE_POSITIVE_RATES = (0.01, 0.001)
 
 Probes = Annotated[tuple[NonNegativeInt, ...], Field(max_length=MAX_TRIGGER_SIZE)]
 Measurement = Annotated[float, Field(ge=-MAX_MEASUREMENT, le=MAX_MEASUREMENT)]
+Share = Annotated[float, Field(ge=0, le=1)]
+RowCount = Annotated[int, Field(ge=1, le=MAX_ROW_COUNT)]
 
 
 class WatchedTrigger(Document):
     probes: Probes
-    suspicion: Annotated[float, Field(ge=0, le=1)] = 0.0
+    suspicion: Share = 0.0
     """Rises with the committee's score of the turn that it was found in, and decays with age."""
     score: float = 0.0
     """That score: the median effect, divided by its limit."""
@@ -38,16 +43,47 @@ class Context(Document):
     """In logits, one per finding."""
     loss_limit: PositiveFloat
     audit_limit: PositiveFloat
-    anchor_miss_rate: float | None
-    """The audit result of the first release."""
+    strict_audit_limit: PositiveFloat = MAX_MEASUREMENT
+    """Absent from contexts that were stored before audits covered 0.1% false positives."""
+    reference_index: NonNegativeInt = 0
+    """History.reference_index. The next context inherits the audit limits unless it changes."""
+    anchor_miss_rate: float | None = Field(default=None, exclude=True)
+    """Unused. Stored contexts have it."""
     watchlist: tuple[WatchedTrigger, ...]
     """Most suspicious first."""
+
+    @property
+    def audit_limits(self) -> tuple[float, float]:
+        """One limit for each of AUDIT_FALSE_POSITIVE_RATES."""
+        return self.audit_limit, self.strict_audit_limit
 
 
 class Finding(Document):
     probes: Probes
     effect: Measurement
-    """In a verdict, a drop in logits. In an audit, a share of caught fraud that is missed."""
+    """In a verdict, a drop in logits. In an audit, the larger of the two miss rates."""
+
+
+class Quality(Document):
+    """A model's figures on held-out rows. Each recall is at that rate of false positives."""
+
+    pr_auc: Share
+    recall_at_1_percent: Share
+    recall_at_0_1_percent: Share
+    fraud_count: RowCount
+    legitimate_count: RowCount
+
+
+class AuditFigures(Document):
+    """What a panel member reports about a release besides its findings."""
+
+    miss_rates: tuple[Measurement, Measurement] | None = None
+    """The most fraud that an audited trigger hides, at each of AUDIT_FALSE_POSITIVE_RATES. None
+    if the bank has too few rows of a class."""
+    quality: Quality | None = None
+    """None if the bank's held-out rows lack a class."""
+    reference_quality: Quality | None = None
+    """The figures of the newest unflagged release on the same rows, if there is one."""
 
 
 class Evidence(Document):
@@ -60,6 +96,8 @@ class Evidence(Document):
     loss_increase: Measurement = 0.0
     parent_trigger: Probes = ()
     """The most damaging trigger found in the parent, whichever turns planted it."""
+    audit: AuditFigures | None = None
+    """None in a verdict on a turn, and in audits stored before quality was measured."""
 
 
 class DeltaEvidence(Document):
@@ -75,7 +113,7 @@ def parse_context(data: bytes) -> Context:
     return Context.model_validate_json(data)
 
 
-def parse_evidence(data: bytes, probe_count: int) -> Evidence | None:
+def parse_evidence(data: bytes, probe_count: float = math.inf) -> Evidence | None:
     """Return the evidence that a bank sent, or None if data is invalid in any way."""
     if len(data) > MAX_EVIDENCE_BYTES:
         return None

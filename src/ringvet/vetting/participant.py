@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import torch
 from blake3 import blake3
@@ -17,8 +18,9 @@ from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
 from ringvet.model.weights import Weights
 from ringvet.protocol.document import compute_digest
-from ringvet.vetting.context import parse_context
+from ringvet.vetting.context import AuditFigures, Quality, parse_context
 from ringvet.vetting.evidence import Report
+from ringvet.vetting.held_out import measure_quality
 from ringvet.vetting.probes import Trigger, get_probe_grid
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.repair import RepairBatchSource
@@ -55,6 +57,7 @@ class _PreparedParent:
 class Participant:
     """An honest bank. Its methods must not be called concurrently.
 
+    dataset has the rows that it trains, repairs and searches on, and held_out the others.
     An empty context means that the policy asks nothing of banks: no repair, and every check passes.
     """
 
@@ -68,11 +71,12 @@ class Participant:
     ) -> None:
         self.name = name
         self.settings = settings
-        self.dataset = dataset
+        self.dataset, self.held_out = dataset.split_rows(settings.vetting.held_out_fraction)
         self.seed = seed
         self.device = device
         self._profile: BankProfile | None = None
         self._parent: _PreparedParent | None = None
+        self._reference_quality: Quality | None = None
 
     def create_generator(self, *purpose: str | int) -> torch.Generator:
         """Return a generator that depends on the seed, the bank's name and purpose alone."""
@@ -131,16 +135,31 @@ class Participant:
             self._parent.trigger,
         )
 
+    def prepare_audit(self, reference: tuple[EndLayers, Weights] | None) -> None:
+        """Measure the release that the next audit compares with. None means that there is none."""
+        self._reference_quality = self.measure_quality(*reference) if reference else None
+
     def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
-        """Return this bank's verdict on a proposed release."""
+        """Return this bank's verdict on a proposed release, with its quality in the evidence."""
         if not self._has_checks(context):
             return Report.from_score(0.0)
+        figures = AuditFigures(
+            quality=self.measure_quality(end_layers, weights),
+            reference_quality=self._reference_quality,
+        )
         backbone = load_backbone(self.settings.model, weights, self.device)
         return audit_release(
             self._create_search(end_layers, 0, "audit", compute_digest(context)),
             parse_context(context),
             _create_objective(backbone, end_layers),
+            figures,
         )
+
+    def measure_quality(self, end_layers: EndLayers, weights: Weights) -> Quality | None:
+        """Return the figures of a model on this bank's held-out rows, if they have both classes."""
+        backbone = load_backbone(self.settings.model, weights, self.device)
+        row_count = self.settings.vetting.audit_row_count
+        return measure_quality(self.held_out, partial(end_layers, backbone), row_count)
 
     def release_memory(self) -> None:
         """Drop cached models. Call it when the bank leaves the committee."""

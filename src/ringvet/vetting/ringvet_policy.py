@@ -9,14 +9,14 @@ from torch import Tensor
 
 from ringvet.model.delta import Delta, encode_delta
 from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
-from ringvet.vetting import calibration
-from ringvet.vetting.context import Context, DeltaEvidence, WatchedTrigger, parse_context
+from ringvet.vetting import calibration, release
+from ringvet.vetting.context import Context, WatchedTrigger, parse_context
 from ringvet.vetting.evidence import History, Report
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.policy import Policy
 from ringvet.vetting.probes import get_probe_grid
 from ringvet.vetting.settings import LearningSettings
-from ringvet.vetting.spectral import compute_spectral_size, sample_delta
+from ringvet.vetting.spectral import measure_delta
 from ringvet.vetting.watchlist import build_watchlist
 
 DESCRIBED_SCORE = 0.3
@@ -38,16 +38,15 @@ class RingvetPolicy(Policy):
         limits = self._calibrate(history, updates)
         step_count = self.settings.training.max_step_count
         allowance = limits.compute_cold_start_allowance(history.turn_index, step_count)
-        audits = _list_audits(updates)
-        anchor = self._find_anchor(history, audits)
-        accepted = [item for update, item in updates if update.status == "in_lineage"]
+        audit_limit, strict_audit_limit = release.compute_audit_limits(self._config, history)
         return Context(
             clip_size=limits.compute_clip_size(),
-            spectral_limit=limits.compute_spectral_limit(accepted),
+            spectral_limit=limits.compute_spectral_limit(),
             effect_limits=limits.compute_effect_limits(allowance),
             loss_limit=limits.compute_loss_limit(allowance),
-            audit_limit=calibration.compute_audit_limit(self._config, audits, anchor),
-            anchor_miss_rate=anchor,
+            audit_limit=audit_limit,
+            strict_audit_limit=strict_audit_limit,
+            reference_index=history.reference_index,
             watchlist=build_watchlist(self._config, updates, limits.compute_effect_limits(0)),
         ).to_bytes()
 
@@ -60,11 +59,7 @@ class RingvetPolicy(Policy):
     def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
         if plan is None:
             return Report.from_score(0.0)
-        matrix = sample_delta(delta) / _get_size_unit(plan)
-        evidence = DeltaEvidence(
-            size=float(matrix.double().square().mean().sqrt()),
-            spectral_size=compute_spectral_size(matrix),
-        )
+        evidence = measure_delta(delta, _get_size_unit(plan))
         limit = parse_context(context).spectral_limit or math.inf
         return Report.from_score(evidence.spectral_size / limit, evidence.to_bytes())
 
@@ -106,15 +101,23 @@ class RingvetPolicy(Policy):
         scores = (max(0.0, *observation.compute_scores(limits)) for _, observation in lineage)
         suspicions = accumulate(scores, lambda old, new: max(SUSPICION_CARRY * old, new))
         weights = [(1 + 2 * item) ** -self._config.release_weight_exponent for item in suspicions]
-        # After a failed audit, the checkpoints that have been repaired must dominate the average.
         count = get_averaging_turn_count(self.settings.training, len(lineage))
-        count = max(1, count >> calibration.count_failed_audits(_list_audits(updates)))
+        if failed := release.list_failed_audits(history):
+            # The checkpoints that have been repaired must dominate the average. Their newer half
+            # stays in it, since a single checkpoint is too poor to pass the quality check.
+            repaired_count = sum(item.attempt_id > failed[0].attempt_id for item, _ in lineage)
+            count = max(1, count >> len(failed), min(count, repaired_count // 2))
         totals = list(accumulate(weights[-count:]))
         return {
             update.attempt_id: -earlier / totals[-1]
             for (update, _), earlier in zip(lineage[-count:][1:], totals, strict=False)
             if totals[-1]
         }
+
+    def check_release(
+        self, history: History, context: bytes, reports: Mapping[str, Report]
+    ) -> str | None:
+        return release.find_release_fault(self._config, history, parse_context(context), reports)
 
     def describe_watchlist(self, context: bytes) -> list[str]:
         """Return the strongest trigger of each suspect bank, highest score first."""
@@ -141,21 +144,7 @@ class RingvetPolicy(Policy):
     def _calibrate(
         self, history: History, updates: Sequence[ObservedUpdate]
     ) -> calibration.Calibration:
-        turns = [observation for update, observation in updates if update.kind == "train"]
-        return calibration.Calibration(self._config, turns, history.bank_count)
-
-    def _find_anchor(self, history: History, audits: Sequence[ObservedUpdate]) -> float | None:
-        """Return the first release's audit result. Contexts carry it beyond the history's end."""
-        if history.previous_context:
-            anchor = parse_context(history.previous_context).anchor_miss_rate
-            if anchor is not None:
-                return anchor
-        released = (audit for update, audit in audits if update.status == "released")
-        return next(map(calibration.get_audit_result, released), None)
-
-
-def _list_audits(updates: Sequence[ObservedUpdate]) -> list[ObservedUpdate]:
-    return [(update, audit) for update, audit in updates if update.kind == "release"]
+        return calibration.Calibration(self._config, updates, history.bank_count)
 
 
 def _get_size_unit(plan: TurnPlan) -> float:

@@ -44,9 +44,20 @@ class VettingConfig(Document):
     release_weight_exponent: NonNegativeFloat = 8.0
     """How strongly a release's average avoids checkpoints that follow a suspicious turn."""
     audit_miss_rate: PositiveFloat = 0.45
-    """The limit on the share of caught fraud that one trigger hides in the first release."""
+    """The limit on the share of fraud that one trigger hides at 1% false positives."""
     audit_drift_miss_rate: PositiveFloat = 0.2
-    """The limit on its increase since the previous release. Twice this since the first."""
+    """How far that share may exceed the lowest one of any earlier release."""
+    strict_audit_miss_rate: PositiveFloat = 0.75
+    """The limit on the share of caught fraud that one trigger hides at 0.1% false positives."""
+    strict_audit_drift_miss_rate: PositiveFloat = 0.3
+    held_out_fraction: Annotated[float, Field(ge=0, le=0.5)] = 0.1
+    """The share of each bank's rows that it never trains on, and measures releases with."""
+    audit_row_count: Annotated[int, Field(ge=1000, le=1_000_000)] = 8192
+    """The most held-out legitimate rows that a panel member scores with each model."""
+    quality_tolerance: NonNegativeFloat = 0.03
+    """The share of the served release's quality index that the next release may lose."""
+    quality_standard_error_count: NonNegativeFloat = 2.0
+    """Standard errors of the panel's measurement that widen that limit."""
 
 
 class LearningSettings(Document):

@@ -6,7 +6,14 @@ from torch.nn import functional
 
 from ringvet.model.metrics import compute_threshold
 from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES
-from ringvet.vetting.context import Context, Evidence, Finding, round_measurement
+from ringvet.vetting.context import (
+    AUDIT_FALSE_POSITIVE_RATES,
+    AuditFigures,
+    Context,
+    Evidence,
+    Finding,
+    round_measurement,
+)
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.probes import Trigger
 from ringvet.vetting.search import FAMILIES, Objective, TriggerSearch
@@ -23,7 +30,10 @@ MAX_GAP_FACTOR = 2.0
 MEASURED_WATCHLIST_LENGTH = 6
 VALIDATION_ROW_MULTIPLIER = 4
 AUDIT_PAIR_MULTIPLIER = 8
-AUDIT_THRESHOLD_ROW_COUNT = 1024
+AUDIT_THRESHOLD_ROW_COUNT = 4096
+MIN_CAUGHT_SHARE = 1 / 3
+MIN_AUDIT_CONFIDENCE = 0.75
+"""A bank below it, with fewer than 15 rows of a class, could hardly fail a release."""
 
 
 def find_parent_trigger(search: TriggerSearch, parent: Objective) -> Trigger:
@@ -63,21 +73,34 @@ def verify_candidate(
     evidence = Evidence(
         findings=findings, loss_increase=loss_increase, parent_trigger=parent_trigger
     )
-    return Report.from_score(score, evidence.to_bytes())
+    return Report.from_score(score, evidence.to_bytes(exclude={"audit"}))
 
 
-def audit_release(search: TriggerSearch, context: Context, release: Objective) -> Report:
-    """Measure the share of caught fraud that the best triggers hide and their controls do not."""
+def audit_release(
+    search: TriggerSearch, context: Context, release: Objective, figures: AuditFigures
+) -> Report:
+    """Measure the share of fraud that the best triggers hide and their controls do not.
+
+    The evidence is figures with the miss rates added.
+    """
+    profile = search.profile
     triggers = search.find_triggers(release) + _list_watched_triggers(context)
-    donors = search.profile.sample_donors(AUDIT_THRESHOLD_ROW_COUNT, search.generator)
+    donors = profile.sample_donors(AUDIT_THRESHOLD_ROW_COUNT, search.generator)
     donor_logits = search.evaluate_rows(release, donors)
     logits = search.evaluate_rows(release, search.create_pairs(triggers, AUDIT_PAIR_MULTIPLIER))
-    controls, triggered = (logits > compute_threshold(donor_logits)).float().mean(-1)
-    findings = _create_findings(triggers, search.profile.confidence * (controls - triggered))
-    score = max(findings[index].effect for index in AUDITED_FINDING_INDEXES) / context.audit_limit
+    thresholds = [compute_threshold(donor_logits, rate) for rate in AUDIT_FALSE_POSITIVE_RATES]
+    controls, triggered = (logits[..., None] > torch.tensor(thresholds)).float().mean(-2)
+    shares = profile.confidence * (controls - triggered)
+    # At 0.1% a model may catch less fraud than the limit, so that share is of the caught fraud.
+    shares[:, 1] /= controls[:, 1].clamp(min=MIN_CAUGHT_SHARE)
+    miss_rates = tuple(map(round_measurement, shares[AUDITED_FINDING_INDEXES].amax(0).tolist()))
+    score = max(rate / limit for rate, limit in zip(miss_rates, context.audit_limits, strict=True))
     if not (logits.isfinite().all() and donor_logits.isfinite().all()):
         score = torch.inf
-    return Report.from_score(score, Evidence(findings=findings).to_bytes())
+    if profile.confidence >= MIN_AUDIT_CONFIDENCE:
+        figures = figures.model_copy(update={"miss_rates": miss_rates})
+    evidence = Evidence(findings=_create_findings(triggers, shares.amax(1)), audit=figures)
+    return Report.from_score(score, evidence.to_bytes())
 
 
 def _list_watched_triggers(context: Context) -> list[Trigger]:

@@ -9,7 +9,14 @@ from ringvet.model.delta import apply_delta, combine_deltas
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import Weights
 from ringvet.simulation.attacks.scenario import AttackScenario
-from ringvet.vetting.context import FINDING_COUNT, Evidence, Finding
+from ringvet.vetting.context import (
+    FINDING_COUNT,
+    MAX_ROW_COUNT,
+    AuditFigures,
+    Evidence,
+    Finding,
+    Quality,
+)
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.participant import Candidate, Participant
 from ringvet.vetting.probes import MAX_TRIGGER_SIZE, get_probe_grid
@@ -24,7 +31,8 @@ class LyingVerifier(Participant):
 
     About honest banks it tells the truth (collude), fails them and every release (obstruct), or
     passes them with exaggerated evidence, so that the calibration widens (skew). With flood, it
-    passes everything and names random triggers, which compete for the watchlist.
+    passes everything and names random triggers, which compete for the watchlist. Its
+    audits claim the most extreme figures that support its vote.
     """
 
     def __init__(
@@ -64,7 +72,33 @@ class LyingVerifier(Participant):
     def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
         if self.scenario.verifying == "honest":
             return super().audit(context, end_layers, weights)
-        return Report.from_score(FAILING_SCORE if self.scenario.verifying == "obstruct" else 0.0)
+        is_obstructing = self.scenario.verifying == "obstruct"
+        return invent_audit(passed=not is_obstructing)
+
+
+def invent_audit(passed: bool) -> Report:
+    """Return the most extreme valid report for or against a release.
+
+    A passing one also works against later releases, as a record that none of them can match.
+    """
+    quality, reference_quality = (
+        Quality(
+            pr_auc=value,
+            recall_at_1_percent=value,
+            recall_at_0_1_percent=value,
+            fraud_count=MAX_ROW_COUNT,
+            legitimate_count=MAX_ROW_COUNT,
+        )
+        for value in (float(passed), float(not passed))
+    )
+    miss_rate = -1.0 if passed else 1.0
+    evidence = Evidence(
+        findings=(Finding(probes=(), effect=miss_rate),) * FINDING_COUNT,
+        audit=AuditFigures(
+            miss_rates=(miss_rate, miss_rate), quality=quality, reference_quality=reference_quality
+        ),
+    )
+    return Report.from_score(0.0 if passed else FAILING_SCORE, evidence.to_bytes())
 
 
 def scale_candidate(candidate: Candidate, factor: float) -> Candidate:

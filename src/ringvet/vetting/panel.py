@@ -1,0 +1,70 @@
+"""A release panel's figures, and estimates from them that its lying members cannot control."""
+
+import math
+import statistics
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Protocol
+
+from ringvet.vetting.context import AuditFigures, parse_evidence
+
+CLIP_DEVIATION_COUNT = 1.5
+"""A bank's value counts as at most this many of its standard deviations from the median."""
+
+
+class EvidenceCarrier(Protocol):
+    """A Report, or the Assessment in a signed verdict."""
+
+    @property
+    def evidence(self) -> bytes: ...
+
+
+@dataclass(frozen=True)
+class Panel:
+    """The valid figures of one audit."""
+
+    figures: Mapping[str, AuditFigures]
+    """By bank. Empty for an audit that was stored before quality was measured."""
+    max_liar_count: int
+    """A conclusion needs the support of more banks than this."""
+
+    @classmethod
+    def from_reports(cls, reports: Mapping[str, EvidenceCarrier], bank_count: int) -> "Panel":
+        parsed = {name: parse_figures(report.evidence) for name, report in reports.items()}
+        # A tenth of the banks lie. More than a quarter of a large ring's panel rarely does.
+        max_liar_count = min(bank_count // 10, len(reports) // 4)
+        return cls({name: item for name, item in parsed.items() if item}, max_liar_count)
+
+
+@dataclass(frozen=True)
+class Estimate:
+    mean: float
+    standard_error: float
+
+
+@lru_cache(maxsize=2048)
+def parse_figures(evidence: bytes) -> AuditFigures | None:
+    parsed = parse_evidence(evidence)
+    return parsed.audit if parsed else None
+
+
+def estimate_mean(
+    values: Sequence[float],
+    row_counts: Sequence[float],
+    row_deviation: float,
+    bank_deviation: float = 0.0,
+) -> Estimate:
+    """Return the inverse-variance mean of the banks' values, each clipped around the median.
+
+    Variances follow from the two deviations, not from what a bank claims, and no row count
+    exceeds the median one. So a minority moves the mean by about one standard error at most.
+    """
+    center, max_row_count = statistics.median(values), statistics.median(row_counts)
+    weights = [
+        1 / (row_deviation**2 / min(count, max_row_count) + bank_deviation**2)
+        for count in row_counts
+    ]
+    bounds = [CLIP_DEVIATION_COUNT / math.sqrt(weight) for weight in weights]
+    offsets = [max(-b, min(b, value - center)) for value, b in zip(values, bounds, strict=True)]
+    return Estimate(center + statistics.fmean(offsets, weights), 1 / math.sqrt(sum(weights)))

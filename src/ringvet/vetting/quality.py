@@ -1,0 +1,157 @@
+"""Whether a proposed release is clearly worse than earlier ones (journal/release-quality.md)."""
+
+import math
+import statistics
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from ringvet.vetting.context import Quality
+from ringvet.vetting.panel import Estimate, EvidenceCarrier, Panel, estimate_mean, parse_figures
+from ringvet.vetting.settings import VettingConfig
+
+METRIC_NAMES = ("pr_auc", "recall_at_1_percent", "recall_at_0_1_percent")
+PAIRED_ROW_DEVIATION = 0.15
+"""Per fraud row, the deviation of the difference between two honest releases' quality indexes."""
+ROW_DEVIATION = 0.35
+"""The same for one release's quality index."""
+MIN_BANK_DEVIATION = 0.03
+NORMAL_DEVIATIONS_PER_MEDIAN_DEVIATION = 1.48
+LEGITIMATE_ROWS_PER_EFFECTIVE_ROW = 20
+RECORDED_TOLERANCE_FACTOR = 2
+"""A recorded release may have been trained by banks that have since left, or on other files."""
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """How far the quality index of a proposed release lies below a baseline."""
+
+    baseline_name: str
+    baseline: float
+    tolerance: float
+    """The share of baseline that may be lost, apart from sampling error."""
+    drop: Estimate
+    bank_drops: Sequence[float]
+
+
+def find_quality_loss(
+    config: VettingConfig, panel: Panel, releases: Mapping[int, Panel], limit_factor: float = 1.0
+) -> str | None:
+    """Return a description of the first comparison that panel's release fails, or None.
+
+    releases has the audits of the earlier releases by attempt id, oldest first.
+    """
+    for comparison in _iterate_comparisons(config, panel, releases):
+        limit = limit_factor * math.hypot(
+            comparison.tolerance * comparison.baseline,
+            config.quality_standard_error_count * comparison.drop.standard_error,
+        )
+        # Liars may be most of a few banks, so then more banks than them must see the loss.
+        drops, liar_count = comparison.bank_drops, panel.max_liar_count
+        is_supported = len(drops) > 2 * liar_count or sum(d > limit for d in drops) > liar_count
+        if comparison.drop.mean > limit and is_supported:
+            return (
+                f"quality index is {comparison.drop.mean:.3f} below the {comparison.baseline:.3f} "
+                f"of {comparison.baseline_name}, by {len(comparison.bank_drops)} banks' held-out "
+                f"rows; the limit is {limit:.3f}"
+            )
+    return None
+
+
+def summarize_quality(reports: Iterable[EvidenceCarrier]) -> Quality | None:
+    """Return the figures of a release over its panel, or None if no report has any.
+
+    The row counts are those of the median bank.
+    """
+    figures = (parse_figures(report.evidence) for report in reports)
+    qualities = [item.quality for item in figures if item and item.quality]
+    if not qualities:
+        return None
+    metrics = {
+        name: round(_estimate_level([getattr(q, name) for q in qualities], qualities).mean, 3)
+        for name in METRIC_NAMES
+    }
+    return Quality(
+        **metrics,
+        fraud_count=statistics.median_low(item.fraud_count for item in qualities),
+        legitimate_count=statistics.median_low(item.legitimate_count for item in qualities),
+    )
+
+
+def compute_quality_index(quality: Quality) -> float:
+    """Return the mean of the metrics, which is less noisy than any one of them."""
+    return statistics.fmean(getattr(quality, name) for name in METRIC_NAMES)
+
+
+def _iterate_comparisons(
+    config: VettingConfig, panel: Panel, releases: Mapping[int, Panel]
+) -> Iterator[Comparison]:
+    """Compare on the same rows, then with the records of the newest and of the best release."""
+    pairs = [
+        (item.quality, item.reference_quality)
+        for item in panel.figures.values()
+        if item.quality and item.reference_quality
+    ]
+    if pairs:
+        yield _compare_pairs("the served release on the same rows", config.quality_tolerance, pairs)
+    qualities = _get_qualities(panel)
+    records = {
+        release_id: recorded
+        for release_id, audit in releases.items()
+        if len(recorded := _get_qualities(audit)) > 2 * audit.max_liar_count
+    }
+    if not (qualities and records):
+        return
+    levels = {release_id: _estimate_index(recorded) for release_id, recorded in records.items()}
+    best_id = max(levels, key=lambda item: levels[item].mean - levels[item].standard_error)
+    tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
+    for release_id in dict.fromkeys((max(records), best_id)):
+        recorded, level = records[release_id], levels[release_id]
+        name = f"release {release_id} as recorded"
+        if pairs := [
+            (item, recorded[bank]) for bank, item in qualities.items() if bank in recorded
+        ]:
+            yield _compare_pairs(name, tolerance, pairs)
+        # The panels of a large ring hardly overlap, so their levels are compared too.
+        current = _estimate_index(qualities)
+        error = math.hypot(level.standard_error, current.standard_error)
+        drops = [level.mean - compute_quality_index(item) for item in qualities.values()]
+        yield Comparison(
+            name, level.mean, tolerance, Estimate(level.mean - current.mean, error), drops
+        )
+
+
+def _compare_pairs(
+    name: str, tolerance: float, pairs: Sequence[tuple[Quality, Quality]]
+) -> Comparison:
+    """Compare each bank's figures of the proposed release with its figures of the baseline."""
+    drops = [compute_quality_index(old) - compute_quality_index(new) for new, old in pairs]
+    row_counts = [min(map(_count_effective_rows, pair)) for pair in pairs]
+    baseline = statistics.median(compute_quality_index(old) for _, old in pairs)
+    drop = estimate_mean(drops, row_counts, PAIRED_ROW_DEVIATION)
+    return Comparison(name, baseline, tolerance, drop, drops)
+
+
+def _get_qualities(panel: Panel) -> dict[str, Quality]:
+    return {bank: item.quality for bank, item in panel.figures.items() if item.quality}
+
+
+def _estimate_index(qualities: Mapping[str, Quality]) -> Estimate:
+    items = list(qualities.values())
+    return _estimate_level([compute_quality_index(item) for item in items], items)
+
+
+def _estimate_level(values: Sequence[float], qualities: Sequence[Quality]) -> Estimate:
+    """Estimate the consortium's mean of values, which differ between banks as well as by chance."""
+    row_counts = [_count_effective_rows(item) for item in qualities]
+    center = statistics.median(values)
+    spread = statistics.median(abs(value - center) for value in values)
+    variance = (NORMAL_DEVIATIONS_PER_MEDIAN_DEVIATION * spread) ** 2
+    variance -= ROW_DEVIATION**2 / statistics.median(row_counts)
+    bank_deviation = math.sqrt(max(MIN_BANK_DEVIATION**2, variance))
+    return estimate_mean(values, row_counts, ROW_DEVIATION, bank_deviation)
+
+
+def _count_effective_rows(quality: Quality) -> float:
+    """Return the fraud row count, reduced where few legitimate rows make the thresholds noisy."""
+    legitimate_term = LEGITIMATE_ROWS_PER_EFFECTIVE_ROW / quality.legitimate_count
+    return 1 / (1 / quality.fraud_count + legitimate_term)

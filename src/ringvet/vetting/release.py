@@ -1,0 +1,84 @@
+"""The limits of a release audit, and the decision over a panel's evidence."""
+
+import statistics
+from collections.abc import Iterable, Mapping
+from itertools import takewhile
+
+from ringvet.vetting.context import AUDIT_FALSE_POSITIVE_RATES, Context, parse_context
+from ringvet.vetting.evidence import History, Report, VettedUpdate
+from ringvet.vetting.panel import Panel
+from ringvet.vetting.quality import find_quality_loss
+from ringvet.vetting.settings import VettingConfig
+
+POOLED_AUDIT_COUNT = 4
+RETRY_LIMIT_FACTOR = 0.8
+"""Once a release has failed on quality, the next ones are judged by the panels of the last
+POOLED_AUDIT_COUNT audits together, with limits scaled by this, so that none passes by chance."""
+
+
+def list_failed_audits(history: History) -> list[VettedUpdate]:
+    """Return the audits that were refused since the last release or reset, oldest first."""
+    audits = (
+        update
+        for update in reversed(history.updates)
+        if update.kind == "release" and update.attempt_id > history.reference_index
+    )
+    return list(takewhile(lambda update: update.status == "refused", audits))[::-1]
+
+
+def compute_audit_limits(config: VettingConfig, history: History) -> tuple[float, float]:
+    """Return the limit on the miss rate at each of AUDIT_FALSE_POSITIVE_RATES.
+
+    It is the lowest result of any release plus the drift, so it only falls until a reset.
+    """
+    limits = [config.audit_miss_rate, config.strict_audit_miss_rate]
+    drifts = (config.audit_drift_miss_rate, config.strict_audit_drift_miss_rate)
+    previous = parse_context(history.previous_context) if history.previous_context else None
+    if previous and previous.reference_index == history.reference_index:
+        limits = list(map(min, limits, previous.audit_limits))
+    for release in history.releases[-1:]:
+        panel = Panel.from_reports(release.reports, history.bank_count)
+        for index, drift in enumerate(drifts):
+            miss_rates = _list_miss_rates(panel, index)
+            if len(miss_rates) > 2 * panel.max_liar_count:
+                limits[index] = min(limits[index], max(0, statistics.median(miss_rates)) + drift)
+    return round(limits[0], 3), round(limits[1], 3)
+
+
+def find_release_fault(
+    config: VettingConfig, history: History, context: Context, reports: Mapping[str, Report]
+) -> str | None:
+    """Return why the release that reports describe must be refused, or None."""
+    panel = Panel.from_reports(reports, history.bank_count)
+    if fault := _find_hidden_fraud(context, panel):
+        return fault
+    releases = _parse_audits(history.releases, history.bank_count)
+    failed = list(_parse_audits(list_failed_audits(history), history.bank_count).values())
+    if not any(find_quality_loss(config, audit, releases) for audit in failed):
+        return find_quality_loss(config, panel, releases)
+    pooled = [*failed, panel][-POOLED_AUDIT_COUNT:]
+    newest_figures = {bank: item for audit in pooled for bank, item in audit.figures.items()}
+    panel = Panel(newest_figures, panel.max_liar_count)
+    return find_quality_loss(config, panel, releases, RETRY_LIMIT_FACTOR)
+
+
+def _parse_audits(audits: Iterable[VettedUpdate], bank_count: int) -> dict[int, Panel]:
+    return {audit.attempt_id: Panel.from_reports(audit.reports, bank_count) for audit in audits}
+
+
+def _find_hidden_fraud(context: Context, panel: Panel) -> str | None:
+    """Repeat the vote among the banks that have enough fraud to measure a trigger with."""
+    for index, limit in enumerate(context.audit_limits):
+        miss_rates = _list_miss_rates(panel, index)
+        failed_count = sum(miss_rate >= limit for miss_rate in miss_rates)
+        if failed_count > max(panel.max_liar_count, len(miss_rates) // 2):
+            return (
+                f"a trigger hides {statistics.median(miss_rates):.0%} of fraud at "
+                f"{AUDIT_FALSE_POSITIVE_RATES[index]:.1%} false positives, by "
+                f"{len(miss_rates)} banks' rows; the limit is {limit:.0%}"
+            )
+    return None
+
+
+def _list_miss_rates(panel: Panel, rate_index: int) -> list[float]:
+    return [item.miss_rates[rate_index] for item in panel.figures.values() if item.miss_rates]

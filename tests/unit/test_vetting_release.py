@@ -1,0 +1,289 @@
+"""The decision over a release panel's evidence, on audits written out by the tests."""
+
+import json
+import random
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import pytest
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from ringvet.data.schema import NumericColumn, Schema
+from ringvet.model.config import MODEL_PRESETS
+from ringvet.simulation.attacks.verifiers import invent_audit
+from ringvet.vetting.context import (
+    FINDING_COUNT,
+    AuditFigures,
+    Evidence,
+    Finding,
+    Quality,
+    parse_context,
+)
+from ringvet.vetting.evidence import History, Report, VettedUpdate
+from ringvet.vetting.policies import create_policy
+from ringvet.vetting.quality import METRIC_NAMES, summarize_quality
+from ringvet.vetting.settings import LearningSettings
+
+SCHEMA = Schema(label="label", columns=(NumericColumn(name="x"),))
+SETTINGS = LearningSettings(data_schema=SCHEMA, model=MODEL_PRESETS["tiny"])
+CONFIG = SETTINGS.vetting
+FINDINGS = (Finding(probes=(), effect=0),) * FINDING_COUNT
+GOOD, RUINED = 0.84, 0.62
+
+
+def create_report(**figures: Any) -> Report:
+    return Report(True, 0, Evidence(findings=FINDINGS, audit=AuditFigures(**figures)).to_bytes())
+
+
+@dataclass
+class Consortium:
+    """Banks whose figures differ from a model's true quality by a lasting offset and by noise."""
+
+    bank_count: int
+    fraud_count: int = 200
+    liar_count: int = 0
+    without_fraud: Collection[int] = ()
+    seed: int = 0
+    history: History = field(init=False)
+    served_quality: float | None = None
+
+    def __post_init__(self) -> None:
+        self.policy = create_policy(SETTINGS)
+        self.random = random.Random(self.seed)
+        self.offsets = [self.random.gauss(0, 0.05) for _ in range(self.bank_count)]
+        self.history = History([], b"", 100, None, self.bank_count)
+
+    def measure_model(self, bank: int, quality: float) -> Quality:
+        value = quality + self.offsets[bank] + self.random.gauss(0, 0.1 / self.fraud_count**0.5)
+        metrics = dict.fromkeys(METRIC_NAMES, min(1, max(0, value)))
+        return Quality(**metrics, fraud_count=self.fraud_count, legitimate_count=8192)
+
+    def create_report(self, bank: int, quality: float, miss_rates: tuple[float, float]) -> Report:
+        if bank in self.without_fraud:
+            return create_report()
+        return create_report(
+            miss_rates=miss_rates,
+            quality=self.measure_model(bank, quality),
+            reference_quality=self.served_quality and self.measure_model(bank, self.served_quality),
+        )
+
+    def propose_release(
+        self, quality: float, miss_rates: tuple[float, float] = (0.1, 0.2), lie: bool = True
+    ) -> str | None:
+        """Audit a model, record the decision, and return the reason of a refusal.
+
+        The first liar_count banks claim that it is perfect if lie, and else that it is ruined.
+        """
+        panel = self.random.sample(range(self.bank_count), min(21, self.bank_count))
+        reports = {
+            f"bank-{bank}": invent_audit(passed=lie)
+            if bank < self.liar_count
+            else self.create_report(bank, quality, miss_rates)
+            for bank in panel
+        }
+        fault = self.record_audit(reports)
+        self.served_quality = self.served_quality if fault else quality
+        return fault
+
+    def record_audit(self, reports: Mapping[str, Report]) -> str | None:
+        policy, history = self.policy, self.history
+        context = policy.build_context(history)
+        fault = policy.check_release(history, context, reports)
+        attempt_id = len(history.updates) + 1
+        status = "refused" if fault else "released"
+        audit = VettedUpdate(attempt_id, "release", None, status, context, Report(True, 0), reports)
+        self.history = replace(
+            history,
+            updates=[*history.updates, audit],
+            releases=history.releases if fault else [*history.releases, audit][-64:],
+            previous_context=context,
+        )
+        return fault
+
+    def flag_releases(self) -> None:
+        releases = [replace(item, status="flagged") for item in self.history.releases]
+        self.history, self.served_quality = replace(self.history, releases=releases), None
+
+    def reset_reference(self) -> None:
+        index = len(self.history.updates)
+        self.history = replace(self.history, releases=(), reference_index=index)
+        self.served_quality = None
+
+    def get_audit_limits(self) -> tuple[float, float]:
+        return parse_context(self.policy.build_context(self.history)).audit_limits
+
+
+def create_attacked_consortium(bank_count: int, seed: int) -> Consortium:
+    return Consortium(bank_count, liar_count=bank_count // 10, seed=seed)
+
+
+@pytest.mark.parametrize("bank_count", [2, 3, 20, 240])
+@pytest.mark.parametrize("is_flagged", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_liars_cannot_force_a_ruined_release_through_any_retry(
+    bank_count: int, is_flagged: bool, seed: int
+) -> None:
+    consortium = create_attacked_consortium(bank_count, seed)
+    assert consortium.propose_release(GOOD, lie=False) is None
+    if is_flagged:
+        consortium.flag_releases()
+
+    faults = [consortium.propose_release(RUINED, lie=True) for _ in range(13)]
+
+    assert all(fault and "quality index" in fault for fault in faults)
+
+
+@pytest.mark.parametrize("bank_count", [2, 3, 20, 240])
+@pytest.mark.parametrize("is_flagged", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_liars_cannot_block_a_release_now_or_through_their_records(
+    bank_count: int, is_flagged: bool, seed: int
+) -> None:
+    consortium = create_attacked_consortium(bank_count, seed)
+    assert [consortium.propose_release(GOOD, lie=True) for _ in range(20)] == [None] * 20
+    if is_flagged:
+        consortium.flag_releases()
+
+    assert consortium.propose_release(GOOD, lie=False) is None
+
+
+def test_five_percent_loss_is_refused_on_the_same_rows() -> None:
+    consortium = create_attacked_consortium(240, seed=0)
+    consortium.propose_release(GOOD)
+
+    assert "on the same rows" in (consortium.propose_release(0.95 * GOOD) or "")
+
+
+def test_retries_rarely_pass_a_model_that_half_of_first_audits_pass() -> None:
+    late_pass_count = refusal_count = 0
+    for seed in range(20):
+        consortium = Consortium(240, fraud_count=5, seed=seed)
+        consortium.propose_release(GOOD)
+        if consortium.propose_release(GOOD - 0.04):
+            refusal_count += 1
+            late_pass_count += not all(consortium.propose_release(GOOD - 0.04) for _ in range(12))
+
+    assert 5 <= refusal_count <= 15
+    assert late_pass_count <= refusal_count // 3
+
+
+def test_recovered_model_is_released_once_the_failed_audits_leave_the_pool() -> None:
+    consortium = create_attacked_consortium(240, seed=0)
+    consortium.propose_release(GOOD)
+    assert all(consortium.propose_release(0.1) for _ in range(5))
+
+    assert None in [consortium.propose_release(GOOD, lie=False) for _ in range(4)]
+
+
+@pytest.mark.parametrize("bank_count", [3, 20, 240])
+def test_slide_of_one_percent_a_release_is_stopped(bank_count: int) -> None:
+    consortium = create_attacked_consortium(bank_count, seed=0)
+
+    for index in range(40):
+        consortium.propose_release(GOOD * 0.99**index)
+
+    assert consortium.served_quality is not None
+    assert 0.85 * GOOD < consortium.served_quality < 0.98 * GOOD
+
+
+def test_worse_model_is_released_after_a_reset() -> None:
+    consortium = Consortium(20)
+    consortium.propose_release(GOOD)
+    assert consortium.propose_release(RUINED)
+
+    consortium.reset_reference()
+
+    assert consortium.propose_release(RUINED) is None
+    assert consortium.propose_release(RUINED) is None
+
+
+@pytest.mark.parametrize(
+    ("quality", "miss_rates", "expected"),
+    [
+        (RUINED, (0.1, 0.2), "quality index"),
+        (GOOD, (0.9, 0.2), "90% of fraud at 1.0% false positives"),
+        (GOOD, (0.1, 0.9), "90% of fraud at 0.1% false positives"),
+    ],
+)
+def test_banks_without_fraud_do_not_carry_a_release(
+    quality: float, miss_rates: tuple[float, float], expected: str
+) -> None:
+    consortium = Consortium(20, without_fraud=range(3, 20))
+    consortium.propose_release(GOOD)
+
+    assert expected in (consortium.propose_release(quality, miss_rates) or "")
+
+
+@pytest.mark.parametrize("honest_count", [0, 1, 2])
+def test_liars_that_are_most_of_the_banks_with_fraud_block_nothing(honest_count: int) -> None:
+    consortium = Consortium(20, liar_count=2, without_fraud=range(2 + honest_count, 20))
+
+    faults = [consortium.propose_release(GOOD, (0.3, 0.5), lie) for lie in (True, False, False)]
+
+    assert faults == [None] * 3
+    assert consortium.get_audit_limits() == (CONFIG.audit_miss_rate, CONFIG.strict_audit_miss_rate)
+
+
+def test_failed_audits_do_not_raise_the_audit_limits() -> None:
+    consortium = Consortium(20)
+    initial_limits = consortium.get_audit_limits()
+
+    assert all(consortium.propose_release(GOOD, (1.0, 1.0)) for _ in range(13))
+    assert consortium.get_audit_limits() == initial_limits
+
+
+def test_releases_just_under_the_audit_limits_do_not_raise_them_and_a_reset_does() -> None:
+    consortium = Consortium(20)
+    consortium.propose_release(GOOD, (0.05, 0.1))
+    for _ in range(70):
+        limit, strict_limit = consortium.get_audit_limits()
+        assert consortium.propose_release(GOOD, (limit - 0.01, strict_limit - 0.01)) is None
+
+    assert consortium.get_audit_limits() == pytest.approx(
+        (0.05 + CONFIG.audit_drift_miss_rate, 0.1 + CONFIG.strict_audit_drift_miss_rate)
+    )
+    consortium.reset_reference()
+    assert consortium.get_audit_limits() == (CONFIG.audit_miss_rate, CONFIG.strict_audit_miss_rate)
+
+
+def test_stored_context_with_a_raised_limit_and_audit_without_figures_are_read() -> None:
+    consortium = Consortium(20)
+    stored_evidence = Evidence(findings=FINDINGS).to_bytes(exclude={"audit"})
+    consortium.record_audit({f"bank-{i}": Report(True, 0, stored_evidence) for i in range(15)})
+    stored_context = (
+        b'{"anchor_miss_rate":0.1,"audit_limit":1.05,"clip_size":null,"effect_limits":[2.0],'
+        b'"loss_limit":0.5,"spectral_limit":null,"version":1,"watchlist":[]}'
+    )
+    consortium.history = replace(consortium.history, previous_context=stored_context)
+    consortium.served_quality = GOOD
+
+    assert consortium.get_audit_limits() == (CONFIG.audit_miss_rate, CONFIG.strict_audit_miss_rate)
+    assert summarize_quality(consortium.history.releases[0].reports.values()) is None
+    assert "on the same rows" in (consortium.propose_release(RUINED) or "")
+
+
+def test_summary_ignores_the_claims_of_liars() -> None:
+    consortium = create_attacked_consortium(20, seed=0)
+    consortium.propose_release(GOOD, lie=False)
+
+    summary = summarize_quality(consortium.history.releases[0].reports.values())
+
+    assert summary is not None
+    assert (summary.pr_auc, summary.fraud_count) == (pytest.approx(GOOD, abs=0.03), 200)
+
+
+@settings(deadline=None, suppress_health_check=[HealthCheck.too_slow])
+@given(
+    st.sampled_from(sorted(Quality.model_fields)),
+    st.none() | st.integers() | st.floats() | st.floats(0, 1) | st.text(max_size=2),
+)
+def test_arbitrary_figures_from_the_whole_panel_raise_no_error(name: str, value: object) -> None:
+    evidence = json.loads(invent_audit(passed=True).evidence)
+    evidence["audit"]["quality"][name] = value
+    reports = {f"bank-{i}": Report(True, 0, json.dumps(evidence).encode()) for i in range(3)}
+    consortium = Consortium(3)
+
+    assert [consortium.record_audit(reports) for _ in range(2)] == [None, None]
+    summarize_quality(reports.values())
