@@ -16,7 +16,7 @@ Every field is read as text, in blocks of 4M characters, and parsed by the kind 
 gives. Type inference is not used, since it would make a code an integer in one file and text in
 the next.
 
-One regular expression checks that each line of a block is a record with the right field count.
+One pass checks that each line of a block is a record with the right field count.
 Such blocks go to polars. Any other block goes to the strict `csv` module, which handles fields
 that span lines and bare quotes, and gives line numbers. Tests run every file variant with one line
 per block and with one block, and a property test damages files at random.

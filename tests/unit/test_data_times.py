@@ -180,6 +180,7 @@ LOST_COLUMNS = {
         "row 62: .* no time of day, like 60 of 120 rows",
         format_times(LOCAL_TIMES[:60], "%F %T") + format_times(LOCAL_TIMES[60:], "%F"),
     ),
+    "wrong_unit": ("at midnight", pl.Series(INSTANTS).dt.epoch("s").cast(pl.Datetime("ns"))),
     "twelve_hours": ("lost AM or PM", format_times(LOCAL_TIMES, "%F %I:%M:%S")),
     "rounded": ("lost the digits", [f"{time.timestamp():.5E}" for time in INSTANTS]),
 }
@@ -206,6 +207,7 @@ def test_file_that_starts_at_midnight_is_read_whatever_the_block_size(read_times
         (["10:00Z"], {"time_zone": ZONE_NAME, "schema": HOUR_SCHEMA}, "cannot be converted"),
         (["2026-01-05 10:00"], {"timestamp_format": "%F %I:%M"}, "timestamp_format"),
         (pl.Series([2**62]).cast(pl.Datetime("ms")), {}, "outside the years"),
+        (pl.Series([2**31 - 1]).cast(pl.Date), {}, '"2147483647 days after 1970" is not'),
     ],
 )
 def test_incomplete_or_impossible_time_is_refused(read_times, values, options, message):

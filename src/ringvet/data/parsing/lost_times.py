@@ -71,4 +71,5 @@ class LostTimeDetector:
 
 
 def _is_all_midnight(times: pl.Series) -> bool:
-    return (times == times.dt.truncate("1d")).all()
+    """Seconds are ignored: Unix seconds taken as nanoseconds all give 1970-01-01 00:00:01."""
+    return (times.dt.truncate("1m") == times.dt.truncate("1d")).all()

@@ -43,8 +43,6 @@ __all__ = [
 ]
 
 _FORMAT_HINT = describe_option("timestamp_format", "%d/%m/%Y %H:%M")
-# The years 0 to 10,000, as milliseconds of Unix time. polars panics far outside them.
-_MILLISECOND_RANGE = (-62_200_000_000_000, 253_500_000_000_000)
 
 
 @dataclass(frozen=True)
@@ -100,11 +98,6 @@ class TimestampParser:
 
     def _parse_values(self, batch: RawBatch, values: pl.Series) -> _WrittenTimes:
         if values.dtype == pl.Datetime:
-            milliseconds = values.dt.epoch("ms")
-            if (is_invalid := ~milliseconds.is_between(*_MILLISECOND_RANGE)).any():
-                numbers = RawBatch(batch.path, milliseconds.to_frame(), batch.row_numbers)
-                cause = "ms of Unix time is outside the years 0 to 10,000. Check the column's unit."
-                raise numbers.create_error(self._name, is_invalid, cause)
             return _WrittenTimes(*split_zoned_times(values))
         if written := self._parse_stated_format(batch, values):
             return written

@@ -20,6 +20,8 @@ from ringvet.data.tables.sources import list_source_files
 os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
 
 _BATCH_CELL_COUNT = 3_500_000
+# The years 0 to 10,000, as days since 1970. polars panics when it formats dates far outside them.
+_DAY_RANGE = (-719_528, 2_933_262)
 _SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata"
 _NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 
@@ -61,7 +63,9 @@ class ParquetTable(Table):
             for start in range(0, self._count_part_rows(part), batch_row_count):
                 with _translate_errors(part):
                     frame = selection.slice(start, batch_row_count).cast(dtypes).collect()
-                yield RawBatch(self.path, frame, np.arange(frame.height) + row_count + 1)
+                batch = RawBatch(self.path, frame, np.arange(frame.height) + row_count + 1)
+                _reject_impossible_times(batch)
+                yield batch
                 row_count += frame.height
 
     def _count_part_rows(self, part: Path) -> int:
@@ -102,6 +106,10 @@ def _simplify_column(column: pl.Expr, dtype: pl.DataType) -> pl.Expr:
     """Reduce the column's type to a number, a datetime, text, null or a nested type."""
     if dtype == pl.Duration:
         return column.dt.total_seconds(fractional=True)
+    if dtype == pl.Date:
+        days = column.to_physical()
+        text = pl.when(days.is_between(*_DAY_RANGE)).then(column).cast(pl.String)
+        return text.fill_null(pl.format("{} days after 1970", days))
     if dtype == pl.Binary:
         return column.cast(pl.String, strict=False).fill_null(column.bin.encode("hex"))
     if isinstance(dtype, pl.Datetime) and dtype.time_zone not in {None, *list_time_zones()}:
@@ -113,6 +121,16 @@ def _simplify_column(column: pl.Expr, dtype: pl.DataType) -> pl.Expr:
     if dtype.is_numeric() or dtype.is_nested() or dtype in (pl.Datetime, pl.Null):
         return column
     return column.cast(pl.String)
+
+
+def _reject_impossible_times(batch: RawBatch) -> None:
+    for values in batch.frame.select(pl.selectors.datetime()):
+        days = values.dt.epoch("s") // 86400
+        RawBatch(batch.path, days.to_frame(), batch.row_numbers).reject_values(
+            values.name,
+            ~days.is_between(*_DAY_RANGE),
+            "days after 1970 is outside the years 0 to 10,000. Check the column's time unit.",
+        )
 
 
 @contextmanager
