@@ -102,15 +102,20 @@ def main() -> None:
         classes = (training.filter(pl.col(schema.label) == label) for label in (0, 1))
         profile = create_profile(*(summarize_rows(rows, schema) for rows in classes))
         clean_frames = {"training file": training, "later rows": later, "all banks": test}
-        cases = [(True, case) for case in iterate_clean_cases(clean_frames, schema.label, rng)]
+        cases = [
+            (True, kind, detail, summarize_rows(frame, schema))
+            for kind, detail, frame in iterate_clean_cases(clean_frames, schema.label, rng)
+        ]
         for count in CORRUPTED_ROW_COUNTS:
             rows = later.sample(min(count, later.height), seed=arguments.seed)
-            cases += [
-                (False, (f"{kind}, up to {count} rows", detail, frame))
-                for kind, detail, frame in iterate_corruptions(rows, schema, rng)
-            ]
-        for is_clean, (kind, detail, frame) in cases:
-            statistics = summarize_rows(frame, schema)
+            clean_columns = summarize_rows(rows, schema).columns
+            for kind, detail, frame in iterate_corruptions(rows, schema, rng):
+                changed = tuple(item for item in schema.columns if item.source in detail.split())
+                changed_schema = schema.model_copy(update={"columns": changed})
+                columns = clean_columns | compute_statistics(frame, changed_schema).columns
+                statistics = BatchStatistics(rows.height, columns)
+                cases.append((False, f"{kind}, up to {count} rows", detail, statistics))
+        for is_clean, kind, detail, statistics in cases:
             findings = check_batch(statistics, None if arguments.schema_only else profile)
             outcome = "silent" if not findings else "refused" if findings[0].is_gross else "warned"
             outcomes[kind][outcome] += 1

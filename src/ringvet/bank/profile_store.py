@@ -11,6 +11,7 @@ from ringvet.consortium.config import BankConfig
 from ringvet.data.checks.profile import TrainingProfile, create_file_profile
 from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
+from ringvet.data.tables.sources import get_source_status
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
@@ -22,14 +23,14 @@ _CURRENT_FILE = "current.json"
 
 
 class StoredProfile(Document):
-    """source_digest covers the data file's size and times, the schema and the input options."""
+    """source_digest covers the data file's status, the schema and the input options."""
 
     source_digest: Digest
     profile: TrainingProfile
 
 
 class ProfileStore:
-    """current.json describes the loaded data file, and every version without a file of its own.
+    """current.json describes the rows of the newest turn, and of each version without a file.
 
     Before it is replaced, it is copied to ATTEMPT_ID.CHECKSUM.json for each of those versions.
     """
@@ -37,26 +38,29 @@ class ProfileStore:
     def __init__(self, config: BankConfig) -> None:
         self._config = config
         self._directory = config.state_directory / PROFILE_DIRECTORY
+        self._prepared: StoredProfile | None = None
 
-    def update(self, schema: Schema) -> None:
-        """Profile the data file unless it is unchanged. Call between turns, after each load."""
-        config, status = self._config, self._config.data_path.stat()
-        source_digest = compute_digest(
-            f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}".encode()
-            + schema.to_bytes()
-            + config.input.to_bytes()
-        )
+    def prepare_profile(self, schema: Schema) -> None:
+        """Profile the data file unless it is unchanged. Call after each load, from any thread."""
+        config = self._config
+        status = repr(get_source_status(config.data_path)).encode()
+        source_digest = compute_digest(status + schema.to_bytes() + config.input.to_bytes())
         current = self._load(_CURRENT_FILE)
         if current and current.source_digest == source_digest:
+            self._prepared = None
             return
         profile = create_file_profile(config.data_path, schema, config.input)
-        files = {} if current and current.profile == profile else self.collect_version_files()
-        files[_CURRENT_FILE] = StoredProfile(
-            source_digest=source_digest, profile=profile
-        ).to_bytes()
-        create_directory(self._directory, 0o700)
-        for name, data in files.items():
-            write_atomically(self._directory / name, data, PRIVATE_FILE_MODE)
+        prepared = StoredProfile(source_digest=source_digest, profile=profile)
+        self._prepared = prepared if current and current.profile != profile else None
+        if self._prepared is None:
+            self._write_files({_CURRENT_FILE: prepared.to_bytes()})
+
+    def activate_profile(self) -> None:
+        """Make the prepared profile, if there is one, the current one. Call before each turn."""
+        if prepared := self._prepared:
+            self._write_files(self.collect_version_files() | {_CURRENT_FILE: prepared.to_bytes()})
+            if self._prepared is prepared:
+                self._prepared = None
 
     def find_profile(self, schema: Schema, version: int | None) -> TrainingProfile | None:
         """Return the profile for a version of the end layers, or for the seed's if it is None."""
@@ -74,6 +78,11 @@ class ProfileStore:
             name: self._load(name, _CURRENT_FILE) for name in self._list_file_names("[0-9]*")
         }
         return {name: stored.to_bytes() for name, stored in profiles.items() if stored}
+
+    def _write_files(self, files: dict[str, bytes]) -> None:
+        create_directory(self._directory, 0o700)
+        for name, data in files.items():
+            write_atomically(self._directory / name, data, PRIVATE_FILE_MODE)
 
     def _list_file_names(self, version: int | str) -> list[str]:
         paths = (self._config.state_directory / END_LAYER_DIRECTORY).glob(

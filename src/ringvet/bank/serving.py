@@ -24,7 +24,7 @@ from ringvet.protocol.state import Checkpoint, RingState
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import Buffer
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
-from ringvet.transport.client import RingClient
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
@@ -73,7 +73,8 @@ def select_release(state: RingState, release_id: int | None) -> Checkpoint:
         if checkpoint.kind is AttemptKind.RELEASE and checkpoint.flagged
     ]
     if release_id is None and not flagged_ids:
-        problem = "the ring has no release yet"
+        is_archived = bool(state.last_flag_index)
+        problem = "no unflagged release exists" if is_archived else "the ring has no release yet"
     elif release_id is None or release_id in flagged_ids:
         problem = f"release {release_id or flagged_ids[-1]} is flagged and must not score"
     else:
@@ -91,18 +92,13 @@ async def load_release(config: BankConfig, release_id: int | None = None) -> Rel
     name = config.load_credentials().identity.name
     settings = load_settings(config.kit_directory)
     async with create_client(config) as client:
-        state = await client.get_state()
-        checkpoint = select_release(state, release_id)
-        data = await _fetch_weights(client, config.state_directory / "release", checkpoint.digest)
-        # The download may have taken minutes.
-        select_release(await client.get_state(), checkpoint.id)
-    # End layers from turns after the release were not audited with it.
-    lineage = [item for item in state.lineage if item < checkpoint.id]
-    released_state = state.model_copy(update={"lineage": lineage})
+        cache_directory = config.state_directory / "release"
+        state, checkpoint, data = await _fetch_release(client, cache_directory, release_id)
     seed = load_end_layer_seed(config.kit_directory)
     store = EndLayerStore(config.state_directory, settings, seed)
-    version = store.find_version(released_state, name)
-    turn_ids = released_state.list_lineage_turns(name)
+    # End layers from turns after the release were not audited with it.
+    version = store.find_version(state, name, checkpoint.id)
+    turn_ids = state.list_lineage_turns(name, checkpoint.id)
     return Release(
         id=checkpoint.id,
         digest=checkpoint.digest,
@@ -122,6 +118,25 @@ async def load_release(config: BankConfig, release_id: int | None = None) -> Rel
         },
         missing_turn_count=len(turn_ids) if version is None else turn_ids.index(version),
     )
+
+
+async def _fetch_release(
+    client: RingClient, cache_directory: Path, release_id: int | None
+) -> tuple[RingState, Checkpoint, Buffer]:
+    """Return a release that is still served after its download, which may take minutes."""
+    state = await client.get_state()
+    while True:
+        checkpoint = select_release(state, release_id)
+        try:
+            data = await _fetch_weights(client, cache_directory, checkpoint.digest)
+        except (ClusterUnavailableError, RequestRefusedError):
+            state = await client.get_state()
+            if checkpoint.id in state.releases:
+                raise
+        else:
+            state = await client.get_state()
+            if checkpoint.id in state.releases:
+                return state, checkpoint, data
 
 
 async def _fetch_weights(client: RingClient, cache_directory: Path, digest: str) -> Buffer:

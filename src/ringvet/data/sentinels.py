@@ -15,7 +15,7 @@ _CANDIDATES = np.concatenate([_MAGNITUDES, -_MAGNITUDES, [-9], -(10.0 ** np.aran
 _MIN_DISTINCTIVE_MAGNITUDE = 998
 _MIN_OTHER_DISTINCT_COUNT = 10
 _MIN_REPEAT_COUNT = 3
-_MIN_GAP_RATIO = 2.0
+_MIN_GAP_RATIO, _MIN_SINGLE_GAP_RATIO = 2.0, 10.0
 _MIN_SPIKE_SHARE = 0.02
 _MIN_SPIKE_RATIO = 5
 
@@ -61,4 +61,6 @@ def _is_isolated(value: float, count: int, other_values: NDArray[np.float64]) ->
     if value <= -_MIN_DISTINCTIVE_MAGNITUDE:
         return True
     is_varied = len(other_values) >= _MIN_OTHER_DISTINCT_COUNT
+    if is_varied and np.abs(other_values).max() * _MIN_SINGLE_GAP_RATIO <= value:
+        return True
     return count >= _MIN_REPEAT_COUNT and (is_varied or abs(value) >= _MIN_DISTINCTIVE_MAGNITUDE)

@@ -6,15 +6,12 @@ from pathlib import Path
 import numpy as np
 from pydantic import computed_field
 
-from ringvet.data.checks import check_batch
 from ringvet.data.checks.findings import Finding, rank_findings
-from ringvet.data.checks.sampling import RowSampler
-from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.encoding import encode_features
 from ringvet.data.errors import DataError, quote_text
 from ringvet.data.names import normalize_name
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
-from ringvet.data.reading import FileReader
 from ringvet.data.schema import ENCODED_LIMIT, MISSING_INDEX, UNSEEN_INDEX, Schema
 from ringvet.protocol.document import Document
 
@@ -58,13 +55,11 @@ def validate_file(
     require_label: bool = True,
 ) -> FileReport:
     """Read every row as training would; raise DataError at the first that is invalid."""
-    reader = FileReader(path, schema, options)
-    sampler = RowSampler()
+    reader = CheckedReader(path, schema, options)
     is_categorical = np.array(schema.level_counts) > 0
     counts = np.zeros((3, len(schema.columns)))
     row_count = fraud_count = 0
     for frame, labels in reader.iterate_frames(require_label):
-        sampler.add_rows(frame)
         rows = encode_features(frame, schema)
         row_count += len(rows)
         fraud_count += 0 if labels is None else int(labels.sum())
@@ -81,7 +76,7 @@ def validate_file(
             schema.columns, (counts.T / row_count).tolist(), strict=True
         )
     )
-    findings = check_batch(compute_statistics(sampler.sample, schema), profile=None)
+    findings = reader.list_findings(profile=None)
     label_finding = _check_labels(row_count, fraud_count) if require_label else None
     used_keys = set(map(normalize_name, [*schema.source_names, schema.label]))
     return FileReport(

@@ -9,13 +9,10 @@ import polars as pl
 import torch
 from torch import Tensor
 
-from ringvet.data.checks import check_batch
 from ringvet.data.checks.findings import Finding
-from ringvet.data.checks.sampling import RowSampler
-from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import InputOptions
-from ringvet.data.reading import FileReader
 from ringvet.errors import RingvetError
 from ringvet.model.export import ScoringModel
 from ringvet.storage.files import open_atomically
@@ -64,13 +61,11 @@ def iterate_scores(
 
     The whole file is judged, after its last batch, because a sorted file starts untypically.
     """
-    sampler = RowSampler()
-    for frame, labels in FileReader(path, model.schema, options).iterate_frames(require_label):
-        sampler.add_rows(frame)
+    reader = CheckedReader(path, model.schema, options)
+    for frame, labels in reader.iterate_frames(require_label):
         scores = model.compute_scores(torch.from_numpy(encode_features(frame, model.schema)))
         yield scores, None if labels is None else torch.from_numpy(labels)
-    statistics = compute_statistics(sampler.sample, model.schema)
-    policy.enforce(str(path), check_batch(statistics, model.profile))
+    policy.enforce(str(path), reader.list_findings(model.profile))
 
 
 def write_scores(

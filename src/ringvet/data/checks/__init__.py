@@ -1,10 +1,11 @@
-"""Finding what is readable but probably wrong in a batch of rows. No function here does I/O."""
+"""Finding what is readable but probably wrong in a batch of rows."""
 
 from ringvet.data.checks.codes import check_codes_against_schema, compare_codes
 from ringvet.data.checks.findings import (
     MIN_GROSS_ROW_COUNT,
     Finding,
     compute_lower_bound,
+    is_grossly_empty,
     rank_findings,
 )
 from ringvet.data.checks.magnitudes import Reference, expand_histogram
@@ -25,31 +26,31 @@ from ringvet.data.checks.statistics import (
 from ringvet.data.checks.swaps import find_swapped_columns
 from ringvet.data.checks.times import compare_times
 
-_MIN_MISSING_EXCESS, _MIN_GROSS_MISSING_EXCESS = 0.15, 0.5
-_MIN_GROSS_MISSING_SHARE = 0.9
+_MIN_MISSING_EXCESS = 0.15
 
 
 def check_batch(batch: BatchStatistics, profile: TrainingProfile | None) -> list[Finding]:
-    """Return the findings, most important first: against profile, or else against the schema."""
+    """Return the findings, most important first: against profile, or else against the schema.
+
+    This is a pure function, so it serves a file and a request alike.
+    """
     if profile is None or not profile.columns:
         return rank_findings(_check_against_schema(name, batch) for name in batch.columns)
-    findings: list[Finding | None] = []
+    findings: dict[str, Finding | None] = {}
     numeric_columns = {}
     for name, statistics in batch.columns.items():
-        findings.append(_compare_missing_share(name, batch, profile.columns[name]))
         match statistics, profile.columns[name].values if statistics.value_count else None:
-            case NumberStatistics() as numbers, NumberProfile(histograms=histograms):
-                numeric_columns[name] = numbers, Reference(list(map(expand_histogram, histograms)))
+            case NumberStatistics() as numbers, NumberProfile() as number_profile:
+                reference = Reference(list(map(expand_histogram, number_profile.histograms)))
+                numeric_columns[name] = numbers, reference
+                findings[name] = compare_numbers(numbers, number_profile, reference)
             case CodeStatistics() as codes, CodeProfile() as code_profile:
-                findings.append(compare_codes(codes, code_profile))
+                findings[name] = compare_codes(codes, code_profile)
             case TimeStatistics() as times, TimeProfile() as time_profile:
-                findings.append(compare_times(name, times, time_profile))
-    swaps = find_swapped_columns(numeric_columns)
-    for name, (numbers, reference) in numeric_columns.items():
-        findings.append(
-            swaps.get(name) or compare_numbers(numbers, reference, profile.has_fraud_rows)
-        )
-    return rank_findings(findings)
+                findings[name] = compare_times(name, times, time_profile)
+    findings |= find_swapped_columns(numeric_columns)
+    missing = (_compare_missing_share(name, batch, profile.columns[name]) for name in batch.columns)
+    return rank_findings([*findings.values(), *missing])
 
 
 def _check_against_schema(name: str, batch: BatchStatistics) -> Finding | None:
@@ -85,6 +86,5 @@ def _compare_missing_share(
         detail=f"{share:.0%} of the values are missing, against {training_share:.0%} in the "
         "training rows",
         affected_share=abs(share - training_share),
-        is_gross=batch.row_count >= MIN_GROSS_ROW_COUNT
-        and share >= max(_MIN_GROSS_MISSING_SHARE, training_share + _MIN_GROSS_MISSING_EXCESS),
+        is_gross=is_grossly_empty(share, training_share, batch.row_count),
     )

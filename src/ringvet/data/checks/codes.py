@@ -69,7 +69,7 @@ def check_codes_against_schema(codes: CodeStatistics) -> Finding | None:
     if not column.levels:
         return None
     has_new_format = _compute_new_format_share(codes, ()) >= _MIN_GROSS_NEW_FORMAT_SHARE
-    if getattr(column, "bucket_count", None):
+    if column.bucket_count:
         is_suspect = share == 1 and codes.value_count >= MIN_GROSS_ROW_COUNT
         has_new_format = False
     else:

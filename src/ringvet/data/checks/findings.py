@@ -8,7 +8,11 @@ from ringvet.protocol.document import Document
 
 MIN_GROSS_ROW_COUNT = 20
 """Fewer rows may differ from the training rows in any way by chance, sentinels apart."""
+LARGE_ROW_COUNT = 200
+"""So many rows are unlikely to be one customer's, or all from the start of a history."""
 _CONFIDENCE_DEVIATIONS = 3.0
+_MIN_EMPTY_SHARE, _MIN_EMPTY_EXCESS = 0.9, 0.5
+_MIN_EMPTY_ROW_COUNT = 50
 
 
 class Finding(Document):
@@ -46,4 +50,16 @@ def compute_lower_bound(share: float, row_count: int) -> float:
 def has_enough_evidence(row_count: int, distinct_count: int, min_distinct_count: int) -> bool:
     """Return whether rows can show a gross mismatch. One customer's rows repeat a few values."""
     is_varied = distinct_count >= min_distinct_count
-    return row_count >= MIN_GROSS_ROW_COUNT * (1 if is_varied else 10)
+    return row_count >= (MIN_GROSS_ROW_COUNT if is_varied else LARGE_ROW_COUNT)
+
+
+def is_grossly_empty(share: float, training_share: float, row_count: int) -> bool:
+    """Return whether a share of missing or zero values means that a column was not filled.
+
+    The first rows of a history lack what is derived from earlier rows, so they need more evidence.
+    """
+    if share < max(_MIN_EMPTY_SHARE, training_share + _MIN_EMPTY_EXCESS):
+        return False
+    if training_share == 0:
+        return row_count >= MIN_GROSS_ROW_COUNT
+    return row_count >= (_MIN_EMPTY_ROW_COUNT if share > 0.999 else LARGE_ROW_COUNT)

@@ -19,7 +19,7 @@ _OFFSETS = np.arange(BIN_COUNT) - ZERO_BIN
 _DISTANCES = np.where(
     np.sign(_OFFSETS)[:, None] == np.sign(_OFFSETS), np.abs(_OFFSETS[:, None] - _OFFSETS), np.inf
 )
-_RANGE_MARGIN_BIN_COUNT = BINS_PER_DECADE // 2
+_IS_NEAR = _DISTANCES <= BINS_PER_DECADE // 2
 
 
 def _create_kernel(deviation: float) -> NDArray[np.float64]:
@@ -49,27 +49,35 @@ def expand_histogram(shares: Mapping[int, float]) -> Histogram:
     return histogram
 
 
-def shift_histogram(histogram: Histogram, bin_count: int) -> Histogram:
-    """Return the histogram of the values times 10 ** (bin_count / BINS_PER_DECADE)."""
-    offsets = np.clip(np.abs(_OFFSETS) + bin_count, 1, _MAGNITUDE_BIN_COUNT)
-    return np.bincount(ZERO_BIN + np.sign(_OFFSETS) * offsets, histogram, BIN_COUNT).astype(float)
+def compute_own_likelihood(histogram: Histogram) -> float:
+    """Return the log-likelihood per value that histogram has as its own training distribution."""
+    bins = np.flatnonzero(histogram)
+    return float(histogram[bins] @ np.log(histogram[bins] @ _SMOOTHING[np.ix_(bins, bins)]))
 
 
 class Reference:
-    """One column's training distribution, for any share of fraud among the compared rows."""
+    """One column's training distribution.
+
+    log_densities has a row each for mostly legitimate rows, equal shares, and mostly fraud.
+    """
 
     def __init__(self, class_histograms: Sequence[Histogram]) -> None:
         self.envelope: Histogram = np.max(class_histograms, axis=0)
-        mean = np.mean(class_histograms, axis=0)
-        mixtures = np.array([mean, *(0.9 * item + 0.1 * mean for item in class_histograms)])
-        self._log_densities = np.log(mixtures @ _SMOOTHING)
+        fraud_shares = np.array([[0.03], [0.5], [0.97]])
+        mixtures = (1 - fraud_shares) * class_histograms[0] + fraud_shares * class_histograms[-1]
+        bins = np.flatnonzero(self.envelope)
+        self.log_densities = np.log(mixtures[:, bins] @ _SMOOTHING[bins])
 
-    def compute_divergence(self, histogram: Histogram) -> float:
-        """Return the log-likelihood per value by which the best mixture trails histogram itself."""
-        own_likelihood = histogram @ np.log(histogram @ _SMOOTHING)
-        return float(own_likelihood - (self._log_densities @ histogram).max())
+    def compute_likelihoods(
+        self, histogram: Histogram, shifts: NDArray[np.int64]
+    ) -> NDArray[np.float64]:
+        """Return the best mixture's log-likelihood per value after each shift towards zero."""
+        bins = np.flatnonzero(histogram)
+        offsets = np.clip(np.abs(_OFFSETS[bins]) - shifts[:, None], 1, _MAGNITUDE_BIN_COUNT)
+        shifted_bins = ZERO_BIN + np.sign(_OFFSETS[bins]) * offsets
+        return np.asarray((self.log_densities[:, shifted_bins] @ histogram[bins]).max(axis=0))
 
     def compute_outside_share(self, histogram: Histogram) -> float:
         """Return the share of histogram that is over half a decade from every training value."""
-        is_near = (_DISTANCES[self.envelope > 0] <= _RANGE_MARGIN_BIN_COUNT).any(axis=0)
+        is_near = _IS_NEAR[self.envelope > 0].any(axis=0)
         return float(histogram[~is_near].sum())

@@ -2,14 +2,21 @@
 
 import numpy as np
 
-from ringvet.data.checks.findings import Finding, compute_lower_bound, has_enough_evidence
+from ringvet.data.checks.findings import (
+    LARGE_ROW_COUNT,
+    Finding,
+    compute_lower_bound,
+    has_enough_evidence,
+    is_grossly_empty,
+)
 from ringvet.data.checks.magnitudes import (
     BINS_PER_DECADE,
     ZERO_BIN,
     Reference,
+    compute_own_likelihood,
     find_bins,
-    shift_histogram,
 )
+from ringvet.data.checks.profile import NumberProfile
 from ringvet.data.checks.statistics import NumberStatistics
 from ringvet.data.schema import ENCODED_LIMIT, NumericColumn
 
@@ -21,24 +28,30 @@ _MIN_SENTINEL_EXCESS_RATIO = 4
 # Fraud amounts are up to 17 times the usual ones on public data (journal/scoring-checks.md).
 _MIN_GROSS_UNIT_RATIO = 30
 _MIN_CERTAIN_UNIT_RATIO = 300
-_MIN_SHIFT_BIN_COUNT, _MAX_SHIFT_BIN_COUNT = 7, 50
+_MIN_SHIFT_BIN_COUNT = 7
+_SHIFTS = np.arange(-50, 51)
 # Log-likelihood, per value and of all values, that another unit must gain.
 _MIN_UNIT_GAIN, _MIN_TOTAL_UNIT_GAIN = 0.7, 12.0
+_MIN_OUTSIDE_COUNT = 3
 _MIN_OUTSIDE_SHARE, _MIN_GROSS_OUTSIDE_SHARE = 0.03, 0.9
 _MIN_ZERO_FILLED_SHARE, _MAX_TRAINING_ZERO_SHARE = 0.95, 0.5
 _MIN_CLIPPED_SHARE = 0.1
 
 
 def compare_numbers(
-    numbers: NumberStatistics, reference: Reference, has_fraud_rows: bool
+    numbers: NumberStatistics, profile: NumberProfile, reference: Reference
 ) -> Finding | None:
-    """Compare a column with its training distribution."""
-    return (
-        _compare_sentinel(numbers, reference)
-        or _compare_zeros(numbers, reference)
-        or _compare_unit(numbers, reference, has_fraud_rows)
-        or _compare_range(numbers, reference)
+    """Compare a column with its training distribution, which reference models."""
+    if finding := _compare_sentinel(numbers, reference) or _compare_zeros(numbers, reference):
+        return finding
+    has_fraud_rows = len(profile.histograms) > 1
+    finding = _compare_unit(numbers, reference, has_fraud_rows) or _compare_range(
+        numbers, reference
     )
+    # A few customers' city sizes do not show the column's range, but the schema's scale does.
+    if finding and profile.has_few_values and numbers.clipped_share <= _MIN_OUTSIDE_SHARE:
+        return finding if finding.is_gross and numbers.value_count >= LARGE_ROW_COUNT else None
+    return finding
 
 
 def check_numbers_against_schema(numbers: NumberStatistics) -> Finding | None:
@@ -97,7 +110,13 @@ def _compare_zeros(numbers: NumberStatistics, reference: Reference) -> Finding |
         f"{share:.0%} of the values are 0, against {training_share:.0%} in the training rows; "
         "check that the column was filled"
     )
-    return _report(numbers, "zeros", detail, share, _has_evidence(numbers))
+    return _report(
+        numbers,
+        "zeros",
+        detail,
+        share,
+        is_grossly_empty(share, training_share, numbers.value_count),
+    )
 
 
 def _compare_unit(
@@ -105,14 +124,14 @@ def _compare_unit(
 ) -> Finding | None:
     nonzero_share = 1 - numbers.histogram[ZERO_BIN]
     min_gain = max(_MIN_UNIT_GAIN * nonzero_share, _MIN_TOTAL_UNIT_GAIN / numbers.value_count)
-    divergence = reference.compute_divergence(numbers.histogram)
-    if divergence < min_gain or numbers.distinct_count < 2:
-        return None
-    residual, shift = min(
-        (reference.compute_divergence(shift_histogram(numbers.histogram, -shift)), shift)
-        for shift in range(-_MAX_SHIFT_BIN_COUNT, _MAX_SHIFT_BIN_COUNT + 1)
-    )
-    if abs(shift) < _MIN_SHIFT_BIN_COUNT or divergence - residual < max(min_gain, divergence / 2):
+    likelihoods = reference.compute_likelihoods(numbers.histogram, _SHIFTS)
+    likelihood, shift = likelihoods[_SHIFTS == 0][0], _SHIFTS[likelihoods.argmax()]
+    divergence = compute_own_likelihood(numbers.histogram) - likelihood
+    if (
+        abs(shift) < _MIN_SHIFT_BIN_COUNT
+        or likelihoods.max() - likelihood < max(min_gain, divergence / 2)
+        or numbers.distinct_count < 2
+    ):
         return None
     ratio = 10 ** (shift / BINS_PER_DECADE)
     detail = (
@@ -131,7 +150,10 @@ def _is_gross_unit(numbers: NumberStatistics, ratio: float, has_fraud_rows: bool
 
 def _compare_range(numbers: NumberStatistics, reference: Reference) -> Finding | None:
     share = reference.compute_outside_share(numbers.histogram)
-    if compute_lower_bound(share, numbers.value_count) <= _MIN_OUTSIDE_SHARE:
+    if (
+        round(share * numbers.value_count) < _MIN_OUTSIDE_COUNT
+        or compute_lower_bound(share, numbers.value_count) <= _MIN_OUTSIDE_SHARE
+    ):
         return None
     detail = f"{share:.0%} of the values are far outside the range of the training rows"
     is_constant_in_training = np.count_nonzero(reference.envelope) == 1

@@ -19,6 +19,7 @@ from ringvet.data.checks.statistics import (
     BatchStatistics,
     CodeStatistics,
     NumberStatistics,
+    TimeStatistics,
     compute_statistics,
 )
 from ringvet.data.options import InputOptions
@@ -31,6 +32,7 @@ MIN_CLASS_ROW_COUNT = 20
 _MIN_BUCKET_COUNT, _MAX_BUCKET_COUNT = 256, 16_384
 _BUCKETS_PER_CODE = 6
 _MAX_EXACT_LENGTH = 5
+_MAX_FEW_VALUE_COUNT = 200
 
 Share = Annotated[float, Field(ge=0, le=1)]
 Bin = Annotated[int, Field(ge=0, lt=BIN_COUNT)]
@@ -40,7 +42,8 @@ class NumberProfile(Document):
     """One histogram, without its empty bins, for each class that has values."""
 
     kind: Literal["numeric"] = "numeric"
-    histograms: tuple[dict[Bin, Share], ...]
+    histograms: tuple[dict[Bin, Share], ...] = Field(min_length=1)
+    has_few_values: bool
 
 
 class CodeProfile(Document):
@@ -85,7 +88,6 @@ class TrainingProfile(Document):
     """columns is empty if the file had too few rows to summarize."""
 
     version: Literal[1] = 1
-    has_fraud_rows: bool
     columns: dict[str, ColumnProfile]
 
 
@@ -111,7 +113,7 @@ def create_profile(legitimate: BatchStatistics, fraud: BatchStatistics) -> Train
             max_missing_share=_round_share(max(missing_shares)),
             values=_profile_values(name, classes),
         )
-    return TrainingProfile(has_fraud_rows=fraud.row_count >= MIN_CLASS_ROW_COUNT, columns=columns)
+    return TrainingProfile(columns=columns)
 
 
 def describe_format(code: str) -> str:
@@ -122,24 +124,24 @@ def describe_format(code: str) -> str:
 
 
 def _profile_values(name: str, classes: Iterable[BatchStatistics]) -> ValueProfile | None:
-    histograms, midnight_shares, hour_shares = [], [], []
-    code_statistics = []
-    for statistics in (item.columns[name] for item in classes):
-        if statistics.value_count < MIN_CLASS_ROW_COUNT:
-            continue
-        if isinstance(statistics, CodeStatistics):
-            code_statistics.append(statistics)
-        elif isinstance(statistics, NumberStatistics):
-            shares = enumerate(statistics.histogram)
-            histograms.append({index: _round_share(share) for index, share in shares if share})
-        else:
-            midnight_shares.append(_round_share(statistics.midnight_share))
-            hour_shares.append(tuple(map(_round_share, statistics.hour_shares)))
-    if code_statistics:
-        return _profile_codes(code_statistics)
-    if hour_shares:
-        return TimeProfile(midnight_share=max(midnight_shares), hour_shares=tuple(hour_shares))
-    return NumberProfile(histograms=tuple(histograms)) if histograms else None
+    columns = [item.columns[name] for item in classes]
+    columns = [item for item in columns if item.value_count >= MIN_CLASS_ROW_COUNT]
+    if numbers := [item for item in columns if isinstance(item, NumberStatistics)]:
+        return NumberProfile(
+            histograms=tuple(
+                {index: _round_share(share) for index, share in enumerate(item.histogram) if share}
+                for item in numbers
+            ),
+            has_few_values=numbers[0].distinct_count
+            <= min(_MAX_FEW_VALUE_COUNT, numbers[0].value_count / 10),
+        )
+    if times := [item for item in columns if isinstance(item, TimeStatistics)]:
+        return TimeProfile(
+            midnight_share=_round_share(max(item.midnight_share for item in times)),
+            hour_shares=tuple(tuple(map(_round_share, item.hour_shares)) for item in times),
+        )
+    codes = [item for item in columns if isinstance(item, CodeStatistics)]
+    return _profile_codes(codes) if codes else None
 
 
 def _profile_codes(classes: list[CodeStatistics]) -> CodeProfile:

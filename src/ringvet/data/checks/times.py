@@ -2,11 +2,16 @@
 
 import numpy as np
 
-from ringvet.data.checks.findings import MIN_GROSS_ROW_COUNT, Finding
+from ringvet.data.checks.findings import (
+    MIN_GROSS_ROW_COUNT,
+    Finding,
+    compute_lower_bound,
+    is_grossly_empty,
+)
 from ringvet.data.checks.profile import TimeProfile
 from ringvet.data.checks.statistics import TimeStatistics
 
-_MIN_MIDNIGHT_SHARE, _MAX_TRAINING_MIDNIGHT_SHARE = 0.95, 0.5
+_MIN_MIDNIGHT_EXCESS = 0.15
 _MIN_SHIFT_ROW_COUNT = 1000
 _MIN_SHIFT_HOURS = 2
 # Total variation distances of the hours from the training rows', as they are and after the shift.
@@ -17,13 +22,12 @@ def compare_times(name: str, times: TimeStatistics, profile: TimeProfile) -> Fin
     """Report a lost time of day, or hours that match the training rows' only after a shift."""
     if not times.has_hour_feature or times.value_count < MIN_GROSS_ROW_COUNT:
         return None
-    if times.midnight_share >= _MIN_MIDNIGHT_SHARE:
-        if profile.midnight_share > _MAX_TRAINING_MIDNIGHT_SHARE:
-            return None
-        share = times.midnight_share
+    share, training_share = times.midnight_share, profile.midnight_share
+    if compute_lower_bound(share, times.value_count) > training_share + _MIN_MIDNIGHT_EXCESS:
         detail = f"{share:.0%} of the times are exactly midnight; export the time of day"
+        is_gross = is_grossly_empty(share, training_share, times.value_count)
         return Finding(
-            cause="time", column=name, detail=detail, affected_share=share, is_gross=True
+            cause="time", column=name, detail=detail, affected_share=share, is_gross=is_gross
         )
     shifted_shares = np.array([np.roll(times.hour_shares, -hours) for hours in range(24)])
     differences = shifted_shares[:, None] - np.array(profile.hour_shares)
