@@ -2,6 +2,7 @@
 
 import random
 import socket
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -31,6 +32,9 @@ from ringvet.vetting.settings import LearningSettings
 
 # Below the ephemeral range, so that no outgoing connection takes the port of a restarting replica.
 PORT_RANGE = range(10_000, 32_000, 3)
+MAX_RESERVATION_COUNT = 128
+
+_reservations: deque[socket.socket] = deque()
 
 AddressRouter = Callable[[str, str, str], str]
 """Maps a source process, a target replica and the target's address to the address to dial."""
@@ -64,14 +68,24 @@ class ClusterSpec:
 
 
 def find_free_address() -> str:
-    """Return a loopback address whose port and the two after it, for etcd, are free."""
+    """Return a loopback address whose port and the two after it, for etcd, are free.
+
+    A TCP port also looks free before its server starts and while it restarts. So this process
+    keeps the UDP port of the same number bound, which later calls in any process then skip.
+    """
     while True:
         port = random.SystemRandom().choice(PORT_RANGE)
+        reservation = socket.socket(type=socket.SOCK_DGRAM)
         try:
+            reservation.bind(("127.0.0.1", port))
             for offset in range(3):
                 socket.create_server(("127.0.0.1", port + offset)).close()
         except OSError:
+            reservation.close()
             continue
+        _reservations.append(reservation)
+        if len(_reservations) > MAX_RESERVATION_COUNT:
+            _reservations.popleft().close()
         return f"127.0.0.1:{port}"
 
 
