@@ -6,6 +6,7 @@ from contextlib import suppress
 
 import grpc
 
+from ringvet.protocol.command_effects import ActionRequest
 from ringvet.protocol.commands import Command, ResumeRing
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.channels import create_channel
@@ -68,6 +69,7 @@ async def create_request_samples(bank, operator):
         "Train": [messages.TrainRequest(attempt_id=5), messages.TrainRequest(frame=b"frame")],
         "SubmitVerdict": [verdict],
         "SubmitReceipt": [verdict],
+        "PlanCommand": [messages.Json(data=ActionRequest(action=command.action).to_bytes())],
         "SubmitCommand": [messages.Json(data=command.to_bytes())],
         "Fetch": [messages.FetchRequest(digest=state.tip.digest, offset=1)],
         "GetState": [messages.Empty()],

@@ -17,26 +17,35 @@ from ringvet.bank.serving import ReleaseUnavailableError
 from ringvet.cli.main import app
 from ringvet.consortium.config import ClientConfig
 from ringvet.consortium.connection import call_ring, fetch_state
-from ringvet.consortium.settings import choose_default_settings
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import AttemptKind
-from ringvet.protocol.state import RingState
-from ringvet.simulation.cluster import ClusterSpec, LocalCluster
-from ringvet.simulation.generators import GENERATORS
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import PeerLimits
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_channel
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 from ringvet.transport.credentials import Credentials
+from tests.live_cluster import (
+    TIMEOUT_SECONDS,
+    add_lap,
+    call_method,
+    create_cluster,
+    get_state,
+    rotate_key,
+    run_as_bank,
+    run_as_operator,
+    run_command,
+    train_lap,
+    wait_for,
+)
 
 pytestmark = pytest.mark.xdist_group("live_membership")
 
-TIMEOUT_SECONDS = 240
 PERMITTED_ROLES = {
     "Follow": {Role.BANK},
     "Train": {Role.BANK},
     "SubmitVerdict": {Role.BANK},
     "SubmitReceipt": {Role.REPLICA},
+    "PlanCommand": {Role.OPERATOR},
     "SubmitCommand": {Role.OPERATOR},
     "Fetch": {Role.BANK, Role.REPLICA},
     "GetState": set(Role),
@@ -45,84 +54,9 @@ PERMITTED_ROLES = {
 }
 
 
-def run_command(*arguments: object) -> str:
-    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return result.output
-
-
-def run_as_operator(cluster: LocalCluster, *arguments: object) -> str:
-    return run_command(*arguments, "--config", cluster.kits.operator.with_name("operator.toml"))
-
-
-def run_as_bank(cluster: LocalCluster, name: str, *arguments: object) -> str:
-    return run_command("bank", *arguments, "-c", cluster.kits.banks[name].with_name("bank.toml"))
-
-
-def wait_for(cluster: LocalCluster, condition: str) -> dict:
-    arguments = ("status", "--json", "--wait", condition, "--timeout", TIMEOUT_SECONDS)
-    return json.loads(run_as_operator(cluster, *arguments))
-
-
-def get_state(cluster: LocalCluster) -> RingState:
-    return fetch_state(cluster.operator_config)
-
-
-def add_lap(cluster: LocalCluster) -> None:
-    """Add a whole lap. Extra turns after a failed audit may have begun the laps that follow."""
-    state = get_state(cluster)
-    begun_lap = state.slots[0].lap if not state.is_scheduled(state.slots[0]) else 0
-    is_whole = sum(slot.lap == begun_lap for slot in state.slots) == len(
-        state.list_members(Role.BANK)
-    )
-    lap_count = max(state.lap_count + 1, begun_lap + (not is_whole))
-    run_as_operator(cluster, "consortium", "set-laps", lap_count)
-
-
-def train_lap(cluster: LocalCluster) -> set[str]:
-    """Return the banks whose turns one more lap added to the lineage."""
-    old_tip_id = get_state(cluster).tip.id
-    add_lap(cluster)
-    wait_for(cluster, "complete")
-    state = get_state(cluster)
-    return {state.checkpoints[item].bank for item in state.lineage if item > old_tip_id}
-
-
-def rotate_key(cluster: LocalCluster, kit: Path, *request_options: str) -> None:
-    identity, directory = Credentials.load(kit).identity, kit.parent
-    name = identity.name
-    run_command("enrol", "request", identity.role, name, "-C", directory, *request_options)
-    # After a timeout the command is repeated, unless it locked its own sender out.
-    for _ in range(1 if identity.role is Role.OPERATOR else 2):
-        run_as_operator(cluster, "member", "rotate", directory / f"{name}.request.json")
-    grant_path = cluster.kits.operator.with_name("grants") / f"{name}.grant.json"
-    run_command("enrol", "install", grant_path, "-C", directory)
-
-
-async def call_method(cluster, kit: Path, method: str, data: bytes = b"") -> grpc.StatusCode:
-    """Call the first replica. On the wire, a stream of one message is the same as a unary call."""
-    replica = cluster.addresses[0]
-    async with create_channel(replica.address, Credentials.load(kit), replica.name) as channel:
-        call = channel.unary_stream(f"/ringvet.v1.Ring/{method}")(data, timeout=TIMEOUT_SECONDS)
-        try:
-            async for _ in call:
-                pass
-        except grpc.aio.AioRpcError as error:
-            return error.code()
-        return grpc.StatusCode.OK
-
-
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    directory, generator = tmp_path_factory.mktemp("live"), GENERATORS["transactions"](0)
-    frames = generator.generate_banks(5, mean_row_count=3000, zipf_exponent=0)
-    for name, frame in (frames | {"test": generator.generate_test_set(2000)}).items():
-        frame.write_csv(directory / f"{name}.csv")
-    settings, rules = choose_default_settings(generator.schema, "tiny", [3000] * 5, 4)
-    training = settings.training.model_copy(update={"min_step_count": 32, "max_step_count": 32})
-    settings = settings.model_copy(update={"training": training})
-    spec = ClusterSpec({name: directory / f"{name}.csv" for name in frames}, settings, rules)
-    with LocalCluster(directory, spec) as cluster:
+    with create_cluster(tmp_path_factory.mktemp("live"), 5, 4) as cluster:
         wait_for(cluster, "complete")
         yield cluster
 
@@ -225,8 +159,8 @@ def test_flagged_release_is_refused_and_a_paused_ring_makes_no_other(cluster, tm
     (tmp_path / "scores.csv").unlink()
     state = get_state(cluster)
     run_as_operator(cluster, "consortium", "pause", "--reason", "incident 7")
-    for release_id in state.releases:
-        run_as_operator(cluster, "checkpoint", "flag", release_id)
+    while release := get_state(cluster).release:  # Each flag brings an older release back.
+        run_as_operator(cluster, "checkpoint", "flag", release.id)
 
     assert wait_for(cluster, "paused")["progress"]["pause_reason"] == "incident 7"
     for options in ((), ("--release", state.release.id)):

@@ -9,7 +9,6 @@ import grpc
 import pytest
 import torch
 
-from ringvet.bank.view import HEARTBEAT
 from ringvet.consortium.connection import create_client
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
@@ -228,23 +227,25 @@ def test_unread_replies_count_as_open_streams(cluster):
     run_scenario(cluster, read_no_reply)
 
 
-def test_flag_20_turns_old_keeps_every_later_turn_despite_flags_during_the_replay(cluster):
+def list_turns(state):
+    return {state.checkpoints[item].slot.turn for item in state.list_updates()}
+
+
+def test_flag_20_turns_old_retrains_every_later_turn_despite_flags_during_retraining(cluster):
     async def flag_checkpoints(operator):
         await operator.submit_command(PauseRing())
         before = await wait_for_state(operator, lambda state: state.attempt is None)
-        old_id, queued_id = before.list_updates()[-21], before.list_updates()[-1]
-        older_id = before.list_updates()[-25]
-        await operator.submit_command(FlagCheckpoint(checkpoint_id=old_id))
+        flagged_ids = [before.list_updates()[index] for index in (-21, -25, -1)]
+        await operator.submit_command(FlagCheckpoint(checkpoint_id=flagged_ids[0]))
         await operator.submit_command(ResumeRing())
-        await wait_for_state(operator, lambda state: len(state.replay_queue) < 20)
-        await operator.submit_command(FlagCheckpoint(checkpoint_id=older_id))
-        await operator.submit_command(FlagCheckpoint(checkpoint_id=queued_id))
-        after = await wait_for_state(operator, lambda s: not s.replay_queue and s.release)
-        assert list_turn_ids(after) >= list_turn_ids(before) - {old_id, older_id, queued_id}
-        assert list_turn_ids(after).isdisjoint({old_id, older_id, queued_id})
-
-    def list_turn_ids(state):
-        return {state.checkpoints[item].trained_attempt_id for item in state.list_updates()}
+        await wait_for_state(operator, lambda state: state.tip.id > before.length)
+        for checkpoint_id in flagged_ids[1:]:
+            await operator.submit_command(FlagCheckpoint(checkpoint_id=checkpoint_id))
+        flag_length = (await operator.get_state()).length
+        after = await wait_for_state(operator, lambda s: s.release and s.release.id > flag_length)
+        flagged_turns = {before.checkpoints[item].slot.turn for item in flagged_ids}
+        assert list_turns(after) >= list_turns(before) - flagged_turns
+        assert list_turns(after).isdisjoint(flagged_turns)
 
     run_scenario(cluster, lambda operator: wait_for_state(operator, lambda s: s.tip.height > 26))
     run_scenario(cluster, flag_checkpoints)
@@ -261,7 +262,7 @@ def test_flag_during_a_release_audit_aborts_the_release(cluster):
                 await operator.submit_command(
                     FlagCheckpoint(checkpoint_id=attempt.opening.parent_id)
                 )
-                state = await wait_for_state(operator, lambda state: not state.replay_queue)
+                state = await operator.get_state()
                 assert attempt.id not in state.releases
                 if attempt.id not in state.checkpoints:
                     break
@@ -276,8 +277,11 @@ def test_smallest_rings_train_release_and_roll_back(tmp_path, bank_count):
         state = await wait_for_state(
             operator, lambda state: state.release and state.tip.height > 10
         )
-        await operator.submit_command(FlagCheckpoint(checkpoint_id=state.list_updates()[0]))
-        await wait_for_state(operator, lambda state: state.release and not state.replay_queue)
+        flagged = state.checkpoints[state.list_updates()[0]]
+        await operator.submit_command(FlagCheckpoint(checkpoint_id=flagged.id))
+        after = await wait_for_state(operator, lambda state: state.release)
+        assert after.release.id > state.length
+        assert flagged.slot.turn not in list_turns(after)
 
     with create_cluster(tmp_path, bank_count, Timeouts(), is_scripted=False) as cluster:
         run_scenario(cluster, flag_first_turn)
@@ -316,7 +320,7 @@ def test_floods_of_reconnections_heartbeats_objections_and_downloads_are_limited
         ]
         floods = [
             ("Follow", hello),
-            ("Follow", [*hello, *[HEARTBEAT] * 500]),
+            ("Follow", [*hello, *[messages.FollowRequest(heartbeat=messages.Empty())] * 500]),
             ("SubmitVerdict", [messages.Json(data=objection)]),
             ("GetState", [messages.Empty()]),
             ("Fetch", [messages.FetchRequest(digest=tip.digest)]),

@@ -6,6 +6,7 @@ from pathlib import Path
 import grpc
 import structlog
 
+from ringvet.bank.duplicates import DuplicateGuard
 from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.errors import RingvetError
 from ringvet.protocol.ledger import LedgerEntry, fold_entry, parse_snapshot
@@ -13,14 +14,13 @@ from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.client import CALL_TIMEOUT_SECONDS, RingClient
+from ringvet.transport.client import CALL_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
 
 logger = structlog.get_logger()
 
 DIGEST_LENGTH = 64
 RECONNECT_INTERVAL_SECONDS = 0.2
 LOCKED_OUT_INTERVAL_SECONDS = 2.0
-HEARTBEAT = messages.FollowRequest(heartbeat=messages.Empty())
 
 
 class ForkedLedgerError(RingvetError):
@@ -56,7 +56,8 @@ class RingView:
         self.snapshot_count = 0
         self.context = b""
         self._client = client
-        self._row_count = asyncio.get_running_loop().create_future()
+        self._row_count, self._has_data = 0, asyncio.Event()
+        self._guard, self._is_ready = DuplicateGuard(state_directory), asyncio.Event()
         self._witness_path = state_directory / "witness.txt"
         self._witness = load_witness(self._witness_path)
         self._stored_witness = self._witness
@@ -70,12 +71,20 @@ class RingView:
         await self.changes.wait_until(lambda: self._witness and self._witness.epoch > epoch)
 
     def announce_readiness(self, row_count: int) -> None:
-        """Until this call, the bank is a witness only."""
-        self._row_count.set_result(row_count)
+        """Until the first call, the bank is a witness only. Call again when row_count changes."""
+        self._row_count = row_count
+        self._has_data.set()
 
     async def run(self) -> None:
         followers = map(self._follow_forever, self._client.replica_names)
-        await run_until_first_completes(self._store_decisions(), *followers)
+        await run_until_first_completes(self._store_decisions(), self._set_ready(), *followers)
+
+    async def _set_ready(self) -> None:
+        """Never returns. Raises DuplicateProcessError for a refused copy with stale end layers."""
+        await self._has_data.wait()
+        await self._guard.check_end_layers(self._client)
+        self._is_ready.set()
+        await asyncio.Future()
 
     async def _store_decisions(self) -> None:
         while True:
@@ -99,8 +108,12 @@ class RingView:
         while True:
             delay, message = RECONNECT_INTERVAL_SECONDS, "the replica closed the stream"
             try:
-                await self._follow(replica)
+                await run_until_first_completes(
+                    self._follow(replica), self._raise_once_rotated(replica)
+                )
             except grpc.aio.AioRpcError as error:
+                if error.code() is grpc.StatusCode.ALREADY_EXISTS:
+                    raise self._guard.record_refusal(str(error.details())) from None
                 message = f"{error.code().name}: {error.details()}"
                 if error.code() is grpc.StatusCode.PERMISSION_DENIED:
                     delay = LOCKED_OUT_INTERVAL_SECONDS
@@ -112,21 +125,32 @@ class RingView:
             self._set_idle(replica)
             await asyncio.sleep(delay)
 
+    async def _raise_once_rotated(self, replica: str) -> None:
+        roster = self._client.credentials.roster
+        identity = roster.identities.get(replica)
+        await roster.changes.wait_until(lambda: roster.identities.get(replica) != identity)
+        raise ClusterUnavailableError("the replica has a new certificate")
+
     async def _follow(self, replica: str) -> None:
         call = self._client.get_stub(replica).Follow()
         try:
             await call.wait_for_connection()
             hello = messages.Hello(
-                witnessed_entry=self._witness.to_bytes() if self._witness else b""
+                witnessed_entry=self._witness.to_bytes() if self._witness else b"",
+                process_id=self._guard.process_id,
             )
             await call.write(messages.FollowRequest(hello=hello))
-            await run_until_first_completes(asyncio.wait([self._row_count]), call.code())
+            await run_until_first_completes(self._is_ready.wait(), call.code())
             if not call.done():
-                await call.write(messages.FollowRequest(ready_row_count=self._row_count.result()))
+                await call.write(messages.FollowRequest(ready_row_count=self._row_count))
             async for event in call:
                 match event.WhichOneof("kind"):
                     case "heartbeat":
-                        await call.write(HEARTBEAT)
+                        await call.write(messages.FollowRequest(ready_row_count=self._row_count))
+                    case "probe":
+                        attempt_ids = self._guard.list_stored_versions()
+                        versions = messages.EndLayerVersions(attempt_ids=attempt_ids)
+                        await call.write(messages.FollowRequest(end_layer_versions=versions))
                     case "snapshot":
                         await self._load_snapshot(replica, event.snapshot)
                     case "entry" if replica == self.leader:
@@ -158,6 +182,7 @@ class RingView:
         logger.info("snapshot_loaded", length=state.length, head_hash=state.head_hash)
         self.leader, self.snapshot_count = replica, self.snapshot_count + 1
         self._client.prefer_replica(replica)
+        self._guard.record_admission()
         self._advance(state, last_entry)
 
     def _fold_entry(self, entry: LedgerEntry) -> None:

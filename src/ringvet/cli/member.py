@@ -44,10 +44,17 @@ def enrol_member(
     from ringvet.consortium.documents import SigningRequest, load_document
 
     request, config = load_document(SigningRequest, request_path), load_member_config(config_path)
-    path = membership.enrol_member(config, authority, request, action_type, timedelta(valid_days))
-    print(f"The ledger holds the new certificate of {request.role} {request.name!r}.")
+    validity, member = timedelta(valid_days), f"{request.role} {request.name!r}"
+    enrolment = membership.enrol_member(config, authority, request, action_type, validity)
+    if enrolment.is_in_ledger:
+        print(f"The ledger holds the new certificate of {member}.")
+    else:
+        print(
+            f"The old certificate of {member} has expired, and the ring did not answer. The "
+            "ledger takes the new one when the member connects with it."
+        )
     print(f"Request fingerprint: {request.compute_fingerprint()}")
-    print(f"Send {shlex.quote(str(path))} to the member.")
+    print(f"Send {shlex.quote(str(enrolment.grant_path))} to the member.")
 
 
 def set_status(config: Path | None, name: str, status: "MemberStatus") -> None:
@@ -76,7 +83,7 @@ def rotate_key(
     valid_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
     config: ConfigOption = None,
 ) -> None:
-    """Replace a member's keys, and write its grant. The old keys stop working at once."""
+    """Replace a member's keys, and write its grant. Also works after they have expired."""
     from ringvet.protocol.commands import RotateKey
 
     enrol_member(RotateKey, request, config, authority, valid_days)
@@ -106,6 +113,7 @@ def remove_member(name: str, yes: YesOption = False, config: ConfigOption = None
 def list_members(as_json: JsonOption = False, config: ConfigOption = None) -> None:
     """List every member with its role and status."""
     from ringvet.consortium.connection import fetch_state
+    from ringvet.consortium.expiry import get_expiry
     from ringvet.protocol.voting import has_standing
 
     members = fetch_state(load_member_config(config)).members.values()
@@ -118,7 +126,8 @@ def list_members(as_json: JsonOption = False, config: ConfigOption = None) -> No
             member.identity.name,
             member.status + ("" if has_standing(member.penalty) else ", votes often overruled"),
             member.identity.fingerprint[:16],
+            f"{get_expiry(member.identity):%F}",
         ]
         for member in members
     ]
-    print_table(["ROLE", "NAME", "STATUS", "CERTIFICATE"], rows)
+    print_table(["ROLE", "NAME", "STATUS", "CERTIFICATE", "EXPIRES"], rows)

@@ -1,6 +1,7 @@
 """`ringvet status`: what the ring awaits, from whom and until when."""
 
 from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
@@ -42,7 +43,25 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
         author = f", {progress.attempt_bank}" if progress.attempt_bank else ""
         yield "Attempt", f"{progress.attempt_id} ({progress.attempt_kind}{author})"
     yield "Tip", f"checkpoint {progress.tip_id}, {progress.lineage_turn_count:,} turns"
-    yield "Release", f"checkpoint {progress.release_id}" if progress.release_id else "none"
+    if count := progress.retraining_turn_count:
+        yield "Rollback", f"retraining {count:,} rolled-back turns before the next release"
+    release = f"checkpoint {progress.release_id}" if progress.release_id else "none"
+    count = progress.failed_audit_count
+    yield "Release", release + (f"; failed audits of the next one: {count}" if count else "")
+
+
+def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
+    from ringvet.consortium.expiry import RENEWAL_ADVICE
+
+    expiries, now = status.expiring_certificates, datetime.now(UTC)
+    if names := [name for name, expiry in expiries.items() if expiry <= now]:
+        yield f"expired certificates: {format_names(names)}. {RENEWAL_ADVICE}"
+    if names := [name for name, expiry in expiries.items() if expiry > now]:
+        first_expiry = f"{expiries[names[0]]:%F %H:%M} UTC"
+        yield f"certificates expire from {first_expiry}: {format_names(names)}. {RENEWAL_ADVICE}"
+    if status.duplicate_banks:
+        banks = format_names(status.duplicate_banks)
+        yield f"a second process was refused in the last hour: {banks}"
 
 
 def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
@@ -61,6 +80,8 @@ def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
         yield "Banks", f"{len(status.progress.active_banks)} active{suffix}"
     for name, replica in status.replicas.items():
         yield name, describe_replica(replica)
+    for warning in describe_warnings(status):
+        yield "Warning", warning
 
 
 def show_status(

@@ -25,7 +25,7 @@ from ringvet.consortium.documents import (
     SigningRequest,
 )
 from ringvet.consortium.kits import SEED_BYTES, SEED_FILE, encode_private_key, load_end_layer_seed
-from ringvet.protocol.identity import Role, format_identity_uri
+from ringvet.protocol.identity import MAX_CLOCK_SKEW, Role, format_identity_uri
 from ringvet.protocol.records import Charter
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.channels import get_tls_name
@@ -46,7 +46,6 @@ _AUTHORITY_KEY_USAGE = x509.KeyUsage(
     encipher_only=False,
     decipher_only=False,
 )
-_MAX_CLOCK_SKEW = timedelta(days=1)
 _MAX_COMMON_NAME_BYTES = 64
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 _ROOT_KEY_FILE = "root-key.pem"
@@ -54,17 +53,22 @@ _REPLICA_KEY_FILE = "replica-authority-key.pem"
 
 
 def _create_builder(
-    common_name: str, key: ec.EllipticCurvePublicKey, validity: timedelta
+    subject: x509.Name, key: ec.EllipticCurvePublicKey, validity: timedelta
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
-    short_name = common_name.encode()[:_MAX_COMMON_NAME_BYTES].decode(errors="ignore")
     return x509.CertificateBuilder(
-        subject_name=x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, short_name)]),
+        subject_name=subject,
         public_key=key,
         serial_number=x509.random_serial_number(),
-        not_valid_before=now - _MAX_CLOCK_SKEW,
+        not_valid_before=now - MAX_CLOCK_SKEW,
         not_valid_after=now + validity,
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
+
+
+def _create_member_subject(name: str, generation: int) -> x509.Name:
+    short_name = name.encode()[:_MAX_COMMON_NAME_BYTES].decode(errors="ignore")
+    attributes = {NameOID.COMMON_NAME: short_name, NameOID.GENERATION_QUALIFIER: str(generation)}
+    return x509.Name([x509.NameAttribute(oid, value) for oid, value in attributes.items()])
 
 
 def _create_host_name(host: str) -> x509.GeneralName:
@@ -81,17 +85,22 @@ class Issuer:
 
     @classmethod
     def create(cls, common_name: str, parent: "Issuer | None") -> Self:
-        key = ec.generate_private_key(TLS_CURVE)
+        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        return cls.certify_key(ec.generate_private_key(TLS_CURVE), subject, parent)
+
+    @classmethod
+    def certify_key(
+        cls, key: ec.EllipticCurvePrivateKey, subject: x509.Name, parent: "Issuer | None"
+    ) -> Self:
         constraints = x509.BasicConstraints(ca=True, path_length=0 if parent else 1)
         builder = (
-            _create_builder(common_name, key.public_key(), _AUTHORITY_VALIDITY)
+            _create_builder(subject, key.public_key(), _AUTHORITY_VALIDITY)
             .add_extension(constraints, critical=True)
             .add_extension(_AUTHORITY_KEY_USAGE, critical=True)
         )
         if parent:
             return cls(key, parent.sign_certificate(builder))
-        name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
-        return cls(key, builder.issuer_name(name).sign(key, SHA256()))
+        return cls(key, builder.issuer_name(subject).sign(key, SHA256()))
 
     @classmethod
     def load(cls, path: Path) -> Self:
@@ -148,10 +157,20 @@ class Authority:
         write_atomically(directory / SEED_FILE, self.end_layer_seed, PRIVATE_FILE_MODE)
 
     def issue_certificate(
-        self, request: SigningRequest, validity: timedelta = DEFAULT_VALIDITY
+        self,
+        request: SigningRequest,
+        validity: timedelta = DEFAULT_VALIDITY,
+        last_generation: int = 0,
     ) -> str:
-        """Return the PEM chain for request. Only a replica's certificate can serve TLS."""
+        """Return the PEM chain for request. Only a replica's certificate can serve TLS.
+
+        last_generation is that of the member's previous certificate, which this one supersedes.
+        """
         request.verify_signature()
+        now = datetime.now(UTC)
+        subject = _create_member_subject(
+            request.name, max(int(now.timestamp()), last_generation + 1)
+        )
         uri = format_identity_uri(request.name, request.role, request.signing_key)
         names: list[x509.GeneralName] = [x509.UniformResourceIdentifier(uri)]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
@@ -162,9 +181,12 @@ class Authority:
             hosts.append(split_address(request.address)[0])
             names.extend(map(_create_host_name, dict.fromkeys(hosts)))
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
-            issuer, chain_pem = self.replica_issuer, self.replica_issuer.certificate_pem
+            issuer = self.replica_issuer
+            if issuer.certificate.not_valid_after_utc < now + validity:
+                issuer = Issuer.certify_key(issuer.key, issuer.certificate.subject, self.root)
+            chain_pem = issuer.certificate_pem
         certificate = issuer.sign_certificate(
-            _create_builder(request.name, request.load_tls_key(), validity)
+            _create_builder(subject, request.load_tls_key(), validity)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
@@ -190,5 +212,4 @@ class Authority:
             encrypted_seed=encrypted_seed,
             charter=charter if request.role is Role.REPLICA else None,
         )
-        signature = self.root.key.sign(grant.get_payload(), ec.ECDSA(SHA256()))
-        return grant.model_copy(update={"signature": signature})
+        return grant.sign_with(lambda payload: self.root.key.sign(payload, ec.ECDSA(SHA256())))

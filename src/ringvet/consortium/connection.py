@@ -5,9 +5,10 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from ringvet.consortium.config import ClientConfig
+from ringvet.consortium.expiry import RENEWAL_ADVICE, has_expired
 from ringvet.protocol.commands import Action
 from ringvet.protocol.state import RingState
-from ringvet.transport.client import ClusterUnavailableError, RingClient
+from ringvet.transport.client import COMMAND_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
 from ringvet.transport.credentials import Credentials
 
 Result = TypeVar("Result")
@@ -22,23 +23,29 @@ def create_client(config: ClientConfig, credentials: Credentials | None = None) 
 
 def call_ring(config: ClientConfig, call: Callable[[RingClient], Awaitable[Result]]) -> Result:
     """Run call on a new event loop, with a client of every replica."""
+    credentials = config.load_credentials()
 
     async def run_call() -> Result:
         addresses = {replica.name: replica.address for replica in config.replicas}
-        async with RingClient(addresses, config.load_credentials()) as client:
+        async with RingClient(addresses, credentials) as client:
             return await call(client)
 
     try:
         return asyncio.run(run_call())
     except ClusterUnavailableError as error:
-        raise ClusterUnavailableError(
-            f"{error}\n`ringvet status` shows what is awaited; `ringvet doctor` tests the links."
-        ) from error
+        advice = "`ringvet status` shows what is awaited; `ringvet doctor` tests the links."
+        identities = (credentials.identity, *credentials.roster.identities.values())
+        if names := ", ".join({item.name: None for item in identities if has_expired(item)}):
+            advice = f"Expired certificates: {names}. {RENEWAL_ADVICE}"
+        raise type(error)(f"{error}\n{advice}") from error
 
 
 def fetch_state(config: ClientConfig) -> RingState:
     return call_ring(config, RingClient.get_state)
 
 
-def submit_command(config: ClientConfig, action: Action) -> None:
-    call_ring(config, lambda client: client.submit_command(action))
+def submit_command(
+    config: ClientConfig, action: Action, timeout_seconds: float | None = None
+) -> None:
+    timeout_seconds = timeout_seconds or COMMAND_TIMEOUT_SECONDS
+    call_ring(config, lambda client: client.submit_command(action, timeout_seconds))

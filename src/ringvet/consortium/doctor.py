@@ -4,10 +4,11 @@ import asyncio
 import os
 import shutil
 from collections.abc import Callable, Iterator
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from pathlib import Path
 
 from ringvet.consortium.config import BankConfig, ClientConfig, NodeConfig, ReplicaConfig
+from ringvet.consortium.expiry import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from ringvet.consortium.findings import Finding
 from ringvet.consortium.kits import load_charter, load_end_layer_seed, load_settings
 from ringvet.consortium.reachability import check_replicas
@@ -16,7 +17,6 @@ from ringvet.protocol.identity import load_certificates
 from ringvet.storage.etcd_binary import require_etcd
 from ringvet.transport.credentials import Credentials
 
-_EXPIRY_WARNING_PERIOD = timedelta(days=30)
 _MIN_FREE_BYTES = 2**30
 
 
@@ -53,13 +53,13 @@ def check_certificate(credentials: Credentials) -> Finding:
     certificate, now = load_certificates(credentials.certificate_pem)[0], datetime.now(UTC)
     start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
     owner = f"{credentials.identity.role} {credentials.identity.name!r}"
-    advice = "Run `ringvet enrol request` again and have the operator rotate the key."
+    advice = RENEWAL_ADVICE
     if now < start:
         message = f"valid from {start:%F %T} UTC, but the clock says {now:%F %T}. Set the clock."
         return Finding.fail("certificate", "clock_wrong", message)
     if now > end:
         return Finding.fail("certificate", "expired", f"{owner}, expired on {end:%F}. {advice}")
-    if now > end - _EXPIRY_WARNING_PERIOD:
+    if now > end - EXPIRY_WARNING_PERIOD:
         return Finding.warn("certificate", "expiring", f"{owner}, expires on {end:%F}. {advice}")
     return Finding.succeed("certificate", f"{owner}, valid until {end:%F}")
 
@@ -83,7 +83,7 @@ def check_data(config: BankConfig) -> Finding:
         schema = load_settings(config.kit_directory).data_schema
         report = validate_file(config.data_path, schema, config.input)
     except (RingvetError, OSError) as error:
-        cause = "schema_mismatch" if config.data_path.is_file() else "data_missing"
+        cause = "schema_mismatch" if config.data_path.exists() else "data_missing"
         return Finding.fail("data", cause, str(error))
     message = f"{report.row_count:,} rows match the schema, {report.fraud_count:,} of them fraud"
     if report.warnings:

@@ -1,5 +1,6 @@
 """The files that members and the operator exchange to enrol. None holds a secret in the clear."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, Self
 
@@ -19,9 +20,10 @@ from ringvet.consortium.config import (
     split_address,
 )
 from ringvet.errors import RingvetError
-from ringvet.protocol.document import Document, compute_digest
+from ringvet.protocol.document import Document, compute_digest, encode_json
 from ringvet.protocol.identity import PublicKey, Role, load_certificates, validate_name
 from ringvet.protocol.records import Charter
+from ringvet.protocol.statements import set_default_fields
 from ringvet.storage.files import write_atomically
 
 TLS_CURVE = ec.SECP256R1()
@@ -34,11 +36,18 @@ class EnrolmentError(RingvetError):
 
 
 class SignedFile(Document):
+    """Encoded with the fields that it was signed with, so that a new default leaves it valid."""
+
     version: Literal[1] = 1
     signature: bytes = b""
 
     def get_payload(self) -> bytes:
-        return f"ringvet.{type(self).__name__}\n".encode() + self.to_bytes(exclude={"signature"})
+        fields = self.model_dump(mode="json", exclude={"signature"}, exclude_unset=True)
+        return f"ringvet.{type(self).__name__}\n".encode() + encode_json(fields)
+
+    def sign_with(self, sign: Callable[[bytes], bytes]) -> Self:
+        unsigned: Self = set_default_fields(self)
+        return unsigned.model_copy(update={"signature": sign(unsigned.get_payload())})
 
 
 class SigningRequest(SignedFile):
@@ -118,4 +127,5 @@ def load_document(document_type: type[DocumentT], path: Path) -> DocumentT:
 
 
 def save_document(document: Document, path: Path) -> None:
-    write_atomically(path, f"{document.model_dump_json(indent=2)}\n".encode())
+    text = document.model_dump_json(indent=2, exclude_unset=isinstance(document, SignedFile))
+    write_atomically(path, f"{text}\n".encode())

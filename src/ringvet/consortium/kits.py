@@ -28,7 +28,6 @@ from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.credentials import (
     IDENTITY_FILE,
     PRIVATE_FILE_MODE,
-    REPLICA_AUTHORITY_FILE,
     ROOT_FILE,
     ROSTER_FILE,
     KitError,
@@ -100,8 +99,7 @@ class PrivateKeys:
             )
         except ValidationError as error:
             raise EnrolmentError(describe_validation_error(error)) from error
-        signature = self.signing_key.sign(request.get_payload())
-        return request.model_copy(update={"signature": signature})
+        return request.sign_with(self.signing_key.sign)
 
 
 def write_kit(directory: Path, keys: PrivateKeys, grant: Grant) -> Identity:
@@ -123,8 +121,6 @@ def write_kit(directory: Path, keys: PrivateKeys, grant: Grant) -> Identity:
         save_document(grant.charter, directory / CHARTER_FILE)
         roster = ReplicaRoster(directory / ROSTER_FILE, grant.root_certificate, grant.certificate)
         roster.add_certificates(grant.charter.certificates)
-        _, authority_pem = find_pem_blocks(grant.certificate.encode(), "CERTIFICATE")
-        write_atomically(directory / REPLICA_AUTHORITY_FILE, authority_pem)
     key_pem = encode_private_key(keys.tls_key) + encode_private_key(keys.signing_key)
     identity_pem = key_pem + grant.certificate.encode()
     write_atomically(directory / IDENTITY_FILE, identity_pem, PRIVATE_FILE_MODE)

@@ -2,19 +2,20 @@
 
 import secrets
 from collections.abc import Sequence
-from contextlib import suppress
+from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
 
 from ringvet.consortium.authority import AUTHORITY_DIRECTORY, Authority
 from ringvet.consortium.config import ClientConfig, ReplicaAddress, get_config_path, save_config
-from ringvet.consortium.connection import fetch_state, submit_command
+from ringvet.consortium.connection import submit_command
 from ringvet.consortium.documents import (
     EnrolmentError,
     Grant,
     SigningRequest,
     save_document,
 )
+from ringvet.consortium.expiry import has_expired
 from ringvet.consortium.founding import found_consortium
 from ringvet.consortium.kits import (
     CHARTER_FILE,
@@ -25,14 +26,18 @@ from ringvet.consortium.kits import (
 )
 from ringvet.protocol.commands import AdmitMember, RotateKey
 from ringvet.protocol.document import Document
-from ringvet.protocol.identity import Identity, Role, verify_certificate
+from ringvet.protocol.identity import Identity, Role, parse_certificate, verify_certificate
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
 from ringvet.storage.files import write_atomically
-from ringvet.transport.client import RequestRefusedError
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
 from ringvet.transport.credentials import ROOT_FILE
 
 GRANT_DIRECTORY = Path("grants")
+RENEWAL_TIMEOUT_SECONDS = 1.0
+"""Short, because every member may need renewing while the ring is unavailable."""
+
+_ISSUED_DIRECTORY = "issued"
 
 
 def initialize_consortium(
@@ -72,52 +77,88 @@ def initialize_consortium(
     return charter
 
 
+@dataclass(frozen=True)
+class Enrolment:
+    grant_path: Path
+    is_in_ledger: bool
+    """False if the ledger takes the certificate only when the member first connects with it."""
+
+
 def enrol_member(
     config: ClientConfig,
     authority_directory: Path | None,
     request: SigningRequest,
     action_type: type[AdmitMember | RotateKey],
     validity: timedelta,
-) -> Path:
+) -> Enrolment:
     """Put a certificate for request in the ledger, and write the grant unless that is refused.
 
-    A repeated call reuses the certificate, so it is safe after a timeout or for a lost grant.
+    A repeated call reuses the certificate, so it is safe after a timeout or for a lost grant. An
+    expired certificate is renewed even while the ring is unavailable.
     """
     request.verify_signature()
-    directory = config.kit_directory.parent
+    directory, caller = config.kit_directory.parent, config.load_credentials().identity
     authority_directory = authority_directory or directory / AUTHORITY_DIRECTORY
-    authority = Authority.load(authority_directory)
+    authority, charter = Authority.load(authority_directory), load_charter(authority_directory)
+    issued = _list_issued_identities(authority_directory, charter, request)
     certificate_path = _get_certificate_path(authority_directory, request)
-    if not certificate_path.exists():
-        write_atomically(certificate_path, authority.issue_certificate(request, validity).encode())
+    if is_new := not certificate_path.exists():
+        generation = issued[-1].generation if issued else 0
+        certificate = authority.issue_certificate(request, validity, generation)
+        write_atomically(certificate_path, certificate.encode())
     certificate = certificate_path.read_text()
-    state = fetch_state(config)
-    identity = verify_certificate(certificate, state.root_certificate)
-    replicas = [
+    identity = verify_certificate(certificate, charter.root_certificate)
+    if has_expired(identity):
+        raise EnrolmentError(
+            f"the certificate for this request of {request.name!r} has expired. Ask the member "
+            "to run `ringvet enrol request` again."
+        )
+    grant = authority.create_grant(request, certificate, _list_replicas(config, request), charter)
+    predecessors = [item for item in issued if identity.is_newer_than(item)]
+    previous = predecessors[-1] if predecessors and action_type is RotateKey else None
+    is_renewal = previous is not None and identity.generation >= previous.expiry_unix_seconds
+    is_own = (identity.name, identity.role) == (caller.name, caller.role)
+    if previous and (is_own or identity.role is Role.REPLICA):
+        # The command may lock its sender out or stop the ring, and then only the grant helps.
+        _save_grant(directory, request, grant)
+    is_in_ledger = True
+    try:
+        timeout_seconds = RENEWAL_TIMEOUT_SECONDS if is_renewal else None
+        submit_command(config, action_type(certificate=certificate), timeout_seconds)
+    except ClusterUnavailableError:
+        if not is_renewal:
+            raise
+        is_in_ledger = False
+    except RequestRefusedError:
+        if is_new and not previous:
+            certificate_path.unlink()  # It must not count as a member's, which could be renewed.
+        raise
+    return Enrolment(_save_grant(directory, request, grant), is_in_ledger)
+
+
+def _list_issued_identities(
+    authority_directory: Path, charter: Charter, request: SigningRequest
+) -> list[Identity]:
+    """Return the certificates of the member that request names, oldest first."""
+    paths = (authority_directory / _ISSUED_DIRECTORY).glob("*.pem")
+    identities = map(parse_certificate, (*charter.certificates, *map(Path.read_text, paths)))
+    matches = (
+        item for item in identities if (item.name, item.role) == (request.name, request.role)
+    )
+    return sorted(matches, key=lambda identity: identity.generation)
+
+
+def _list_replicas(config: ClientConfig, request: SigningRequest) -> list[ReplicaAddress]:
+    return [
         ReplicaAddress(name=request.name, address=request.address)
         if request.address and replica.name == request.name
         else replica
         for replica in config.replicas
     ]
-    charter = load_charter(authority_directory)
-    grant = authority.create_grant(request, certificate, replicas, charter)
-    caller = config.load_credentials().identity
-    if action_type is RotateKey and _is_same_operator(caller, identity):
-        # The command locks its own sender out, possibly before the reply arrives.
-        _save_grant(directory, request, grant)
-        with suppress(RequestRefusedError):
-            submit_command(config, RotateKey(certificate=certificate))
-    elif not state.is_member(identity):
-        submit_command(config, action_type(certificate=certificate))
-    return _save_grant(directory, request, grant)
-
-
-def _is_same_operator(first: Identity, second: Identity) -> bool:
-    return first.name == second.name and first.role is second.role is Role.OPERATOR
 
 
 def _get_certificate_path(authority_directory: Path, request: SigningRequest) -> Path:
-    return authority_directory / "issued" / f"{request.compute_fingerprint()}.pem"
+    return authority_directory / _ISSUED_DIRECTORY / f"{request.compute_fingerprint()}.pem"
 
 
 def _save_grant(directory: Path, request: SigningRequest, grant: Grant) -> Path:

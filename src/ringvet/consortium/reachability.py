@@ -15,6 +15,7 @@ from ringvet.protocol.identity import parse_certificate
 from ringvet.transport.channels import create_channel, get_tls_name
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.echo import measure_link
+from ringvet.transport.roster_exchange import follow_roster
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
 # Just outside the slowest link in docs/performance.md: 100 Mbit/s at 80 ms.
@@ -25,14 +26,15 @@ _NOT_YET_VALID, _EXPIRED, _INVALID_PURPOSE, _HOSTNAME_MISMATCH = 9, 10, 26, 62
 
 
 async def check_replicas(config: ClientConfig, credentials: Credentials) -> list[Finding]:
-    failures = await asyncio.gather(
-        *(asyncio.to_thread(check_handshake, replica, credentials) for replica in config.replicas)
-    )
-    # One measurement at a time, because all of them share this member's link.
-    return [
-        failure or await check_link(replica, credentials)
-        for replica, failure in zip(config.replicas, failures, strict=True)
-    ]
+    async with follow_roster([replica.address for replica in config.replicas], credentials):
+        failures = await asyncio.gather(
+            *(asyncio.to_thread(check_handshake, item, credentials) for item in config.replicas)
+        )
+        # One measurement at a time, because all of them share this member's link.
+        return [
+            failure or await check_link(replica, credentials)
+            for replica, failure in zip(config.replicas, failures, strict=True)
+        ]
 
 
 def _fetch_certificate(address: str, credentials: Credentials) -> str:
@@ -50,13 +52,18 @@ def _fetch_certificate(address: str, credentials: Credentials) -> str:
 def check_handshake(replica: ReplicaAddress, credentials: Credentials) -> Finding | None:
     """Return the reason why a TLS connection to replica fails, or None if it succeeds."""
     try:
-        name = parse_certificate(_fetch_certificate(replica.address, credentials)).name
+        identity = parse_certificate(_fetch_certificate(replica.address, credentials))
     except OSError as error:
         cause, problem = _explain_error(error)
     else:
-        if name == replica.name:
+        if identity.name != replica.name:
+            cause = "wrong_name"
+            problem = f"is {identity.name!r}. Correct the address under [[replicas]]."
+        elif credentials.roster.is_superseded(identity):
+            cause = "key_rotated"
+            problem = "uses a key that was rotated. The replica must install its grant and restart."
+        else:
             return None
-        cause, problem = "wrong_name", f"is {name!r}. Correct the address under [[replicas]]."
     return Finding.fail(replica.name, cause, f"{replica.address} {problem}")
 
 

@@ -5,6 +5,9 @@ import time
 from datetime import UTC, datetime, timedelta
 from typing import Literal
 
+from pydantic import Field
+
+from ringvet.consortium.expiry import find_expiring_certificates
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import AttemptKind
@@ -17,9 +20,6 @@ _POLL_INTERVAL_SECONDS = 0.5
 
 Phase = Literal["unavailable", "running", "paused", "complete"]
 Condition = Literal["running", "paused", "complete", "healthy", "connected"]
-CheckpointStatus = Literal[
-    "flagged", "current release", "previous release", "tip", "in window", "pruned"
-]
 
 
 class RingProgress(Document):
@@ -38,6 +38,9 @@ class RingProgress(Document):
     release_id: int | None
     pause_reason: str | None
     active_banks: tuple[str, ...]
+    retraining_turn_count: int
+    """Rolled-back turns that the next release waits for."""
+    failed_audit_count: int
 
 
 class ClusterStatus(Document):
@@ -54,10 +57,17 @@ class ClusterStatus(Document):
     disconnected_banks: tuple[str, ...]
     replicas: dict[str, ReplicaStatus | None]
     """None for a replica that does not answer."""
+    duplicate_banks: tuple[str, ...] = ()
+    """The banks of which a second process was refused in the last hour."""
+    expiring_certificates: dict[str, datetime] = Field(default_factory=dict)
+    """The members whose certificate expires within 30 days, or has expired, earliest first."""
 
     def has_reached(self, condition: Condition) -> bool:
         """Return whether condition holds. A complete ring also counts as running and as paused."""
-        is_led = self.leader is not None and self.progress is not None
+        leader = self.replicas.get(self.leader or "")
+        is_led = leader is not None and leader.is_ready and self.progress is not None
+        if condition == "running" and not is_led:
+            return False
         if condition == "healthy":
             return is_led and all(item and item.is_ready for item in self.replicas.values())
         if condition == "connected":
@@ -65,20 +75,9 @@ class ClusterStatus(Document):
         return self.phase in (condition, "complete")
 
 
-def get_checkpoint_status(state: RingState, checkpoint_id: int) -> CheckpointStatus:
-    if state.checkpoints[checkpoint_id].flagged:
-        return "flagged"
-    if checkpoint_id in state.releases:
-        return "current release" if checkpoint_id == state.releases[-1] else "previous release"
-    if checkpoint_id in state.window:
-        return "tip" if checkpoint_id == state.tip.id else "in window"
-    return "pruned"
-
-
 def summarize_progress(state: RingState) -> RingProgress:
     attempt = state.attempt
-    open_slots = [attempt.slot] if attempt and attempt.slot else []
-    slots = [slot for slot in dict.fromkeys(open_slots + state.slots) if state.is_scheduled(slot)]
+    slots = state.list_pending_slots()
     lap = slots[0].lap if slots else None
     return RingProgress(
         run_id=state.run_id,
@@ -94,6 +93,8 @@ def summarize_progress(state: RingState) -> RingProgress:
         release_id=state.release.id if state.release else None,
         pause_reason=state.pause_reason,
         active_banks=tuple(state.list_members(Role.BANK)),
+        retraining_turn_count=state.count_retraining_turns(),
+        failed_audit_count=state.failed_audit_count,
     )
 
 
@@ -113,8 +114,10 @@ async def _fetch_state(client: RingClient) -> RingState | None:
 
 
 async def fetch_status(client: RingClient) -> ClusterStatus:
-    state, replicas = await asyncio.gather(_fetch_state(client), client.get_statuses())
-    leaders = [status for status in replicas.values() if status and status.is_leader]
+    # In this order, a replica that becomes ready during the wait for the state is shown as ready.
+    state, replicas = await _fetch_state(client), await client.get_statuses()
+    answers = [status for status in replicas.values() if status]
+    leaders = [status for status in answers if status.is_leader]
     leader = max(leaders, key=lambda status: status.ledger_length, default=None)
     progress = summarize_progress(state) if state else None
     activity = leader.activity if leader else _describe_leaderless_wait(replicas)
@@ -125,17 +128,22 @@ async def fetch_status(client: RingClient) -> ClusterStatus:
         set(progress.active_banks) - set(leader.connected_banks) if progress and leader else set()
     )
     return ClusterStatus(
-        phase=_get_phase(state),
+        phase=_get_phase(state if any(status.is_ready for status in answers) else None),
         progress=progress,
         leader=leader.name if leader else None,
         activity=activity,
         deadline=deadline,
         disconnected_banks=tuple(sorted(disconnected)),
         replicas=replicas,
+        duplicate_banks=tuple(sorted({bank for item in answers for bank in item.duplicate_banks})),
+        expiring_certificates=find_expiring_certificates(state, client.credentials),
     )
 
 
 def _describe_leaderless_wait(replicas: dict[str, ReplicaStatus | None]) -> Activity:
+    waiting = [status for status in replicas.values() if status and not status.is_ready]
+    if 2 * len(waiting) > len(replicas):
+        return waiting[0].activity
     absent = tuple(name for name, status in replicas.items() if not (status and status.is_ready))
     if 2 * len(absent) >= len(replicas):
         return Activity(awaiting="a majority of replicas to be ready", awaiting_from=absent)

@@ -31,3 +31,5 @@ class ReplicaStatus(Document):
     connected_banks: tuple[str, ...]
     missing_object_count: int
     activity: Activity
+    duplicate_banks: tuple[str, ...] = ()
+    """The banks of which this replica has refused a second process in the last hour."""

@@ -1,7 +1,7 @@
 """Prometheus metrics of a replica. docs/monitoring.md lists them."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
 from prometheus_client import (
@@ -11,7 +11,7 @@ from prometheus_client import (
     ProcessCollector,
     start_http_server,
 )
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from ringvet.consortium.config import split_address
@@ -19,8 +19,8 @@ from ringvet.protocol import records
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.state import Attempt
-from ringvet.protocol.status import ReplicaStatus
-from ringvet.replica.log import RingLog
+from ringvet.replica.node import Replica
+from ringvet.replica.recovery import ReplicaLedger
 from ringvet.transport.channels import BindError
 
 PHASE_BUCKET_SECONDS = (0.05, 0.1, 0.25, 0.5, 1, 1.5, 2.5, 5, 10, 15, 30, 60, 90, 300, 900)
@@ -30,9 +30,10 @@ SCRAPE_TIMEOUT_SECONDS = 5.0
 class RingMetrics(Collector):
     """Counters follow from the ledger, so they agree between replicas and survive restarts."""
 
-    def __init__(self, log: RingLog, get_status: Callable[[], ReplicaStatus]) -> None:
+    def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
         self.registry = registry = CollectorRegistry()
-        self._log, self._get_status, self._loop = log, get_status, asyncio.get_running_loop()
+        self._replica, self._log, self._ledger = replica, replica.log, ledger
+        self._loop = asyncio.get_running_loop()
         self._records = Counter("ringvet_records", "Ledger records.", ["type"], registry=registry)
         self._attempts = Counter(
             "ringvet_attempts", "Decided attempts.", ["kind", "outcome"], registry=registry
@@ -47,7 +48,7 @@ class RingMetrics(Collector):
         )
         ProcessCollector(registry=registry)
         registry.register(self)
-        log.observers.append(self._observe)
+        self._log.observers.append(self._observe)
 
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
         record = entry.record
@@ -62,14 +63,38 @@ class RingMetrics(Collector):
         for phase, seconds in entry.phase_seconds.items() if attempt.slot else ():
             self._phases.labels(phase).observe(seconds)
 
-    def collect(self) -> list[GaugeMetricFamily]:
+    def collect(self) -> list[Metric]:
         """Called on the HTTP server's thread. The state is read on the event loop."""
-        reading = asyncio.run_coroutine_threadsafe(self._read_gauges(), self._loop)
-        gauges = reading.result(SCRAPE_TIMEOUT_SECONDS)
-        return [GaugeMetricFamily(f"ringvet_{name}", text, value) for name, text, value in gauges]
+        reading = asyncio.run_coroutine_threadsafe(self._read_metrics(), self._loop)
+        return reading.result(SCRAPE_TIMEOUT_SECONDS)
 
-    async def _read_gauges(self) -> list[tuple[str, str, float]]:
-        status = self._get_status()
+    async def _read_metrics(self) -> list[Metric]:
+        gauges = self._read_gauges()
+        members = self._log.state.members.values() if self._log.length else ()
+        expiry = GaugeMetricFamily(
+            "ringvet_certificate_expiry_timestamp_seconds",
+            "When the certificate of each active member expires.",
+            labels=["member", "role"],
+        )
+        for identity in (member.identity for member in members if member.status == "active"):
+            expiry.add_metric([identity.name, identity.role], identity.expiry_unix_seconds)
+        return [
+            *(GaugeMetricFamily(f"ringvet_{name}", text, value) for name, text, value in gauges),
+            expiry,
+            create_bank_counter(
+                "ringvet_refused_bank_processes",
+                "Second processes of a bank that this replica refused.",
+                self._replica.arbiter.refusal_counts,
+            ),
+            create_bank_counter(
+                "ringvet_download_delay_seconds",
+                "Time for which the limit on bytes has delayed a bank's downloads.",
+                self._replica.access.get_download_delays(),
+            ),
+        ]
+
+    def _read_gauges(self) -> list[tuple[str, str, float]]:
+        status = self._replica.get_status(self._ledger)
         gauges: list[tuple[str, str, float]] = [
             ("is_leader", "1 on the leader.", status.is_leader),
             ("is_ready", "1 once the replica has caught up.", status.is_ready),
@@ -87,22 +112,29 @@ class RingMetrics(Collector):
                     "Turns in the release.",
                     state.release.height if state.release else 0,
                 ),
+                ("retraining_turns", "Rolled-back turns to train.", state.count_retraining_turns()),
+                ("failed_audits", "Failed audits of the next release.", state.failed_audit_count),
                 ("is_paused", "1 while the ring is paused.", state.pause_reason is not None),
             ]
         return gauges
 
 
+def create_bank_counter(name: str, text: str, values: Mapping[str, float]) -> Metric:
+    counter = CounterMetricFamily(name, text, labels=["bank"])
+    for bank, value in values.items():
+        counter.add_metric([bank], value)
+    return counter
+
+
 @contextmanager
-def export_metrics(
-    address: str | None, log: RingLog, get_status: Callable[[], ReplicaStatus]
-) -> Iterator[None]:
-    """Serve the metrics over HTTP on address, unless it is None. Enter before log reads entries."""
+def export_metrics(address: str | None, replica: Replica, ledger: ReplicaLedger) -> Iterator[None]:
+    """Serve the metrics over HTTP on address, unless it is None. Enter before replica runs."""
     if address is None:
         yield
         return
     host, port = split_address(address)
     try:
-        server, _ = start_http_server(port, host, RingMetrics(log, get_status).registry)
+        server, _ = start_http_server(port, host, RingMetrics(replica, ledger).registry)
     except OSError as error:
         raise BindError(f"cannot listen on metrics_address {address}: {error.strerror}") from error
     try:

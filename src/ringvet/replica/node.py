@@ -11,19 +11,22 @@ from ringvet.consortium.kits import load_charter
 from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
+from ringvet.protocol.commands import RotateKey
 from ringvet.protocol.identity import Identity, Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import CommandApplied, LedgerRecovered, RunStarted
+from ringvet.protocol.records import CertificateRenewed, CommandApplied, LedgerRecovered, RunStarted
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.statements import Receipt
 from ringvet.protocol.status import Activity, ReplicaStatus
 from ringvet.protocol.validation import InvalidRecordError
+from ringvet.replica.arbiter import ProcessArbiter
 from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.coordinator import Coordinator
 from ringvet.replica.history import EvidenceLog
 from ringvet.replica.log import RingLog
 from ringvet.replica.receipts import ReceiptWriter
 from ringvet.replica.recovery import ReplicaLedger
+from ringvet.replica.renewals import RenewalRecorder
 from ringvet.replica.repair import repair_continuously, repair_objects, scrub_continuously
 from ringvet.replica.sessions import SessionRegistry
 from ringvet.replica.store import CheckpointStore
@@ -57,9 +60,13 @@ class Replica:
         objects.finish_interrupted_writes()
         self.store = CheckpointStore(self.log, objects, self.peers, self.settings.model)
         self.sessions = SessionRegistry(self.log, config.timeouts)
+        self.arbiter = ProcessArbiter(
+            self.log, self.sessions, config.timeouts.heartbeat_timeout_seconds
+        )
+        self.renewals = RenewalRecorder(self.log, self.credentials)
         self.coordinator: Coordinator | None = None
         self.is_ready = False
-        self._founders = set(map(parse_certificate, charter.certificates))
+        self._founders = {item.name: item for item in map(parse_certificate, charter.certificates)}
         self._evidence = EvidenceLog()
         self._policy = create_policy(self.settings)
         trainer = BackboneTrainer(self.settings.model, config.device)
@@ -67,14 +74,22 @@ class Replica:
         self.log.observers.append(self._observe)
 
     def _is_member(self, identity: Identity) -> bool:
-        # A replica that is behind must reach peers whose key rotation it has yet to read.
-        if identity.role is Role.REPLICA and not self.is_ready:
-            return True
-        return self.log.state.is_member(identity) if self.log.length else identity in self._founders
+        founder = self._founders.get(identity.name)
+        if identity.role is Role.REPLICA:
+            # The roster is never behind the ledger, and is current while this replica catches up.
+            is_replica = founder is not None and founder.role is Role.REPLICA
+            return is_replica and not self.credentials.roster.is_superseded(identity)
+        if not self.log.length:
+            return founder is not None and (identity == founder or identity.renews(founder))
+        return self.log.state.is_member(identity) or self.log.state.is_renewal(identity)
 
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
-        self._evidence.observe(self.log.state, entry.record, attempt)
-        if isinstance(entry.record, CommandApplied):
+        record = entry.record
+        self._evidence.observe(self.log.state, record, attempt)
+        if isinstance(record, CommandApplied | CertificateRenewed):
+            change = record.command.action if isinstance(record, CommandApplied) else record
+            if isinstance(change, RotateKey | CertificateRenewed):
+                self.credentials.roster.add_certificates([change.certificate])
             self.access.close_revoked_calls()
         if entry.signer != self.name:
             self.peers.prefer_replica(entry.signer)
@@ -99,13 +114,24 @@ class Replica:
             connected_banks=tuple(self.sessions.list_connected_banks()),
             missing_object_count=len(self.store.missing),
             activity=activity,
+            duplicate_banks=tuple(self.arbiter.list_duplicate_banks()),
         )
 
     async def run(self, ledger: ReplicaLedger) -> None:
-        async with self.peers:
-            await run_until_first_completes(
-                self.log.follow(ledger, ledger.initial_length), self._take_part(ledger)
-            )
+        await run_until_first_completes(
+            self.log.follow(ledger, ledger.initial_length),
+            self._take_part(ledger),
+            self._follow_roster(),
+        )
+
+    async def _follow_roster(self) -> None:
+        roster = self.credentials.roster
+        while True:
+            if roster.is_superseded(self.credentials.identity):
+                logger.error("key_rotated", detail="install the grant and restart this replica")
+            self.access.close_revoked_calls()
+            self.log.changes.notify()
+            await roster.changes.wait()
 
     async def _take_part(self, ledger: ReplicaLedger) -> None:
         await self._catch_up(ledger)
@@ -133,9 +159,9 @@ class Replica:
     async def _deliver_receipt(self, receipt: Receipt) -> None:
         if self.coordinator is None:
             await self.peers.submit_attestation(receipt, timeout_seconds=0)
-        elif ballot := self.coordinator.attempts.ballot:
+        else:
             try:
-                ballot.add(receipt)
+                await self.coordinator.add_receipt(receipt)
             except InvalidRecordError as error:
                 raise RequestRefusedError(str(error)) from error
 
@@ -159,10 +185,17 @@ class Replica:
                 await leadership.resign()
 
     def _has_current_key(self) -> bool:
-        return not self.log.length or self.log.state.is_member(self.credentials.identity)
+        identity = self.credentials.identity
+        if self.credentials.roster.is_superseded(identity):
+            return False
+        if not self.log.length:
+            return identity == self._founders.get(self.name)
+        return self.log.state.is_member(identity) or self.renewals.is_renewal(identity)
 
     async def _lead(self, ledger: ReplicaLedger, term: Term) -> None:
         await self._catch_up(ledger)
+        is_new_epoch = self.log.last_entry and self.log.last_entry.epoch < term.epoch
+        await self.renewals.record_own_renewal(term)
         if not self.log.length:
             charter = self.log.charter
             weights = await asyncio.to_thread(
@@ -171,9 +204,11 @@ class Replica:
             digest = await asyncio.to_thread(compute_weights_digest, weights)
             self.store.cache.weights.put(digest, weights)
             await term.append(RunStarted(charter=charter, initial_digest=digest))
-        elif self.log.last_entry and self.log.last_entry.epoch < term.epoch:
+        elif is_new_epoch:
             await term.append(LedgerRecovered())
         self.coordinator = Coordinator(
             term, self.settings, self._policy, self._evidence, self.store, self._builder
         )
-        await self.coordinator.run()
+        await run_until_first_completes(
+            self.coordinator.run(), self.arbiter.run(), self.renewals.record_continuously(term)
+        )

@@ -10,33 +10,33 @@ import structlog
 from google.protobuf.message import DecodeError
 from pydantic import ValidationError
 
-from ringvet.concurrency import run_until_first_completes
 from ringvet.consortium.config import ReplicaConfig, describe_validation_error
-from ringvet.model.weights import serialize_weights
+from ringvet.protocol.command_effects import ActionRequest, plan_command
 from ringvet.protocol.commands import Command
 from ringvet.protocol.identity import Identity, Role
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import CommandApplied, ObjectionRaised
-from ringvet.protocol.state import Checkpoint
+from ringvet.protocol.records import CommandApplied
+from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import MAX_STATEMENT_BYTES, Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.coordinator import Coordinator
+from ringvet.replica.downloads import DownloadServer
+from ringvet.replica.following import run_session
 from ringvet.replica.metrics import export_metrics
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
-from ringvet.replica.sessions import BankSession
 from ringvet.replica.store import STORAGE_ERRORS
 from ringvet.storage.entry_log import EntryLogError
-from ringvet.storage.files import Buffer
 from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.access import Context, start_reply_stream
+from ringvet.transport.access import Context, get_peer_certificate, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
 from ringvet.transport.client import LEDGER_PAGE_SIZE
 from ringvet.transport.decoding import DecodingInterceptor
 from ringvet.transport.download import send_object
 from ringvet.transport.echo import create_echo_handler
 from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
+from ringvet.transport.roster_exchange import create_roster_handler
 
 logger = structlog.get_logger()
 
@@ -55,12 +55,20 @@ class RingService:
 
     def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
         self._replica, self._ledger, self._log = replica, ledger, replica.log
+        self._downloads = DownloadServer(replica)
         replica.access.catch_up = self._catch_up
 
     @asynccontextmanager
-    async def _serve(self, context: Context, *roles: Role) -> AsyncIterator[Identity]:
+    async def _serve(
+        self, context: Context, *roles: Role, require_membership: bool = True
+    ) -> AsyncIterator[Identity]:
         """Authorise the caller, and turn errors into "refused" or "try another replica"."""
-        async with self._replica.access.authorize(context, *roles) as identity:
+        access, renewals = self._replica.access, self._replica.renewals
+        async with access.authorize(
+            context, *roles, require_membership=require_membership
+        ) as identity:
+            if renewals.is_renewal(identity):
+                renewals.add_certificate(identity, get_peer_certificate(context))
             try:
                 yield identity
             except ValidationError as error:
@@ -90,41 +98,11 @@ class RingService:
                 return
             data = limit_size(request.hello.witnessed_entry, MAX_WITNESS_BYTES)
             with self._replica.access.count_processor_time(identity):
-                report_expired = self._ledger.record_witness(
+                self._ledger.record_witness(
                     identity.name, LedgerEntry.from_bytes(data) if data else None
                 )
             await start_reply_stream(context)
-            # Ending the stream makes the bank reconnect, and so report its newest entry again.
-            await run_until_first_completes(
-                self._run_session(context, identity), report_expired.wait()
-            )
-
-    async def _run_session(self, context: Context, identity: Identity) -> None:
-        if not isinstance(request := await context.read(), messages.FollowRequest):
-            return
-        # Both ends of a session can make the leader serialise a snapshot.
-        with self._replica.access.count_processor_time(identity):
-            session = self._replica.sessions.open_session(identity.name, request.ready_row_count)
-        try:
-            await run_until_first_completes(
-                self._read_heartbeats(context, identity, session),
-                self._write_events(context, session),
-                session.closed.wait(),
-            )
-        finally:
-            with self._replica.access.count_processor_time(identity):
-                self._replica.sessions.close_session(session)
-
-    async def _read_heartbeats(
-        self, context: Context, identity: Identity, session: BankSession
-    ) -> None:
-        while isinstance(await context.read(), messages.FollowRequest):
-            await self._replica.access.count_request(context, identity)
-            self._replica.sessions.record_heartbeat(session)
-
-    async def _write_events(self, context: Context, session: BankSession) -> None:
-        while True:
-            await context.write(await session.events.get())
+            await run_session(self._replica, context, identity, request.hello.process_id)
 
     async def Train(self, _requests: Any, context: Context) -> None:
         async with self._serve(context, Role.BANK) as identity:
@@ -147,27 +125,30 @@ class RingService:
                 raise InvalidRecordError(
                     f"{identity.name!r} sent the verdict of {verdict.signer!r}"
                 )
-            coordinator = self._get_coordinator()
-            attempt, ballot = self._log.state.attempt, coordinator.attempts.ballot
-            if attempt and attempt.id == verdict.attempt_id:
-                if ballot is None:
-                    raise LeadershipLostError("the ballot is not open yet")
-                ballot.add(verdict)
-            elif not verdict.assessment.passed:
-                await coordinator.term.append(ObjectionRaised(verdict=verdict))
+            await self._get_coordinator().add_verdict(verdict)
         return messages.Empty()
 
     async def SubmitReceipt(self, request: messages.Json, context: Context) -> messages.Empty:
         async with self._serve(context, Role.REPLICA):
             receipt = Receipt.model_validate_json(limit_size(request.data))
-            ballot = self._get_coordinator().attempts.ballot
-            if ballot and ballot.attempt.id == receipt.attempt_id:
-                ballot.add(receipt)
+            await self._get_coordinator().add_receipt(receipt)
         return messages.Empty()
 
+    async def PlanCommand(self, request: messages.Json, context: Context) -> messages.Json:
+        # An operator whom its own command locked out must still learn that it was applied.
+        async with self._serve(context, Role.OPERATOR, require_membership=False) as identity:
+            action = ActionRequest.model_validate_json(limit_size(request.data)).action
+            await self._catch_up()
+            plan = plan_command(self._log.state, action)
+            if not plan.is_applied:
+                await self._replica.access.require_member(context, identity)
+        return messages.Json(data=plan.to_bytes())
+
     async def SubmitCommand(self, request: messages.Json, context: Context) -> messages.Empty:
-        async with self._serve(context, Role.OPERATOR):
+        async with self._serve(context, Role.OPERATOR) as identity:
             command = Command.model_validate_json(limit_size(request.data))
+            self._get_coordinator()
+            await self._replica.renewals.wait_until_recorded(identity)
             term = self._get_coordinator().term
             try:
                 await term.append(CommandApplied(command=command))
@@ -185,29 +166,7 @@ class RingService:
                 return
             await self._catch_up()
             await start_reply_stream(context)
-            downloads = self._replica.peers.downloads
-            # Otherwise each unread download would keep one more checkpoint in memory.
-            await run_until_first_completes(
-                send_object(request, context, self._load_servable_object, downloads),
-                self._raise_once_unservable(request.digest),
-            )
-
-    async def _raise_once_unservable(self, digest: str) -> None:
-        while self._get_servable_checkpoint(digest):
-            await self._log.changes.wait()
-
-    async def _load_servable_object(self, digest: str) -> Buffer:
-        cache = self._replica.store.cache
-        if self._get_servable_checkpoint(digest).digest == digest:
-            return serialize_weights(await cache.get_weights(digest))
-        return (await cache.get_delta(digest)).payload
-
-    def _get_servable_checkpoint(self, digest: str) -> Checkpoint:
-        """P3: banks get the window, the releases and the open candidate, and nothing else."""
-        for checkpoint in self._log.state.list_servable_checkpoints():
-            if digest in (checkpoint.digest, checkpoint.delta_digest):
-                return checkpoint
-        raise InvalidRecordError(f"object {digest[:16]!r} is pruned, flagged, refused or unknown")
+            await self._downloads.serve_object(request, context, identity)
 
     async def GetState(self, _request: messages.Empty, context: Context) -> messages.Json:
         async with self._serve(context, *Role) as identity:
@@ -234,6 +193,7 @@ class RingService:
                 if (byte_count := byte_count + len(data)) > MAX_MESSAGE_BYTES // 4:
                     break
                 reply.entries.append(data)
+            await self._replica.access.count_download(identity, reply.ByteSize())
         return reply
 
 
@@ -249,28 +209,30 @@ async def run_replica(config: ReplicaConfig) -> None:
     """Serve until cancelled."""
     while True:
         try:
-            await serve_replica(config)
+            replica = Replica(config)
+            # This fetches the peers' rosters, before any caller can connect with a rotated key.
+            async with replica.peers:
+                await serve_replica(replica)
         except LedgerRewoundError as error:
             logger.error("ledger_rewound", error=str(error))
 
 
-async def serve_replica(config: ReplicaConfig) -> None:
-    replica = Replica(config)
-    log = replica.log
-    server = create_server(config.bind_address, replica.credentials, [DecodingInterceptor()])
-    async with open_ledger(
-        config,
-        replica.credentials,
-        log.charter,
-        server,
-        replica.access,
-        lambda: log.state if log.length else None,
-    ) as ledger:
+async def serve_replica(replica: Replica) -> None:
+    config, log = replica.config, replica.log
+    credentials, access = replica.credentials, replica.access
+    server = create_server(config.bind_address, credentials, [DecodingInterceptor()])
+
+    def get_state() -> RingState | None:
+        return log.state if log.length else None
+
+    async with open_ledger(config, credentials, log.charter, server, access, get_state) as ledger:
         add_RingServicer_to_server(RingService(replica, ledger), server)  # type: ignore[arg-type]
-        server.add_generic_rpc_handlers([create_echo_handler(replica.access)])
+        server.add_generic_rpc_handlers(
+            [create_echo_handler(access), create_roster_handler(access, credentials.roster)]
+        )
         await server.start()
         try:
-            with export_metrics(config.metrics_address, log, lambda: replica.get_status(ledger)):
+            with export_metrics(config.metrics_address, replica, ledger):
                 await replica.run(ledger)
         finally:
             with suppress(asyncio.CancelledError):

@@ -60,12 +60,10 @@ class SessionRegistry:
         )
         log.observers.append(self._observe)
 
-    def open_session(self, bank: str, row_count: int) -> BankSession:
-        if previous := self._sessions.get(bank):
-            previous.closed.set()
-        self._sessions[bank] = session = BankSession(bank, row_count)
-        self._handle_liveness_change()
-        return session
+    def open_session(self, session: BankSession) -> None:
+        if self._sessions.get(session.bank) is not session:
+            self._sessions[session.bank] = session
+            self._handle_liveness_change()
 
     def close_session(self, session: BankSession) -> None:
         if self._sessions.get(session.bank) is session:
@@ -100,6 +98,10 @@ class SessionRegistry:
         """Return the row count that a connected bank claims."""
         return self._sessions[bank].row_count
 
+    def is_needed(self, bank: str) -> bool:
+        """Return whether bank is about to vet or train. A follower's answer is an estimate."""
+        return bank in self._list_needed_banks()
+
     async def inform_banks(self) -> None:
         """Send entries and heartbeats until cancelled. Call only while this replica leads."""
         self._is_leading = True
@@ -126,7 +128,12 @@ class SessionRegistry:
         self._log.changes.notify()
 
     def _observe(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:
-        if self._subscribed:
+        if self._log.state.last_flag_index == entry.index:
+            # A flag reads the archive, which banks lack, so they get a new snapshot instead.
+            stale_sessions, self._subscribed = self._subscribed, {}
+            for session in stale_sessions.values():
+                session.send(IDLE_EVENT)
+        elif self._subscribed:
             event = messages.FollowEvent(entry=entry.to_bytes())
             for session in self._subscribed.values():
                 session.send(event)

@@ -14,6 +14,7 @@ from pydantic import PositiveFloat, PositiveInt
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Identity, Role, parse_certificate
 from ringvet.storage.ledger import LedgerUnavailableError
+from ringvet.transport.token_bucket import TokenBucket
 
 Context: TypeAlias = "grpc.aio.ServicerContext[Any, Any]"
 
@@ -28,6 +29,9 @@ class PeerLimits(Document):
     max_stream_count: PositiveInt = 32
     requests_per_second: PositiveFloat = 200.0
     burst_request_count: PositiveInt = 1000
+    download_bytes_per_second: PositiveFloat = 8e6
+    """For each bank, beyond what its work in the ring needs. See replica/downloads.py."""
+    burst_download_bytes: PositiveFloat = 1e9
 
 
 _DEFAULT_LIMITS = PeerLimits()
@@ -35,20 +39,19 @@ _DEFAULT_LIMITS = PeerLimits()
 
 @dataclass
 class _Peer:
-    token_count: float
-    refill_time: float = field(default_factory=time.monotonic)
-    calls: dict["asyncio.Task[Any]", Context] = field(default_factory=dict)
+    requests: TokenBucket
+    downloads: TokenBucket
+    calls: "dict[asyncio.Task[Any], Context | None]" = field(default_factory=dict)
+    """The context is None for a call that is open to non-members."""
 
 
-@lru_cache(maxsize=4096)
-def _parse_peer_certificate(pem: bytes) -> Identity:
-    return parse_certificate(pem.decode())
+_parse_peer_certificate = lru_cache(maxsize=4096)(parse_certificate)
 
 
-def get_peer_identity(context: Context) -> Identity:
-    """Return the identity in the certificate that TLS verified for this call."""
+def get_peer_certificate(context: Context) -> str:
+    """Return the certificate that TLS verified for this call, without its issuer."""
     (pem,) = context.auth_context()["x509_pem_cert"]
-    return _parse_peer_certificate(pem)
+    return pem.decode()
 
 
 async def start_reply_stream(context: Context) -> None:
@@ -68,7 +71,7 @@ def _describe_non_member(identity: Identity) -> str:
 
 
 class AccessControl:
-    """Guards the handlers of one server. Replicas are trusted, so no limit applies to them."""
+    """Guards the handlers of one server. No limit applies to a replica with its current key."""
 
     def __init__(
         self, is_member: Callable[[Identity], bool], limits: PeerLimits = _DEFAULT_LIMITS
@@ -81,27 +84,33 @@ class AccessControl:
         self._closing_tasks: set[asyncio.Task[None]] = set()
 
     @asynccontextmanager
-    async def authorize(self, context: Context, *roles: Role) -> AsyncIterator[Identity]:
+    async def authorize(
+        self, context: Context, *roles: Role, require_membership: bool = True
+    ) -> AsyncIterator[Identity]:
         """Yield the caller's identity, or abort the call. Wrap the whole body of each handler."""
-        identity = get_peer_identity(context)
+        identity, limits = _parse_peer_certificate(get_peer_certificate(context)), self._limits
         if identity.role not in roles:
             await context.abort(
                 grpc.StatusCode.PERMISSION_DENIED,
                 f"{identity.name!r} has the role {identity.role}; "
                 f"this call requires {' or '.join(roles)}",
             )
-        peer = self._peers.setdefault(identity, _Peer(self._limits.burst_request_count))
+        if (peer := self._peers.get(identity)) is None:
+            peer = self._peers[identity] = _Peer(
+                TokenBucket(limits.requests_per_second, limits.burst_request_count),
+                TokenBucket(limits.download_bytes_per_second, limits.burst_download_bytes),
+            )
         await self.count_request(context, identity)
-        if not self._is_member(identity):
-            await self._refuse_unless_admitted(context, identity)
-        if identity.role is not Role.REPLICA and len(peer.calls) >= self._limits.max_stream_count:
+        if require_membership:
+            await self.require_member(context, identity)
+        if not self._is_unlimited(identity) and len(peer.calls) >= limits.max_stream_count:
             await context.abort(
                 grpc.StatusCode.RESOURCE_EXHAUSTED,
-                f"{identity.name!r} exceeds max_stream_count = {self._limits.max_stream_count}",
+                f"{identity.name!r} exceeds max_stream_count = {limits.max_stream_count}",
             )
         task = asyncio.current_task()
         assert task is not None
-        peer.calls[task] = context
+        peer.calls[task] = context if require_membership else None
         # The task outlives the handler until the peer has read the reply, which stays in memory.
         task.add_done_callback(lambda _: peer.calls.pop(task, None))
         yield identity
@@ -115,10 +124,28 @@ class AccessControl:
         finally:
             if identity.role is Role.BANK:
                 seconds = time.thread_time() - start_time
-                self._peers[identity].token_count -= seconds / _REQUEST_PROCESSOR_SECONDS
+                self._peers[identity].requests.add(-seconds / _REQUEST_PROCESSOR_SECONDS)
 
-    async def _refuse_unless_admitted(self, context: Context, identity: Identity) -> None:
+    def get_download_bucket(self, identity: Identity) -> TokenBucket:
+        return self._peers[identity].downloads
+
+    async def count_download(self, identity: Identity, byte_count: int) -> None:
+        """Wait until a bank's download rate permits a reply of byte_count bytes."""
+        if identity.role is Role.BANK:
+            await self.get_download_bucket(identity).consume(byte_count)
+
+    def get_download_delays(self) -> dict[str, float]:
+        """Return the seconds for which each bank's downloads have waited, where not 0."""
+        delays = {item.name: peer.downloads.waited_seconds for item, peer in self._peers.items()}
+        return {name: seconds for name, seconds in delays.items() if seconds}
+
+    def _is_unlimited(self, identity: Identity) -> bool:
+        return identity.role is Role.REPLICA and self._is_member(identity)
+
+    async def require_member(self, context: Context, identity: Identity) -> None:
         """Clients take a denial as final, so a replica that may be behind must not give one."""
+        if self._is_member(identity):
+            return
         try:
             if self.catch_up:
                 await self.catch_up()
@@ -132,26 +159,25 @@ class AccessControl:
 
     async def count_request(self, context: Context, identity: Identity) -> None:
         """Abort the call if identity exceeds its rate. Call for each unsolicited stream message."""
-        if identity.role is Role.REPLICA:
+        if self._is_unlimited(identity):
             return
-        peer, limits, now = self._peers[identity], self._limits, time.monotonic()
-        refill_count = (now - peer.refill_time) * limits.requests_per_second
-        peer.token_count = min(limits.burst_request_count, peer.token_count + refill_count)
-        peer.refill_time = now
-        if peer.token_count < 1:
+        bucket, rate = self._peers[identity].requests, self._limits.requests_per_second
+        if bucket.get_token_count() < 1:
             await context.abort(
                 grpc.StatusCode.RESOURCE_EXHAUSTED,
-                f"{identity.name!r} exceeds requests_per_second = {limits.requests_per_second:g}",
+                f"{identity.name!r} exceeds requests_per_second = {rate:g}",
             )
-        peer.token_count -= 1
+        bucket.add(-1)
 
     def close_revoked_calls(self) -> None:
         """End the open calls of peers that are no longer members. Call when membership changes."""
         for identity, peer in self._peers.items():
-            while peer.calls and not self._is_member(identity):
-                task = asyncio.create_task(_close_call(identity, *peer.calls.popitem()))
-                self._closing_tasks.add(task)
-                task.add_done_callback(self._closing_tasks.discard)
+            for handler, context in [] if self._is_member(identity) else list(peer.calls.items()):
+                if context is not None:
+                    del peer.calls[handler]
+                    task = asyncio.create_task(_close_call(identity, handler, context))
+                    self._closing_tasks.add(task)
+                    task.add_done_callback(self._closing_tasks.discard)
 
 
 async def _close_call(identity: Identity, handler: "asyncio.Task[Any]", context: Context) -> None:

@@ -6,6 +6,7 @@ import grpc
 
 from ringvet.errors import RingvetError
 from ringvet.transport.credentials import Credentials
+from ringvet.transport.pinned_channel import PinnedChannel
 
 MAX_MESSAGE_BYTES = 16 * 2**20
 REPLICA_DOMAIN = "replica.ringvet.invalid"
@@ -58,16 +59,21 @@ def create_channel(
 ) -> grpc.aio.Channel:
     """Return a channel that accepts only the replica called server_name, or any for None.
 
-    The name is verified instead of address, so NAT and TCP proxies need no other certificate.
+    The name is verified instead of address, so NAT and TCP proxies need no other certificate. If
+    credentials.roster has a certificate of server_name, no other one is accepted.
     """
-    tls = grpc.ssl_channel_credentials(
-        root_certificates=credentials.root_pem.encode(),
-        private_key=credentials.tls_key_pem,
-        certificate_chain=credentials.certificate_pem.encode(),
-    )
     name_option = {"grpc.ssl_target_name_override": get_tls_name(server_name)}
     all_options = {**_CHANNEL_OPTIONS, **name_option, **dict(options)}
-    return grpc.aio.secure_channel(address, tls, list(all_options.items()))
+
+    def open_channel(trust_anchor: str) -> grpc.aio.Channel:
+        tls = grpc.ssl_channel_credentials(
+            root_certificates=trust_anchor.encode(),
+            private_key=credentials.tls_key_pem,
+            certificate_chain=credentials.certificate_pem.encode(),
+        )
+        return grpc.aio.secure_channel(address, tls, list(all_options.items()))
+
+    return PinnedChannel(lambda: credentials.roster.get_trust_anchor(server_name), open_channel)
 
 
 def create_server(

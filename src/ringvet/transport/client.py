@@ -1,10 +1,10 @@
 """A member's connections to all replicas."""
 
 import asyncio
-import secrets
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import AsyncExitStack
 from typing import TYPE_CHECKING, Self, TypeVar
 from weakref import WeakValueDictionary
 
@@ -12,6 +12,7 @@ import grpc
 import structlog
 
 from ringvet.errors import RingvetError
+from ringvet.protocol.command_effects import ActionRequest, CommandPlan
 from ringvet.protocol.commands import Action, Command
 from ringvet.protocol.ledger import LedgerEntry, parse_snapshot
 from ringvet.protocol.state import RingState
@@ -22,6 +23,7 @@ from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.download import Download
 from ringvet.transport.ring_pb2_grpc import RingStub
+from ringvet.transport.roster_exchange import follow_roster
 
 if TYPE_CHECKING:
     from ringvet.transport.ring_pb2_grpc import RingAsyncStub
@@ -33,12 +35,18 @@ CALL_TIMEOUT_SECONDS = 3.0
 RETRY_INTERVAL_SECONDS = 0.1
 DEMOTION_SECONDS = 30.0
 LOAD_TIMEOUT_SECONDS = 120.0
+COMMAND_TIMEOUT_SECONDS = 30.0
 LEDGER_PAGE_SIZE = 256
+MAX_REPORTED_VERSION_COUNT = 4096
 REFUSAL_CODES = frozenset({grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED})
 
 
 class ClusterUnavailableError(RingvetError):
     """No replica could answer."""
+
+
+class OutcomeUnknownError(ClusterUnavailableError):
+    """A command was sent, and no replica said whether it is in the ledger."""
 
 
 class RequestRefusedError(RingvetError):
@@ -54,22 +62,24 @@ class RingClient:
         self.downloads = WeakValueDictionary[str, Download]()
         """The calls of fetch_object in progress, by digest."""
         self._addresses = addresses
-        self._credentials = credentials
-        self._channels: list[grpc.aio.Channel] = []
+        self.credentials = credentials
+        self._exit_stack = AsyncExitStack()
         self._stubs: dict[tuple[str, bool], RingAsyncStub] = {}
         self._demoted_until: dict[str, float] = {}
 
     async def __aenter__(self) -> Self:
+        roster_updates = follow_roster(self._addresses.values(), self.credentials)
+        await self._exit_stack.enter_async_context(roster_updates)
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await asyncio.gather(*(channel.close() for channel in self._channels))
+        await self._exit_stack.aclose()
 
     def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
         """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
         if (replica, bulk) not in self._stubs:
-            channel = create_channel(self._addresses[replica], self._credentials, replica)
-            self._channels.append(channel)
+            channel = create_channel(self._addresses[replica], self.credentials, replica)
+            self._exit_stack.push_async_exit(channel)
             self._stubs[replica, bulk] = RingStub(channel)
         return self._stubs[replica, bulk]
 
@@ -113,16 +123,42 @@ class RingClient:
             for entry in entries:
                 yield entry
 
-    async def submit_command(self, action: Action, timeout_seconds: float = 30.0) -> None:
-        """Sign action as an operator and return once it is in the ledger, exactly once."""
-        state = await self.get_state(timeout_seconds)
+    async def submit_command(
+        self, action: Action, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
+    ) -> None:
+        """Sign action as an operator and return once it is in the ledger.
+
+        However often this is repeated, the ledger gets action once, unless it was undone since.
+        """
+        plan = await self._plan_command(action, timeout_seconds)
+        if plan.is_applied:
+            return
         command = Command.create(
-            self._credentials, state.run_id, command_id=secrets.token_hex(16), action=action
+            self.credentials, plan.run_id, command_id=plan.command_id, action=action
         )
         request = messages.Json(data=command.to_bytes())
-        await self._call(
-            lambda stub: stub.SubmitCommand(request, timeout=CALL_TIMEOUT_SECONDS), timeout_seconds
+        try:
+            try:
+                await self._call(
+                    lambda stub: stub.SubmitCommand(request, timeout=CALL_TIMEOUT_SECONDS),
+                    timeout_seconds,
+                )
+            except RequestRefusedError:
+                # A command that locks its own sender out also ends the call that submitted it.
+                if not (await self._plan_command(action, timeout_seconds)).is_applied:
+                    raise
+        except ClusterUnavailableError as error:
+            raise OutcomeUnknownError(
+                "the outcome of the command is unknown: it may be in the ledger, or get there "
+                f"later. Run the same command again; it is applied only once. Cause: {error}"
+            ) from error
+
+    async def _plan_command(self, action: Action, timeout_seconds: float) -> CommandPlan:
+        request = messages.Json(data=ActionRequest(action=action).to_bytes())
+        reply = await self._call(
+            lambda stub: stub.PlanCommand(request, timeout=CALL_TIMEOUT_SECONDS), timeout_seconds
         )
+        return CommandPlan.model_validate_json(reply.data)
 
     async def submit_attestation(self, attestation: Attestation, timeout_seconds: float) -> None:
         request = messages.Json(data=attestation.to_bytes())

@@ -17,7 +17,6 @@ from ringvet.transport.roster import ReplicaRoster
 # single rename rotates all three. etcd reads the first key and every certificate from it.
 IDENTITY_FILE = "identity.pem"
 ROOT_FILE = "root.pem"
-REPLICA_AUTHORITY_FILE = "replica-authority.pem"
 ROSTER_FILE = "replica-certificates.json"
 PRIVATE_FILE_MODE = 0o600
 
@@ -79,11 +78,6 @@ class Credentials:
     def identity_path(self) -> Path:
         """The file that etcd takes as both its certificate file and its key file."""
         return self.directory / IDENTITY_FILE
-
-    @property
-    def replica_authority_path(self) -> Path:
-        """The only authority that etcd trusts, so that it admits replicas and nobody else."""
-        return self.directory / REPLICA_AUTHORITY_FILE
 
     def sign(self, data: bytes) -> bytes:
         return self.signing_key.sign(data)

@@ -39,16 +39,20 @@ async def send_object(
     context: Context,
     load: Callable[[str], Awaitable[Buffer]],
     downloads: Mapping[str, Download],
+    count_bytes: Callable[[int, int], Awaitable[None]] | None = None,
 ) -> None:
     """Stream the result of load. If it is among downloads, relay its bytes as they arrive.
 
-    Relayed bytes are not verified yet. The caller verifies the digest in any case.
+    Relayed bytes are not verified yet. The caller verifies the digest in any case. count_bytes is
+    awaited before each chunk, with the sizes of the chunk and of the object.
     """
     offset, written_at = request.offset, monotonic()
 
     async def write_range(data: memoryview, end: int) -> None:
         nonlocal offset, written_at
         while offset < end:
+            if count_bytes:
+                await count_bytes(min(CHUNK_BYTES, end - offset), len(data))
             piece = bytes(data[offset : min(offset + CHUNK_BYTES, end)])
             await context.write(messages.Chunk(data=piece, object_size=len(data)))
             offset, written_at = offset + len(piece), monotonic()

@@ -35,6 +35,7 @@ def create_echo_handler(access: AccessControl) -> grpc.GenericRpcHandler:
         async with access.authorize(context, *Role) as identity:
             async for data in requests:
                 await access.count_request(context, identity)
+                await access.count_download(identity, len(data))
                 yield data
 
     handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {

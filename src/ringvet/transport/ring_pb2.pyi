@@ -59,20 +59,46 @@ class Hello(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     WITNESSED_ENTRY_FIELD_NUMBER: _builtins.int
+    PROCESS_ID_FIELD_NUMBER: _builtins.int
     witnessed_entry: _builtins.bytes
     """The newest ledger entry that the bank has seen, or empty."""
+    process_id: _builtins.str
+    """Random for each process, which tells a reconnection from a second process of the bank."""
     def __init__(
         self,
         *,
         witnessed_entry: _builtins.bytes = ...,
+        process_id: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["witnessed_entry", b"witnessed_entry"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["process_id", b"process_id", "witnessed_entry", b"witnessed_entry"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Hello: _TypeAlias = Hello  # noqa: Y015
+
+@_typing.final
+class EndLayerVersions(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ATTEMPT_IDS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def attempt_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The newest attempts whose end layers, pending or committed, the process has on its disk."""
+
+    def __init__(
+        self,
+        *,
+        attempt_ids: _abc.Iterable[_builtins.int] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt_ids", b"attempt_ids"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___EndLayerVersions: _TypeAlias = EndLayerVersions  # noqa: Y015
 
 @_typing.final
 class FollowRequest(_message.Message):
@@ -81,24 +107,30 @@ class FollowRequest(_message.Message):
     HELLO_FIELD_NUMBER: _builtins.int
     HEARTBEAT_FIELD_NUMBER: _builtins.int
     READY_ROW_COUNT_FIELD_NUMBER: _builtins.int
+    END_LAYER_VERSIONS_FIELD_NUMBER: _builtins.int
     ready_row_count: _builtins.int
-    """Sent once the bank has loaded its data and can take part."""
+    """Sent once the bank has loaded its data and can take part, and in answer to each heartbeat."""
     @_builtins.property
     def hello(self) -> Global___Hello: ...
     @_builtins.property
     def heartbeat(self) -> Global___Empty: ...
+    @_builtins.property
+    def end_layer_versions(self) -> Global___EndLayerVersions:
+        """The answer to a probe."""
+
     def __init__(
         self,
         *,
         hello: Global___Hello | None = ...,
         heartbeat: Global___Empty | None = ...,
         ready_row_count: _builtins.int = ...,
+        end_layer_versions: Global___EndLayerVersions | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["heartbeat", b"heartbeat", "hello", b"hello", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["heartbeat", b"heartbeat", "hello", b"hello", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["hello", "heartbeat", "ready_row_count"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["hello", "heartbeat", "ready_row_count", "end_layer_versions"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
@@ -134,6 +166,7 @@ class FollowEvent(_message.Message):
     ENTRY_FIELD_NUMBER: _builtins.int
     IDLE_FIELD_NUMBER: _builtins.int
     HEARTBEAT_FIELD_NUMBER: _builtins.int
+    PROBE_FIELD_NUMBER: _builtins.int
     entry: _builtins.bytes
     @_builtins.property
     def snapshot(self) -> Global___Snapshot:
@@ -145,6 +178,10 @@ class FollowEvent(_message.Message):
 
     @_builtins.property
     def heartbeat(self) -> Global___Empty: ...
+    @_builtins.property
+    def probe(self) -> Global___Empty:
+        """Several processes claim to be this bank, and the leader is choosing one."""
+
     def __init__(
         self,
         *,
@@ -152,12 +189,13 @@ class FollowEvent(_message.Message):
         entry: _builtins.bytes = ...,
         idle: Global___Empty | None = ...,
         heartbeat: Global___Empty | None = ...,
+        probe: Global___Empty | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "snapshot", b"snapshot"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "snapshot", b"snapshot"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["snapshot", "entry", "idle", "heartbeat"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["snapshot", "entry", "idle", "heartbeat", "probe"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 

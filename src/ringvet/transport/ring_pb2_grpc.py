@@ -54,6 +54,11 @@ class RingStub:
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
+        self.PlanCommand = channel.unary_unary(
+                '/ringvet.v1.Ring/PlanCommand',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                _registered_method=True)
         self.SubmitCommand = channel.unary_unary(
                 '/ringvet.v1.Ring/SubmitCommand',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
@@ -107,6 +112,13 @@ class RingServicer:
 
     def SubmitReceipt(self, request, context):
         """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def PlanCommand(self, request, context):
+        """Whether an operator's action is in the ledger, and the id under which to submit it if not.
+        """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
@@ -165,6 +177,11 @@ def add_RingServicer_to_server(servicer, server):
                     servicer.SubmitReceipt,
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
+            ),
+            'PlanCommand': grpc.unary_unary_rpc_method_handler(
+                    servicer.PlanCommand,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ),
             'SubmitCommand': grpc.unary_unary_rpc_method_handler(
                     servicer.SubmitCommand,
@@ -300,6 +317,33 @@ class Ring:
             '/ringvet.v1.Ring/SubmitReceipt',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def PlanCommand(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v1.Ring/PlanCommand',
+            ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
             channel_credentials,
             insecure,

@@ -41,6 +41,8 @@ class RingStub:
     """One turn, on the leader that opened the attempt."""
     SubmitVerdict: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]
     SubmitReceipt: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]
+    PlanCommand: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]
+    """Whether an operator's action is in the ledger, and the id under which to submit it if not."""
     SubmitCommand: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]
     Fetch: _grpc.UnaryStreamMultiCallable[_ring_pb2.FetchRequest, _ring_pb2.Chunk]
     """Weights or a delta, by digest. Only replicas are given pruned or flagged objects."""
@@ -60,6 +62,8 @@ class RingAsyncStub(RingStub):
     """One turn, on the leader that opened the attempt."""
     SubmitVerdict: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]  # type: ignore[assignment]
     SubmitReceipt: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]  # type: ignore[assignment]
+    PlanCommand: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]  # type: ignore[assignment]
+    """Whether an operator's action is in the ledger, and the id under which to submit it if not."""
     SubmitCommand: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]  # type: ignore[assignment]
     Fetch: _aio.UnaryStreamMultiCallable[_ring_pb2.FetchRequest, _ring_pb2.Chunk]  # type: ignore[assignment]
     """Weights or a delta, by digest. Only replicas are given pruned or flagged objects."""
@@ -100,6 +104,14 @@ class RingServicer(metaclass=_abc_1.ABCMeta):
         request: _ring_pb2.Json,
         context: _ServicerContext,
     ) -> _typing.Union[_ring_pb2.Empty, _abc.Awaitable[_ring_pb2.Empty]]: ...
+
+    @_abc_1.abstractmethod
+    def PlanCommand(
+        self,
+        request: _ring_pb2.Json,
+        context: _ServicerContext,
+    ) -> _typing.Union[_ring_pb2.Json, _abc.Awaitable[_ring_pb2.Json]]:
+        """Whether an operator's action is in the ledger, and the id under which to submit it if not."""
 
     @_abc_1.abstractmethod
     def SubmitCommand(

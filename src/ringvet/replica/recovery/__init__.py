@@ -43,7 +43,7 @@ def create_etcd_settings(config: ReplicaConfig, credentials: Credentials) -> Etc
         peer_bind_address=config.etcd_peer_bind_address,
         client_bind_address=config.etcd_client_bind_address,
         identity_path=credentials.identity_path,
-        get_trusted_pem=credentials.replica_authority_path.read_bytes,
+        get_trusted_pem=credentials.roster.get_trusted_pem,
         election_timeout_seconds=ELECTION_TIMEOUT_FRACTION * timeout_seconds,
     )
 

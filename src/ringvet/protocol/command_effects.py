@@ -1,0 +1,71 @@
+"""Whether an operator's action is already applied, which makes every command safe to repeat.
+
+The answer comes from the ring state alone, so a repetition may run on any machine.
+See journal/command-retries.md.
+"""
+
+from typing import Annotated
+
+from pydantic import Field
+
+from ringvet.protocol import commands
+from ringvet.protocol.document import Document, compute_digest
+from ringvet.protocol.state import RingState
+from ringvet.protocol.validation import require, validate_certificate
+
+_ACTION_DIGEST_LENGTH = 24
+
+
+class ActionRequest(Document):
+    action: Annotated[commands.Action, Field(discriminator="type")]
+
+
+class CommandPlan(Document):
+    run_id: str
+    command_id: str
+    """The same for every try of an action until one is applied, so that at most one is."""
+    is_applied: bool
+    """Whether the ledger holds the action, and nothing has undone it since."""
+
+
+def plan_command(state: RingState, action: commands.Action) -> CommandPlan:
+    """Raise InvalidRecordError if action would bring a rotated key back."""
+    prefix = f"{compute_digest(action.to_bytes())[:_ACTION_DIGEST_LENGTH]}-"
+    applied_count = sum(command_id.startswith(prefix) for command_id in state.command_ids)
+    if isinstance(action, commands.AdmitMember | commands.RotateKey):
+        identity = validate_certificate(action.certificate, state.root_certificate)
+        member = state.members.get(identity.name)
+        require(
+            not (member and member.identity.is_newer_than(identity)),
+            f"the keys of this request were replaced by newer ones of {identity.name!r}. "
+            "Ask the member for a new request.",
+        )
+        is_applied = member is not None and member.identity == identity
+    else:
+        is_applied = applied_count > 0 and is_in_effect(state, action)
+    return CommandPlan(
+        run_id=state.run_id, command_id=f"{prefix}{applied_count}", is_applied=is_applied
+    )
+
+
+def is_in_effect(state: RingState, action: commands.Action) -> bool:
+    """Return whether action, which the ledger holds, has nothing left to change."""
+    match action:
+        case commands.SetMemberStatus():
+            return state.members[action.name].status == action.status
+        case commands.PauseRing():
+            return state.pause_reason is not None and action.reason in ("", state.pause_reason)
+        case commands.ResumeRing():
+            return state.pause_reason is None
+        case commands.SetLapCount():
+            return state.lap_count == action.lap_count
+        case commands.FlagBanks():
+            checkpoints = (*state.archive.values(), *state.checkpoints.values())
+            has_turn = any(
+                item.bank in action.names and not item.is_removed for item in checkpoints
+            )
+            return not has_turn and not any(map(state.is_active, action.names))
+        case commands.ResetReference():
+            # Without a failed audit since, a second reset would only exempt one more release.
+            return state.pause_reason is None and not state.failed_audit_count
+    return True  # Nothing undoes the flag of a checkpoint.

@@ -1,0 +1,97 @@
+"""Serves checkpoints and deltas to banks, within a limit on bytes. See journal/download-limit.md.
+
+One copy of each object is free for a bank that is about to vet or train, and one copy of a release
+for any bank. Everything else is paid from the bank's token bucket, and delayed while that is empty.
+"""
+
+from collections import Counter, defaultdict
+from functools import partial
+
+from ringvet.concurrency import run_until_first_completes
+from ringvet.model.weights import WEIGHTS_DTYPE, count_parameters, serialize_weights
+from ringvet.protocol.identity import Identity
+from ringvet.protocol.state import Checkpoint
+from ringvet.protocol.validation import InvalidRecordError
+from ringvet.replica.node import Replica
+from ringvet.storage.files import Buffer
+from ringvet.transport import ring_pb2 as messages
+from ringvet.transport.access import Context
+from ringvet.transport.download import send_object
+
+CREDITED_CHECKPOINT_COUNT = 3
+"""Added to the bucket for a turn or a panel, which may need a base or a release a second time."""
+
+
+class DownloadServer:
+    def __init__(self, replica: Replica) -> None:
+        self._replica, self._log, self._cache = replica, replica.log, replica.store.cache
+        self._checkpoint_bytes = count_parameters(replica.settings.model) * WEIGHTS_DTYPE.itemsize
+        self._free_usage = defaultdict[str, Counter[tuple[str, str]]](Counter)
+        """For each servable digest, the free bytes that a (bank, "read" or "send") has had."""
+        self._credited_attempt_ids: dict[str, int] = {}
+
+    async def serve_object(
+        self, request: messages.FetchRequest, context: Context, identity: Identity
+    ) -> None:
+        digest = request.digest
+        checkpoint = self._get_servable_checkpoint(digest)
+        self._forget_unservable_objects()
+        self._add_credit(identity)
+        is_needed = checkpoint.id in self._log.state.releases or self._replica.sessions.is_needed(
+            identity.name
+        )
+
+        async def count_bytes(operation: str, byte_count: int, object_size: int) -> None:
+            usage, key = self._free_usage[digest], (identity.name, operation)
+            if is_needed and usage[key] + byte_count <= object_size:
+                usage[key] += byte_count
+            else:
+                await self._replica.access.count_download(identity, byte_count)
+
+        async def load_object(digest: str) -> Buffer:
+            is_weights = checkpoint.digest == digest
+            # A request for one byte of an object that is not in memory costs a whole read.
+            if digest not in (self._cache.weights if is_weights else self._cache.deltas):
+                await count_bytes("read", self._checkpoint_bytes, self._checkpoint_bytes)
+            if is_weights:
+                return serialize_weights(await self._cache.get_weights(digest))
+            if checkpoint.delta_digest == digest:
+                return (await self._cache.get_delta(digest)).payload
+            return await self._replica.store.read_local_object(digest)
+
+        relayed = self._replica.peers.downloads
+        # Otherwise each unread download would keep one more checkpoint in memory.
+        await run_until_first_completes(
+            send_object(request, context, load_object, relayed, partial(count_bytes, "send")),
+            self._raise_once_unservable(digest),
+        )
+
+    def _add_credit(self, identity: Identity) -> None:
+        attempt, bank = self._log.state.attempt, identity.name
+        if attempt is None or self._credited_attempt_ids.get(bank) == attempt.id:
+            return
+        if bank in attempt.panel or (attempt.slot and attempt.slot.bank == bank):
+            self._credited_attempt_ids[bank] = attempt.id
+            bucket = self._replica.access.get_download_bucket(identity)
+            bucket.add(CREDITED_CHECKPOINT_COUNT * self._checkpoint_bytes)
+
+    def _forget_unservable_objects(self) -> None:
+        for digest in self._free_usage.keys() - self._index_servable_checkpoints().keys():
+            del self._free_usage[digest]
+
+    async def _raise_once_unservable(self, digest: str) -> None:
+        while self._get_servable_checkpoint(digest):
+            await self._log.changes.wait()
+
+    def _index_servable_checkpoints(self) -> dict[str, Checkpoint]:
+        """P3: banks get the window, the releases and the open candidate, and nothing else."""
+        return {
+            digest: checkpoint
+            for checkpoint in self._log.state.list_servable_checkpoints()
+            for digest in (checkpoint.digest, *checkpoint.artifacts.values())
+        }
+
+    def _get_servable_checkpoint(self, digest: str) -> Checkpoint:
+        if checkpoint := self._index_servable_checkpoints().get(digest):
+            return checkpoint
+        raise InvalidRecordError(f"object {digest[:16]!r} is pruned, flagged, refused or unknown")

@@ -1,0 +1,53 @@
+"""A replica's end of a bank's Follow stream, once the bank has said hello."""
+
+from urllib.parse import unquote
+
+import grpc
+
+from ringvet.concurrency import run_until_first_completes
+from ringvet.protocol.identity import Identity
+from ringvet.replica.arbiter import BankProcess
+from ringvet.replica.node import Replica
+from ringvet.replica.sessions import BankSession
+from ringvet.transport import ring_pb2 as messages
+from ringvet.transport.access import Context
+from ringvet.transport.client import MAX_REPORTED_VERSION_COUNT
+
+MAX_PROCESS_ID_LENGTH = 64
+
+
+async def run_session(
+    replica: Replica, context: Context, identity: Identity, process_id: str
+) -> None:
+    """Wait until the bank is ready, then exchange events and heartbeats with it."""
+    if not isinstance(request := await context.read(), messages.FollowRequest):
+        return
+    await replica.renewals.wait_until_recorded(identity)
+    session = BankSession(identity.name, request.ready_row_count)
+    address = unquote(context.peer().partition(":")[2])
+    process = BankProcess(process_id[:MAX_PROCESS_ID_LENGTH], address, session)
+
+    async def read_requests() -> None:
+        while isinstance(request := await context.read(), messages.FollowRequest):
+            await replica.access.count_request(context, identity)
+            replica.sessions.record_heartbeat(session)
+            if request.HasField("ready_row_count"):
+                session.row_count = request.ready_row_count
+            elif request.HasField("end_layer_versions"):
+                stored_ids = request.end_layer_versions.attempt_ids[:MAX_REPORTED_VERSION_COUNT]
+                replica.arbiter.record_answer(process, frozenset(stored_ids))
+
+    async def write_events() -> None:
+        while True:
+            await context.write(await session.events.get())
+
+    # Both ends of a session can make the leader serialise a snapshot.
+    with replica.access.count_processor_time(identity):
+        replica.arbiter.add_process(process)
+    try:
+        await run_until_first_completes(read_requests(), write_events(), session.closed.wait())
+    finally:
+        with replica.access.count_processor_time(identity):
+            replica.arbiter.remove_process(process)
+    if process.refusal:
+        await context.abort(grpc.StatusCode.ALREADY_EXISTS, process.refusal)

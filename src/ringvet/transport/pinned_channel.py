@@ -1,0 +1,54 @@
+"""A gRPC channel whose trust anchor can change."""
+
+import asyncio
+from collections.abc import Callable
+from functools import cache, partialmethod
+from typing import Any, Self
+
+import grpc
+
+
+class PinnedChannel(grpc.aio.Channel):
+    """Starts each call on a connection that was verified against the current trust anchor.
+
+    Earlier calls run to their end: closing their channel would cancel the callers' tasks. Whoever
+    holds a stream without a timeout must end it when the anchor changes.
+    """
+
+    def __init__(
+        self, get_trust_anchor: Callable[[], str], open_channel: Callable[[str], grpc.aio.Channel]
+    ) -> None:
+        self._get_trust_anchor, self._open_channel = get_trust_anchor, open_channel
+        self._channels: dict[str, grpc.aio.Channel] = {}
+
+    def _get_channel(self) -> grpc.aio.Channel:
+        if (anchor := self._get_trust_anchor()) not in self._channels:
+            self._channels[anchor] = self._open_channel(anchor)
+        return self._channels[anchor]
+
+    def _create_method(self, call_type: str, *arguments: Any, **options: Any) -> Any:
+        get_method = cache(lambda channel: getattr(channel, call_type)(*arguments, **options))
+        return lambda *args, **kwargs: get_method(self._get_channel())(*args, **kwargs)
+
+    unary_unary: Any = partialmethod(_create_method, "unary_unary")
+    unary_stream: Any = partialmethod(_create_method, "unary_stream")
+    stream_unary: Any = partialmethod(_create_method, "stream_unary")
+    stream_stream: Any = partialmethod(_create_method, "stream_stream")
+
+    def get_state(self, try_to_connect: bool = False) -> grpc.ChannelConnectivity:
+        return self._get_channel().get_state(try_to_connect)
+
+    async def wait_for_state_change(self, last_observed_state: grpc.ChannelConnectivity) -> None:
+        await self._get_channel().wait_for_state_change(last_observed_state)
+
+    async def channel_ready(self) -> None:
+        await self._get_channel().channel_ready()
+
+    async def close(self, grace: float | None = None) -> None:
+        await asyncio.gather(*(channel.close(grace) for channel in self._channels.values()))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
