@@ -8,8 +8,9 @@ members an old or an empty disk, and starts it with the lagging members. etcd 3.
 ledger of 5 entries and no error, in all four cases (3 and 5 members, old and empty).
 
 An old disk looks exactly like an intact one. So "B old, C lagging, A down" and "B intact, C lagging,
-A down" cannot be told apart by B and C, yet the first must pause and the second must resume. Some
-evidence from outside is needed, and every start of a member has to ask for it, not only suspicious ones.
+A down" cannot be told apart by B and C, so every start of a member needs a proof, not only suspicious
+ones. The first design let the banks decide between the two. That was wrong: both must wait for A.
+[acknowledged-entries.md](acknowledged-entries.md) has the rule that replaced it, with its proof.
 
 ## Options
 
@@ -39,14 +40,12 @@ intact, old, diverged and corrupt data, and trimming keeps the copy small ([ledg
 would drop the entries that the member does not know to be committed, which are the ones that matter.
 Reading the WAL takes 90 lines. Comparing is not enough: if all members then start, the two bad ones
 can still elect each other. So fewer than a quorum of the members that are behind may run, and every
-election includes a best log. A property test checks that rule on 3, 5 and 7 members.
+election includes a best log. A property test checks that rule.
 
-**If a replica is absent, ask the banks.** Reports count only if they arrive after the member
-stopped. Banks keep their streams open, so a replica that needs new reports closes them. A majority of
-banks is a probabilistic proof, because each entry goes to about nine of them. The order is shuffled,
-so with 10% of banks absent or withholding, all nine are with probability 1e-9 (computed); with
-half, 0.2%. Requiring a majority of exactly those nine would tighten the second figure, but at 10% dead
-banks it would block about one restart in a thousand.
+**If a replica is absent, ask the banks** (since removed). A majority of banks was meant as a
+probabilistic proof, because each entry goes to about nine of them: with 10% of banks absent or
+withholding, all nine are with probability 1e-9 (computed). The calculation assumed independent
+failures, and that every entry reaches a bank. Neither holds.
 
 **A forced recovery starts an epoch.** Without one, a bank's abandoned entry would close the ledger
 again for ever, and could not be told from a new loss. The epoch is in every entry and in etcd's
