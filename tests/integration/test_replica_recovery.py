@@ -17,15 +17,17 @@ from ringvet.simulation.faults.scenarios import run_scenario, run_session
 from ringvet.simulation.faults.session import FaultSession
 from ringvet.simulation.faults.workload import create_workload_spec
 from ringvet.storage.objects import ObjectStore, hash_object
+from ringvet.transport.client import ClusterUnavailableError
 
 BANK_COUNT = 4
+OBSERVATION_SECONDS = 4.0
 
 
 def create_spec(directory, replica_count):
     return create_workload_spec(directory, BANK_COUNT, replica_count, attack_name="no_attack")
 
 
-def stop_replicas(session: FaultSession, names):
+def stop_processes(session: FaultSession, names):
     for name in names:
         session.cluster.kill(name, restart=False)
 
@@ -40,18 +42,18 @@ async def wait_for_activity(session: FaultSession, name: str, text: str) -> None
 def test_empty_disk_next_to_a_lagging_peer_waits_for_the_holder(tmp_path):
     async def lose_one_disk(session: FaultSession) -> None:
         cluster, observer = session.cluster, session.observer
-        holder, amnesiac, laggard = cluster.spec.replica_names
-        await observer.wait_for_replicas([laggard])
-        stop_replicas(session, [laggard])
+        holder, damaged, lagging = cluster.spec.replica_names
+        await observer.wait_for_replicas([lagging])
+        stop_processes(session, [lagging])
         await observer.wait_for_turns(3)
-        stop_replicas(session, [holder, amnesiac])
-        shutil.rmtree(cluster.get_state_directory(amnesiac))
-        session.writer.record("disk_damaged", kind="disk_empty", target=amnesiac, files=["all"])
+        stop_processes(session, [holder, damaged])
+        shutil.rmtree(cluster.get_state_directory(damaged))
+        session.writer.record("disk_damaged", kind="disk_empty", target=damaged, files=["all"])
 
-        cluster.start(amnesiac)
-        cluster.start(laggard)
-        await wait_for_activity(session, laggard, f"{holder}: ")
-        await wait_for_activity(session, amnesiac, f"{holder}: ")
+        cluster.start(damaged)
+        cluster.start(lagging)
+        await wait_for_activity(session, lagging, f"{holder}: ")
+        await wait_for_activity(session, damaged, f"{holder}: ")
         cluster.start(holder)
         await observer.wait_for_turns(3)
 
@@ -87,7 +89,7 @@ def test_delta_that_is_lost_everywhere_pauses_the_ring_until_it_is_flagged(tmp_p
         cluster, observer = session.cluster, session.observer
         (name,) = cluster.spec.replica_names
         await observer.wait_for_turns(4)
-        stop_replicas(session, [name])
+        stop_processes(session, [name])
         lost = observer.state.checkpoints[observer.state.list_updates()[1]]
         ObjectStore(cluster.get_state_directory(name) / "objects").delete(lost.delta_digest)
 
@@ -112,7 +114,7 @@ def test_ring_continues_from_a_backup_after_every_disk_is_lost(tmp_path, replica
         await observer.wait_for_replicas(names)
         manifest = await asyncio.to_thread(create_backup, config, backup)
         await observer.wait_for_turns(3)
-        stop_replicas(session, names)
+        stop_processes(session, names)
         with pytest.raises(BackupError, match="already holds a ledger"):
             restore_backup(config, backup)
         for name in names:
@@ -136,3 +138,31 @@ def test_ring_continues_from_a_backup_after_every_disk_is_lost(tmp_path, replica
         } >= set(cluster.bank_configs)
 
     run_session(tmp_path, create_spec(tmp_path, replica_count), restore_and_recover)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_restored_backup_waits_although_no_bank_has_seen_a_later_entry(tmp_path, replica_count):
+    async def restore_without_the_flag(session: FaultSession) -> None:
+        cluster, observer = session.cluster, session.observer
+        names, backup = cluster.spec.replica_names, tmp_path / "backup"
+        config = cluster.replica_configs[names[0]]
+        await observer.wait_for_turns(2)
+        await session.operator.pause_when_settled()
+        stop_processes(session, cluster.bank_configs)
+        await asyncio.to_thread(create_backup, config, backup)
+        await session.operator.submit_command(FlagCheckpoint(checkpoint_id=observer.state.tip.id))
+        stop_processes(session, names)
+        for name in names:
+            discard_replica_state(cluster.replica_configs[name])
+
+        restore_backup(config, backup)
+        for name in cluster.children:
+            cluster.start(name)
+
+        await wait_for_activity(session, names[0], "an operator: ")
+        with pytest.raises(ClusterUnavailableError):
+            await session.operator.client.get_state(OBSERVATION_SECONDS)
+        request_recovery(config)
+        await observer.wait_for_replicas(names)
+
+    run_session(tmp_path, create_spec(tmp_path, replica_count), restore_without_the_flag)
