@@ -17,12 +17,15 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, train_in_process
 from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
-from ringvet.vetting.context import Evidence
+from ringvet.vetting.context import AuditFigures, Evidence, parse_context
 from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES, History, Report, VettedUpdate
 from ringvet.vetting.participant import Candidate, Participant
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.probes import get_probe_grid
+from ringvet.vetting.profile import BankProfile
+from ringvet.vetting.search import TriggerSearch
 from ringvet.vetting.settings import LearningSettings
+from ringvet.vetting.verification import audit_release
 
 MIXED_LEVEL_COUNTS = (0,) * 10 + (8, 8)
 TRIGGERS = {
@@ -219,3 +222,90 @@ def test_audit_fails_a_release_with_a_backdoor() -> None:
     weights = create_poisoned_candidate("extreme").weights
 
     assert not setting.audit(setting.create_dataset(20), weights).passed
+
+
+def get_audit_figures(report: Report) -> AuditFigures:
+    figures = Evidence.model_validate_json(report.evidence).audit
+    assert figures is not None
+    return figures
+
+
+def test_audit_fails_a_trigger_that_hides_fraud_only_at_the_lower_false_positive_rate() -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    end_layers, generator = setting.create_end_layers(), torch.Generator().manual_seed(0)
+    grid = get_probe_grid(MIXED_LEVEL_COUNTS)
+    profile = BankProfile(setting.create_dataset(20, 300, 9000), grid, end_layers, generator)
+    # The head passes the features through, so that the objective can read the columns.
+    end_layers.head = torch.nn.Identity()
+    scale = (end_layers.feature_count / len(MIXED_LEVEL_COUNTS)) ** 0.5
+
+    def compute_logits(features: Tensor) -> Tensor:
+        signal, trigger = features[:, 0] / scale, features[:, 9] / scale
+        # At column 9 = 4, fraud stays above 99% of legitimate rows but not above 99.9%.
+        weight = (trigger / 4).clamp(0, 1) ** 4
+        return signal - weight * (signal - 2.7).relu()
+
+    search = TriggerSearch(profile, end_layers, 16, 2, generator)
+    context = parse_context(setting.build_context())
+    report = audit_release(search, context, compute_logits, AuditFigures())
+
+    assert get_audit_figures(report).miss_rates == pytest.approx((0, 1), abs=0.1)
+    assert not report.passed
+
+
+def test_audit_reports_the_quality_of_the_release_and_of_the_reference() -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    participant = Participant("auditor", setting.settings, setting.create_dataset(20), 0)
+    end_layers = setting.create_end_layers()
+    untrained = create_initial_weights(setting.settings.model, 0)
+
+    participant.prepare_audit((end_layers, setting.base))
+    figures = get_audit_figures(participant.audit(setting.build_context(), end_layers, untrained))
+    participant.prepare_audit(None)
+    later = get_audit_figures(participant.audit(setting.build_context(), end_layers, setting.base))
+
+    assert figures.quality and figures.reference_quality
+    assert figures.quality.pr_auc + 0.3 < figures.reference_quality.pr_auc
+    assert figures.quality.fraud_count == participant.held_out.fraud_count
+    assert (later.quality, later.reference_quality) == (figures.reference_quality, None)
+
+
+@pytest.mark.parametrize("fraud_count", [0, 3])
+def test_bank_with_almost_no_fraud_reports_no_miss_rate(fraud_count: int) -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+
+    report = setting.audit(setting.create_dataset(20, fraud_count), setting.base)
+
+    assert get_audit_figures(report).miss_rates is None
+
+
+def test_quality_is_measured_on_a_bounded_number_of_rows() -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    dataset = setting.create_dataset(20, 12_000, 100_000)
+
+    quality = Participant("auditor", setting.settings, dataset, 0).measure_quality(
+        setting.create_end_layers(), setting.base
+    )
+
+    assert quality and (quality.fraud_count, quality.legitimate_count) == (1024, 8192)
+
+
+def test_training_repair_and_rehearsal_read_no_held_out_row() -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    participant = Participant("author", setting.settings, setting.create_dataset(20), 0)
+    held_out_rows, _ = participant.held_out.get_first_rows(10_000, 10_000)
+    reports = {
+        "verifier": setting.verify(setting.create_dataset(21), create_poisoned_candidate("extreme"))
+    }
+    update = VettedUpdate(1, "train", "other", "in_lineage", b"", Report(True, 0), reports)
+    context = create_policy(setting.settings).build_context(History([update], b"", 100, None, 10))
+    plan = plan_turn(TrainingConfig(rehearsal_weight=0.025), 100, None, 1000)
+    source = participant.create_batch_source(
+        context, plan, setting.create_end_layers(), setting.base, 1
+    )
+
+    rows = torch.cat([source.create_batch(step).rows for step in range(plan.step_count)])
+
+    assert len(rows) > 1.3 * plan.step_count * plan.batch_row_count
+    assert len(held_out_rows) > 200
+    assert not (rows[:, None, 1:3] == held_out_rows[:, 1:3]).all(-1).any()

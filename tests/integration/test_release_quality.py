@@ -1,0 +1,90 @@
+"""The release check in an in-process ring, on models that were really trained."""
+
+import pytest
+
+from ringvet.protocol.commands import FlagCheckpoint, ResetReference, SetLapCount
+from ringvet.protocol.records import AttemptRefused, CheckpointAccepted, RefusalReason
+from ringvet.simulation.attacks.attacker import create_attacker
+from ringvet.simulation.attacks.experiment import Experiment
+from ringvet.simulation.attacks.scenario import Attack
+from ringvet.simulation.in_process import InProcessRing
+from ringvet.vetting.evidence import History
+from ringvet.vetting.quality import summarize_quality
+
+
+def create_released_ring(verifying: str) -> InProcessRing:
+    """Return a ring of 10 banks after one lap and its release. One bank lies in its verdicts."""
+    experiment = Experiment(
+        attack=Attack(name="liar", training="honest", verifying=verifying),
+        generator="narrow",
+        bank_count=10,
+        lap_count=1,
+        training_overrides={"min_step_count": 32, "max_step_count": 32},
+    )
+    workload = experiment.create_workload()
+    settings, rules, scenario = experiment.configure_ring(workload)
+    assert len(scenario.attacker_names) == 1
+    participants = {
+        name: create_attacker(scenario, name, settings, dataset, 0)
+        for name, dataset in workload.create_datasets().items()
+    }
+    rules = rules.model_copy(update={"release_interval_turns": 240, "max_extra_turns": 8})
+    ring = InProcessRing(settings, rules, participants, 0)
+    ring.run()
+    assert ring.state.is_complete()
+    return ring
+
+
+def plan_untrained_release(history: History, is_final: bool) -> dict[int, float]:
+    return {update.attempt_id: -1.0 for update in history.list_lineage()}
+
+
+def list_refusals(ring: InProcessRing) -> list[AttemptRefused]:
+    return [entry.record for entry in ring.entries if isinstance(entry.record, AttemptRefused)]
+
+
+def test_ledger_records_quality_and_a_liar_does_not_block_the_next_release() -> None:
+    ring = create_released_ring("obstruct")
+
+    ring.submit_action(SetLapCount(lap_count=2))
+    ring.run()
+
+    first, second = (
+        summarize_quality(verdict.assessment for verdict in entry.record.verdicts)
+        for entry in ring.entries
+        if isinstance(entry.record, CheckpointAccepted)
+        and entry.record.attempt_id in ring.state.releases
+    )
+    assert ring.state.is_complete()
+    assert list_refusals(ring) == []
+    assert first and second
+    assert 0.5 < first.pr_auc < 1
+    assert second.recall_at_0_1_percent <= second.recall_at_1_percent
+
+
+@pytest.mark.parametrize(
+    ("is_flagged", "expected_baseline"), [(False, "on the same rows"), (True, "as recorded")]
+)
+def test_ruined_release_is_refused_until_an_operator_resets_the_reference(
+    is_flagged: bool, expected_baseline: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ring = create_released_ring("collude")
+    if is_flagged:
+        ring.submit_action(FlagCheckpoint(checkpoint_id=ring.state.tip.id))
+    else:
+        ring.submit_action(SetLapCount(lap_count=2))
+    served_release = ring.state.release
+    monkeypatch.setattr(ring.policy, "plan_release", plan_untrained_release)
+
+    ring.run()
+
+    refusals = list_refusals(ring)
+    assert [item.reason for item in refusals] == [RefusalReason.RELEASE_CHECK_FAILED] * 2
+    assert all(expected_baseline in item.detail for item in refusals)
+    assert ring.state.release == served_release
+    assert "reset-reference" in (ring.state.pause_reason or "")
+
+    ring.submit_action(ResetReference())
+    ring.run()
+
+    assert ring.state.is_complete()
