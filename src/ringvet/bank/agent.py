@@ -10,7 +10,9 @@ from typing import Any
 import grpc
 import structlog
 
+from ringvet.bank.data_watcher import DataWatcher
 from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.profile_store import ProfileStore
 from ringvet.bank.trainer import Turn
 from ringvet.bank.verifier import Verifier
 from ringvet.bank.view import RingView
@@ -49,7 +51,10 @@ RECOVERABLE_ERRORS = (
 class BankAgent:
     """Picks its next job from the ring state alone, so a missed event costs nothing."""
 
-    def __init__(self, workspace: Workspace) -> None:
+    def __init__(
+        self, workspace: Workspace, participants: DataWatcher[Participant], profiles: ProfileStore
+    ) -> None:
+        self._participants, self._profiles = participants, profiles
         self._workspace, self._view = workspace, workspace.view
         self._verifier = Verifier(workspace)
         self._trained_attempt_id: int | None = None
@@ -62,10 +67,16 @@ class BankAgent:
         while True:
             try:
                 await self._workspace.reconcile_end_layers()
+                self._adopt_new_data()
                 await self._select_job()
             except RECOVERABLE_ERRORS as error:
                 logger.warning("job_failed", error=str(error))
                 await self._view.changes.wait(RETRY_INTERVAL_SECONDS)
+
+    def _adopt_new_data(self) -> None:
+        """Called between jobs, so that each turn and each verdict uses one version of the rows."""
+        if self._workspace.participant is not self._participants.latest:
+            self._workspace.participant, self._prepared_key = self._participants.latest, None
 
     def _find_assigned_attempt(self) -> Attempt | None:
         """Return the open attempt if it awaits this bank's training or verdict."""
@@ -103,6 +114,7 @@ class BankAgent:
             await self._view.changes.wait_until(lambda: self._view.leader)
 
     async def _train(self, attempt: Attempt, leader: str) -> None:
+        self._profiles.activate_profile()
         workspace = self._workspace
 
         def is_closed() -> bool:
@@ -142,24 +154,36 @@ async def run_bank(
     create_directory(config.state_directory, 0o700)
     set_thread_count(settings.model, config.thread_count)
     create_participant = create_participant or partial(Participant, device=config.device)
+    profiles = ProfileStore(config)
 
-    async def run_agent(client: RingClient, view: RingView) -> None:
-        dataset = await asyncio.to_thread(
-            open_dataset,
-            config.data_path,
-            settings.data_schema,
-            config.state_directory / "cache",
-            config.input,
+    def load_participant() -> Participant:
+        cache_directory = config.state_directory / "cache"
+        dataset = open_dataset(
+            config.data_path, settings.data_schema, cache_directory, config.input
         )
         logger.info("data_loaded", row_count=dataset.row_count, fraud_count=dataset.fraud_count)
         name = credentials.identity.name
         participant = create_participant(name, settings, dataset, secrets.randbits(63))
+        profiles.prepare_profile(settings.data_schema)
+        return participant
+
+    async def run_agent(client: RingClient, view: RingView) -> None:
+        def announce_rows(participant: Participant) -> None:
+            view.announce_readiness(participant.dataset.row_count)
+
+        watcher = DataWatcher(config.data_path, load_participant, announce_rows)
         store = EndLayerStore(config.state_directory, settings, seed)
-        view.announce_readiness(participant.dataset.row_count)
+        await watcher.load_data()
+        await run_until_first_completes(watcher.run(), run_epochs(client, view, watcher, store))
+
+    async def run_epochs(
+        client: RingClient, view: RingView, watcher: DataWatcher[Participant], store: EndLayerStore
+    ) -> None:
         await view.changes.wait_until(lambda: view.state)
         while True:
             # A forced recovery reuses attempt ids, so nothing that is keyed by them may survive it.
-            agent = BankAgent(Workspace(credentials, client, view, settings, participant, store))
+            workspace = Workspace(credentials, client, view, settings, watcher.latest, store)
+            agent = BankAgent(workspace, watcher, profiles)
             await run_until_first_completes(agent.run(), view.wait_for_next_epoch())
 
     async with create_client(config, credentials) as client:

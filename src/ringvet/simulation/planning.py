@@ -13,7 +13,7 @@ from ringvet.consortium.settings import override_settings
 from ringvet.data.loading import count_rows
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
-from ringvet.data.validation import FileReport, validate_file
+from ringvet.data.validation import FileReport, merge_warnings, validate_file
 from ringvet.model.config import MODEL_PRESETS, choose_model_config, find_preset_name
 from ringvet.model.schedule import choose_training_config
 from ringvet.protocol.identity import Role, parse_certificate
@@ -52,7 +52,7 @@ def check_bank_files(
             f"no row of any file has a true {schema.label!r}, so nothing can be learnt. If another "
             "value marks fraud, name it with --fraud-value."
         )
-    return [f"{report.path}: {warning}" for report in reports for warning in report.warnings]
+    return merge_warnings(reports)
 
 
 def choose_replica_count() -> int:

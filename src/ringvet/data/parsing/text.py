@@ -36,10 +36,3 @@ def map_spellings(values: pl.Series, spellings: Mapping[str, float]) -> NDArray[
         values,
         lambda texts: [spellings.get(normalize_level(text or ""), np.nan) for text in texts],
     )
-
-
-def parse_labels(batch: RawBatch, name: str, options: InputOptions) -> NDArray[np.float32]:
-    """Removed once inference uses LabelParser."""
-    from ringvet.data.parsing.labels import LabelParser
-
-    return LabelParser(name, options).parse_column(batch)

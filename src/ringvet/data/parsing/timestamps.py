@@ -19,8 +19,6 @@ from ringvet.data.parsing.text import get_values, strip_text
 from ringvet.data.parsing.time_text import (
     combine_fields,
     detect_date_order,
-    match_timestamp_format,
-    match_timestamps,
     parse_dates,
     parse_iso_text,
     parse_stated_format,
@@ -33,14 +31,6 @@ from ringvet.data.parsing.time_zones import (
     split_zoned_times,
 )
 from ringvet.data.tables.base import RawBatch, Table
-
-__all__ = [
-    "TimestampParser",
-    "convert_epoch_times",
-    "convert_serial_dates",
-    "match_timestamp_format",
-    "match_timestamps",
-]
 
 _FORMAT_HINT = describe_option("timestamp_format", "%d/%m/%Y %H:%M")
 
