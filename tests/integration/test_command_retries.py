@@ -119,3 +119,11 @@ def test_operator_that_removes_itself_gets_a_confirmation_each_time(cluster, tmp
     with pytest.raises(RequestRefusedError, match="not an active member"):
         run_command("consortium", "set-laps", 9, *options)
     assert count_commands(cluster) == expected_count
+
+
+def test_wait_for_running_returns_a_ready_leader_after_a_restart(cluster):
+    for _ in range(3):
+        cluster.kill("replica-0")
+        status = wait_for(cluster, "running")
+        assert status["leader"] == "replica-0"
+        assert status["replicas"]["replica-0"]["is_ready"]

@@ -1,24 +1,40 @@
 """Requests, grants and kits, through the commands that members and operators run."""
 
 import json
+import shutil
 import stat
+from base64 import urlsafe_b64encode
 from contextlib import chdir
+from dataclasses import replace
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
 from typer.testing import CliRunner
 
 from ringvet.cli.main import app
+from ringvet.consortium import connection
 from ringvet.consortium.authority import Authority
 from ringvet.consortium.config import ConfigError, load_bank_config, load_replica_config
 from ringvet.consortium.documents import EnrolmentError
+from ringvet.consortium.issuer import Issuer
 from ringvet.consortium.kits import PrivateKeys, load_charter, load_end_layer_seed, load_settings
 from ringvet.consortium.local import provision_local_consortium
 from ringvet.consortium.service import lock_kit
 from ringvet.data.schema import save_schema
-from ringvet.protocol.identity import InvalidCertificateError, Role, verify_certificate
+from ringvet.protocol.document import encode_json
+from ringvet.protocol.identity import (
+    InvalidCertificateError,
+    Role,
+    load_certificates,
+    verify_certificate,
+)
 from ringvet.protocol.rules import RingRules
+from ringvet.simulation.cluster import find_free_address
 from ringvet.simulation.generators import GENERATORS
+from ringvet.transport.client import ClusterUnavailableError
 from ringvet.transport.credentials import Credentials, KitError
 
 BANK_NAMES = ("Crédit de l'Est & Cie", "三菱" * 30)
@@ -213,3 +229,49 @@ def test_certificate_must_come_from_the_right_authority():
     for text in ("", root, root.replace("M", "A")):
         with pytest.raises(InvalidCertificateError):
             verify_certificate(text, root)
+
+
+def test_grant_that_was_signed_before_a_rule_was_added_is_installed():
+    initialize_consortium()
+    path = Path("operator/grants/r1.grant.json")
+    fields = json.loads(path.read_text())
+    del fields["signature"], fields["charter"]["rules"]["max_retraining_laps"]
+    key = Authority.load(Path("operator/authority")).root.key
+    signature = key.sign(b"ringvet.Grant\n" + encode_json(fields), ec.ECDSA(SHA256()))
+    path.write_text(json.dumps(fields | {"signature": urlsafe_b64encode(signature).decode()}))
+
+    assert "Installed" in run_command("enrol", "install", path, "-C", "replica")
+
+
+def test_expired_replica_authority_is_certified_again(monkeypatch):
+    authority = Authority.create()
+    with monkeypatch.context() as patch:
+        patch.setattr("ringvet.consortium.issuer._AUTHORITY_VALIDITY", timedelta(hours=-1))
+        authority = replace(authority, replica_issuer=Issuer.create("expired", authority.root))
+    request = PrivateKeys().create_request("r1", Role.REPLICA, "r1.test:1")
+    chain = authority.issue_certificate(request)
+
+    assert verify_certificate(chain, authority.root.certificate_pem).name == "r1"
+    leaf, intermediate = load_certificates(chain)
+    assert intermediate.not_valid_after_utc > leaf.not_valid_after_utc
+
+
+def test_only_an_expired_member_or_a_replica_gets_a_grant_without_the_ring(monkeypatch):
+    monkeypatch.setattr(connection, "COMMAND_TIMEOUT_SECONDS", 0.1)
+    request_paths = [Path("replica/r1.request.json"), *Path("bank-0").glob("*.request.json")]
+    run_command(
+        "enrol", "request", "replica", "r1", "--address", find_free_address(), "-C", "replica"
+    )
+    initialize_consortium()
+    install_bank(0)
+    run_command("enrol", "install", "operator/grants/r1.grant.json", "-C", "replica")
+    shutil.rmtree("operator/grants")
+    run_command(
+        "enrol", "request", "replica", "r1", "--address", find_free_address(), "-C", "replica"
+    )
+    run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")
+
+    for path in request_paths:
+        with pytest.raises(ClusterUnavailableError, match="the command was not sent"):
+            run_command("member", "rotate", path, "-c", "operator/operator.toml")
+    assert [path.name for path in Path("operator/grants").iterdir()] == ["r1.grant.json"]

@@ -51,7 +51,8 @@ class DuplicateGuard:
         )
 
     def record_admission(self) -> None:
-        self._marker_path.unlink(missing_ok=True)
+        if self._marker_path.exists():
+            self._marker_path.unlink(missing_ok=True)
 
     async def check_end_layers(self, client: RingClient) -> None:
         """Raise DuplicateProcessError if this directory was refused and lacks a later turn."""

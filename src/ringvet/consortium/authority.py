@@ -19,50 +19,25 @@ from ringvet.consortium.config import ReplicaAddress, split_address
 from ringvet.consortium.documents import (
     SEED_CIPHER,
     SEED_CIPHER_INFO,
-    TLS_CURVE,
     EnrolmentError,
     Grant,
     SigningRequest,
 )
-from ringvet.consortium.kits import SEED_BYTES, SEED_FILE, encode_private_key, load_end_layer_seed
-from ringvet.protocol.identity import MAX_CLOCK_SKEW, Role, format_identity_uri
+from ringvet.consortium.issuer import Issuer, create_builder
+from ringvet.consortium.kits import SEED_BYTES, SEED_FILE, load_end_layer_seed
+from ringvet.protocol.identity import Role, format_identity_uri
 from ringvet.protocol.records import Charter
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.channels import get_tls_name
-from ringvet.transport.credentials import PRIVATE_FILE_MODE, read_kit_file
+from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 AUTHORITY_DIRECTORY = Path("authority")
 DEFAULT_VALIDITY = timedelta(days=730)
 
-_AUTHORITY_VALIDITY = timedelta(days=7300)
-_AUTHORITY_KEY_USAGE = x509.KeyUsage(
-    key_cert_sign=True,
-    crl_sign=True,
-    digital_signature=False,
-    content_commitment=False,
-    key_encipherment=False,
-    data_encipherment=False,
-    key_agreement=False,
-    encipher_only=False,
-    decipher_only=False,
-)
 _MAX_COMMON_NAME_BYTES = 64
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 _ROOT_KEY_FILE = "root-key.pem"
 _REPLICA_KEY_FILE = "replica-authority-key.pem"
-
-
-def _create_builder(
-    subject: x509.Name, key: ec.EllipticCurvePublicKey, validity: timedelta
-) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
-    return x509.CertificateBuilder(
-        subject_name=subject,
-        public_key=key,
-        serial_number=x509.random_serial_number(),
-        not_valid_before=now - MAX_CLOCK_SKEW,
-        not_valid_after=now + validity,
-    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
 
 
 def _create_member_subject(name: str, generation: int) -> x509.Name:
@@ -76,55 +51,6 @@ def _create_host_name(host: str) -> x509.GeneralName:
         return x509.IPAddress(ip_address(host))
     except ValueError:
         return x509.DNSName(host)
-
-
-@dataclass(frozen=True)
-class Issuer:
-    key: ec.EllipticCurvePrivateKey = field(repr=False)
-    certificate: x509.Certificate
-
-    @classmethod
-    def create(cls, common_name: str, parent: "Issuer | None") -> Self:
-        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
-        return cls.certify_key(ec.generate_private_key(TLS_CURVE), subject, parent)
-
-    @classmethod
-    def certify_key(
-        cls, key: ec.EllipticCurvePrivateKey, subject: x509.Name, parent: "Issuer | None"
-    ) -> Self:
-        constraints = x509.BasicConstraints(ca=True, path_length=0 if parent else 1)
-        builder = (
-            _create_builder(subject, key.public_key(), _AUTHORITY_VALIDITY)
-            .add_extension(constraints, critical=True)
-            .add_extension(_AUTHORITY_KEY_USAGE, critical=True)
-        )
-        if parent:
-            return cls(key, parent.sign_certificate(builder))
-        return cls(key, builder.issuer_name(subject).sign(key, SHA256()))
-
-    @classmethod
-    def load(cls, path: Path) -> Self:
-        data = read_kit_file(path, is_private=True)
-        try:
-            key = serialization.load_pem_private_key(data, password=None)
-            if not isinstance(key, ec.EllipticCurvePrivateKey):
-                raise ValueError("the key is not an elliptic-curve key")
-            return cls(key, x509.load_pem_x509_certificate(data))
-        except ValueError as error:
-            raise EnrolmentError(f"{path} is damaged. Restore it from a backup.") from error
-
-    @property
-    def certificate_pem(self) -> str:
-        return self.certificate.public_bytes(serialization.Encoding.PEM).decode()
-
-    def save(self, path: Path) -> None:
-        data = encode_private_key(self.key) + self.certificate_pem.encode()
-        write_atomically(path, data, PRIVATE_FILE_MODE)
-
-    def sign_certificate(self, builder: x509.CertificateBuilder) -> x509.Certificate:
-        key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
-        builder = builder.issuer_name(self.certificate.subject)
-        return builder.add_extension(key_id, critical=False).sign(self.key, SHA256())
 
 
 @dataclass(frozen=True)
@@ -186,7 +112,7 @@ class Authority:
                 issuer = Issuer.certify_key(issuer.key, issuer.certificate.subject, self.root)
             chain_pem = issuer.certificate_pem
         certificate = issuer.sign_certificate(
-            _create_builder(subject, request.load_tls_key(), validity)
+            create_builder(subject, request.load_tls_key(), validity)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)

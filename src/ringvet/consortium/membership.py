@@ -125,7 +125,12 @@ def enrol_member(
     try:
         timeout_seconds = RENEWAL_TIMEOUT_SECONDS if is_renewal else None
         submit_command(config, action_type(certificate=certificate), timeout_seconds)
-    except ClusterUnavailableError:
+    except ClusterUnavailableError as error:
+        if not is_renewal and previous and identity.role is Role.REPLICA:
+            raise type(error)(
+                f"{error}\nThe grant is in {GRANT_DIRECTORY}/ all the same. The old key stops "
+                "working at the latest when the replica starts with the new one."
+            ) from error
         if not is_renewal:
             raise
         is_in_ledger = False

@@ -136,7 +136,8 @@ class ProcessArbiter:
             default=None,
         )
         # A silent process may be paused, not dead, and hold the end layers that winner lacks.
-        if winner is None or (missing_counts[winner] and len(missing_counts) < len(processes)):
+        is_any_silent = len(missing_counts) < len(self._processes[bank])
+        if winner is None or (missing_counts[winner] and is_any_silent):
             return
         for process in processes:
             if process is not winner:

@@ -1,17 +1,14 @@
-"""A member's connections to all replicas."""
+"""The calls that members make to the ring."""
 
 import asyncio
-import time
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from contextlib import AsyncExitStack
-from typing import TYPE_CHECKING, Self, TypeVar
+from collections.abc import AsyncIterator, Awaitable
+from typing import TYPE_CHECKING
 from weakref import WeakValueDictionary
 
 import grpc
 import structlog
 
-from ringvet.errors import RingvetError
 from ringvet.protocol.command_effects import ActionRequest, CommandPlan
 from ringvet.protocol.commands import Action, Command
 from ringvet.protocol.ledger import LedgerEntry, parse_snapshot
@@ -19,69 +16,40 @@ from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Attestation, Verdict
 from ringvet.protocol.status import ReplicaStatus
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.download import Download
-from ringvet.transport.ring_pb2_grpc import RingStub
-from ringvet.transport.roster_exchange import follow_roster
+from ringvet.transport.pool import (
+    ClusterUnavailableError,
+    ReplicaPool,
+    RequestRefusedError,
+    describe,
+)
 
 if TYPE_CHECKING:
     from ringvet.transport.ring_pb2_grpc import RingAsyncStub
 
-Result = TypeVar("Result")
+__all__ = ["ClusterUnavailableError", "OutcomeUnknownError", "RequestRefusedError", "RingClient"]
+
 logger = structlog.get_logger()
 
 CALL_TIMEOUT_SECONDS = 3.0
-RETRY_INTERVAL_SECONDS = 0.1
-DEMOTION_SECONDS = 30.0
 LOAD_TIMEOUT_SECONDS = 120.0
 COMMAND_TIMEOUT_SECONDS = 30.0
 LEDGER_PAGE_SIZE = 256
 MAX_REPORTED_VERSION_COUNT = 4096
-REFUSAL_CODES = frozenset({grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED})
-
-
-class ClusterUnavailableError(RingvetError):
-    """No replica could answer."""
 
 
 class OutcomeUnknownError(ClusterUnavailableError):
     """A command was sent, and no replica said whether it is in the ledger."""
 
 
-class RequestRefusedError(RingvetError):
-    """A replica understood the request and refused it."""
-
-
-class RingClient:
+class RingClient(ReplicaPool):
     """Calls whichever replica can answer. Every method is safe to retry."""
 
     def __init__(self, addresses: dict[str, str], credentials: Credentials) -> None:
-        self.replica_names = list(addresses)
-        self.preferred_replica = next(iter(addresses), "")
+        super().__init__(addresses, credentials)
         self.downloads = WeakValueDictionary[str, Download]()
         """The calls of fetch_object in progress, by digest."""
-        self._addresses = addresses
-        self.credentials = credentials
-        self._exit_stack = AsyncExitStack()
-        self._stubs: dict[tuple[str, bool], RingAsyncStub] = {}
-        self._demoted_until: dict[str, float] = {}
-
-    async def __aenter__(self) -> Self:
-        roster_updates = follow_roster(self._addresses.values(), self.credentials)
-        await self._exit_stack.enter_async_context(roster_updates)
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self._exit_stack.aclose()
-
-    def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
-        """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
-        if (replica, bulk) not in self._stubs:
-            channel = create_channel(self._addresses[replica], self.credentials, replica)
-            self._exit_stack.push_async_exit(channel)
-            self._stubs[replica, bulk] = RingStub(channel)
-        return self._stubs[replica, bulk]
 
     async def get_status(self, replica: str) -> ReplicaStatus:
         """Return the status of replica. Raises grpc.aio.AioRpcError if it does not answer."""
@@ -130,7 +98,10 @@ class RingClient:
 
         However often this is repeated, the ledger gets action once, unless it was undone since.
         """
-        plan = await self._plan_command(action, timeout_seconds)
+        try:
+            plan = await self._plan_command(action, timeout_seconds)
+        except ClusterUnavailableError as error:
+            raise ClusterUnavailableError(f"the command was not sent, because {error}") from error
         if plan.is_applied:
             return
         command = Command.create(
@@ -209,47 +180,3 @@ class RingClient:
             finally:
                 call.cancel()
         raise ClusterUnavailableError(f"no replica served {digest[:16]}: {describe(errors)}")
-
-    async def _call(
-        self, invoke: Callable[["RingAsyncStub"], Awaitable[Result]], timeout_seconds: float
-    ) -> Result:
-        deadline, errors = time.monotonic() + timeout_seconds, {}
-        while True:
-            for replica in self._order_replicas(self.preferred_replica):
-                try:
-                    return await invoke(self.get_stub(replica))
-                except grpc.aio.AioRpcError as error:
-                    errors[replica] = self._handle_error(replica, error)
-            if time.monotonic() >= deadline:
-                raise ClusterUnavailableError(f"no replica answered: {describe(errors)}")
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-
-    def _handle_error(self, replica: str, error: grpc.aio.AioRpcError) -> str:
-        if error.code() in REFUSAL_CODES:
-            raise RequestRefusedError(error.details()) from error
-        if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
-            self._demote(replica)
-        return error.details() or error.code().name
-
-    def _demote(self, replica: str) -> None:
-        self._demoted_until[replica] = time.monotonic() + DEMOTION_SECONDS
-
-    def prefer_replica(self, replica: str) -> None:
-        """Try replica first from now on: it is known to be the leader."""
-        self.preferred_replica = replica
-        self._demoted_until.pop(replica, None)
-
-    def _order_replicas(self, first: str) -> Iterable[str]:
-        now = time.monotonic()
-        return sorted(
-            self.replica_names,
-            key=lambda name: (
-                self._demoted_until.get(name, 0.0) > now,
-                name != first,
-                name != self.preferred_replica,
-            ),
-        )
-
-
-def describe(errors: dict[str, str]) -> str:
-    return "; ".join(f"{replica}: {error}" for replica, error in errors.items()) or "no peers"

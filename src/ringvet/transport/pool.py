@@ -1,0 +1,105 @@
+"""A member's connections to all replicas, and the choice of the one to call."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import AsyncExitStack
+from typing import TYPE_CHECKING, Self, TypeVar
+
+import grpc
+
+from ringvet.errors import RingvetError
+from ringvet.transport.channels import create_channel
+from ringvet.transport.credentials import Credentials
+from ringvet.transport.ring_pb2_grpc import RingStub
+from ringvet.transport.roster_exchange import follow_roster
+
+if TYPE_CHECKING:
+    from ringvet.transport.ring_pb2_grpc import RingAsyncStub
+
+Result = TypeVar("Result")
+
+RETRY_INTERVAL_SECONDS = 0.1
+DEMOTION_SECONDS = 30.0
+REFUSAL_CODES = frozenset({grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED})
+
+
+class ClusterUnavailableError(RingvetError):
+    """No replica could answer."""
+
+
+class RequestRefusedError(RingvetError):
+    """A replica understood the request and refused it."""
+
+
+class ReplicaPool:
+    """Use it as a context manager, which also keeps the replicas' certificates current."""
+
+    def __init__(self, addresses: dict[str, str], credentials: Credentials) -> None:
+        self.replica_names = list(addresses)
+        self.preferred_replica = next(iter(addresses), "")
+        self._addresses = addresses
+        self.credentials = credentials
+        self._exit_stack = AsyncExitStack()
+        self._stubs: dict[tuple[str, bool], RingAsyncStub] = {}
+        self._demoted_until: dict[str, float] = {}
+
+    async def __aenter__(self) -> Self:
+        roster_updates = follow_roster(self._addresses.values(), self.credentials)
+        await self._exit_stack.enter_async_context(roster_updates)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._exit_stack.aclose()
+
+    def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
+        """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
+        if (replica, bulk) not in self._stubs:
+            channel = create_channel(self._addresses[replica], self.credentials, replica)
+            self._exit_stack.push_async_exit(channel)
+            self._stubs[replica, bulk] = RingStub(channel)
+        return self._stubs[replica, bulk]
+
+    async def _call(
+        self, invoke: Callable[["RingAsyncStub"], Awaitable[Result]], timeout_seconds: float
+    ) -> Result:
+        deadline, errors = time.monotonic() + timeout_seconds, {}
+        while True:
+            for replica in self._order_replicas(self.preferred_replica):
+                try:
+                    return await invoke(self.get_stub(replica))
+                except grpc.aio.AioRpcError as error:
+                    errors[replica] = self._handle_error(replica, error)
+            if time.monotonic() >= deadline:
+                raise ClusterUnavailableError(f"no replica answered: {describe(errors)}")
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    def _handle_error(self, replica: str, error: grpc.aio.AioRpcError) -> str:
+        if error.code() in REFUSAL_CODES:
+            raise RequestRefusedError(error.details()) from error
+        if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
+            self._demote(replica)
+        return error.details() or error.code().name
+
+    def _demote(self, replica: str) -> None:
+        self._demoted_until[replica] = time.monotonic() + DEMOTION_SECONDS
+
+    def prefer_replica(self, replica: str) -> None:
+        """Try replica first from now on: it is known to be the leader."""
+        self.preferred_replica = replica
+        self._demoted_until.pop(replica, None)
+
+    def _order_replicas(self, first: str) -> Iterable[str]:
+        now = time.monotonic()
+        return sorted(
+            self.replica_names,
+            key=lambda name: (
+                self._demoted_until.get(name, 0.0) > now,
+                name != first,
+                name != self.preferred_replica,
+            ),
+        )
+
+
+def describe(errors: dict[str, str]) -> str:
+    return "; ".join(f"{replica}: {error}" for replica, error in errors.items()) or "no peers"
