@@ -248,6 +248,13 @@ def test_releases_just_under_the_audit_limits_do_not_raise_them_and_a_reset_does
     assert consortium.get_audit_limits() == (CONFIG.audit_miss_rate, CONFIG.strict_audit_miss_rate)
 
 
+def test_release_that_catches_little_fraud_does_not_lower_the_audit_limits() -> None:
+    consortium = Consortium(20)
+    consortium.propose_release(0.1, (0.0, 0.0))
+
+    assert consortium.propose_release(GOOD, (0.3, 0.5)) is None
+
+
 def test_stored_context_with_a_raised_limit_and_audit_without_figures_are_read() -> None:
     consortium = Consortium(20)
     stored_evidence = Evidence(findings=FINDINGS).to_bytes(exclude={"audit"})

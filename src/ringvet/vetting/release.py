@@ -7,9 +7,11 @@ from itertools import takewhile
 from ringvet.vetting.context import AUDIT_FALSE_POSITIVE_RATES, Context, parse_context
 from ringvet.vetting.evidence import History, Report, VettedUpdate
 from ringvet.vetting.panel import Panel
-from ringvet.vetting.quality import find_quality_loss
+from ringvet.vetting.quality import find_quality_loss, summarize_quality
 from ringvet.vetting.settings import VettingConfig
 
+MIN_LIMIT_SETTING_RECALL = 0.5
+"""A release that catches less has little to hide, and would set limits that a good one fails."""
 POOLED_AUDIT_COUNT = 4
 RETRY_LIMIT_FACTOR = 0.8
 """Once a release has failed on quality, the next ones are judged by the panels of the last
@@ -36,8 +38,10 @@ def compute_audit_limits(config: VettingConfig, history: History) -> tuple[float
     previous = parse_context(history.previous_context) if history.previous_context else None
     if previous and previous.reference_index == history.reference_index:
         limits = list(map(min, limits, previous.audit_limits))
-    for release in history.releases[-1:]:
-        panel = Panel.from_reports(release.reports, history.bank_count)
+    reports = history.releases[-1].reports if history.releases else {}
+    quality = summarize_quality(reports.values())
+    if quality and quality.recall_at_1_percent >= MIN_LIMIT_SETTING_RECALL:
+        panel = Panel.from_reports(reports, history.bank_count)
         for index, drift in enumerate(drifts):
             miss_rates = _list_miss_rates(panel, index)
             if len(miss_rates) > 2 * panel.max_liar_count:
