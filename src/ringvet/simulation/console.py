@@ -17,7 +17,6 @@ from ringvet.simulation.run import ProgressCallback
 from ringvet.storage.etcd_binary import find_etcd
 
 LOGGED_TURN_INTERVAL = 10
-MAX_WARNING_COUNT = 8
 SHOWN_ITEM_COUNT = 3
 
 console = Console(markup=False, highlight=False, soft_wrap=True)
@@ -98,10 +97,8 @@ def describe_turns(turns: Iterable[TurnReport]) -> str:
 
 
 def print_warnings(warnings: Sequence[str]) -> None:
-    for warning in warnings[:MAX_WARNING_COUNT]:
+    for warning in warnings:
         console.print(f"warning: {warning}")
-    if omitted_count := len(warnings[MAX_WARNING_COUNT:]):
-        console.print(f"warning: {omitted_count} more; `ringvet data validate` lists them")
 
 
 def describe_scores(turns: Iterable[TurnReport]) -> str:
