@@ -1,6 +1,6 @@
 """Measures how often the scoring checks refuse or warn, on clean and on corrupted rows.
 
-    python benchmarks/scoring_checks.py DIRECTORY SCHEMA [--schema-only] [--seed N] [--verbose]
+    python benchmarks/scoring_checks.py DIRECTORY SCHEMA [--help]
 
 DIRECTORY holds banks/*.parquet and test.parquet. A bank's later rows are those of test.parquet with
 its index in the column "bank" or, without that column, the last fifth of its own file.
@@ -86,6 +86,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("schema", type=Path)
     parser.add_argument("--schema-only", action="store_true", help="As for a version 1 export.")
+    parser.add_argument("--no-fraud", action="store_true", help="As for a bank without fraud.")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--verbose", action="store_true", help="List each unexpected outcome.")
     arguments = parser.parse_args()
@@ -99,6 +100,8 @@ def main() -> None:
         else:
             boundary = training.height * 4 // 5
             training, later = training[:boundary], training[boundary:]
+        if arguments.no_fraud:
+            training = training.filter(pl.col(schema.label) == 0)
         classes = (training.filter(pl.col(schema.label) == label) for label in (0, 1))
         profile = create_profile(*(summarize_rows(rows, schema) for rows in classes))
         clean_frames = {"training file": training, "later rows": later, "all banks": test}

@@ -4,6 +4,7 @@ import numpy as np
 
 from ringvet.data.checks.findings import (
     LARGE_ROW_COUNT,
+    MIN_GROSS_ROW_COUNT,
     Finding,
     compute_lower_bound,
     has_enough_evidence,
@@ -27,7 +28,7 @@ _MIN_GROSS_SPIKE_SHARE = 0.05
 _MIN_SENTINEL_EXCESS_RATIO = 4
 # Fraud amounts are up to 17 times the usual ones on public data (journal/scoring-checks.md).
 _MIN_GROSS_UNIT_RATIO = 30
-_MIN_CERTAIN_UNIT_RATIO = 300
+_MIN_CERTAIN_UNIT_RATIO = 70
 _MIN_SHIFT_BIN_COUNT = 7
 _SHIFTS = np.arange(-50, 51)
 # Log-likelihood, per value and of all values, that another unit must gain.
@@ -42,15 +43,15 @@ def compare_numbers(
     numbers: NumberStatistics, profile: NumberProfile, reference: Reference
 ) -> Finding | None:
     """Compare a column with its training distribution, which reference models."""
-    if finding := _compare_sentinel(numbers, reference) or _compare_zeros(numbers, reference):
-        return finding
-    has_fraud_rows = len(profile.histograms) > 1
-    finding = _compare_unit(numbers, reference, has_fraud_rows) or _compare_range(
+    if finding := _compare_sentinel(numbers, profile, reference) or _compare_zeros(
         numbers, reference
-    )
+    ):
+        return finding
+    finding = _compare_unit(numbers, reference) or _compare_range(numbers, reference)
     # A few customers' city sizes do not show the column's range, but the schema's scale does.
     if finding and profile.has_few_values and numbers.clipped_share <= _MIN_OUTSIDE_SHARE:
-        return finding if finding.is_gross and numbers.value_count >= LARGE_ROW_COUNT else None
+        is_gross = numbers.value_count >= LARGE_ROW_COUNT
+        return finding.model_copy(update={"is_gross": is_gross}) if finding.is_gross else None
     return finding
 
 
@@ -62,6 +63,8 @@ def check_numbers_against_schema(numbers: NumberStatistics) -> Finding | None:
         return _report_sentinel(numbers, is_outside=is_clipped, min_inside_share=np.inf)
     # A center near zero, as in a signed or a zero-inflated column, says nothing about the unit.
     ratio = numbers.median / column.center if abs(column.encode_value(0)) >= 0.5 else 0
+    if numbers.has_few_values and numbers.clipped_share <= _MIN_OUTSIDE_SHARE:
+        return None
     if ratio > 0 and max(ratio, 1 / ratio) >= _MIN_GROSS_UNIT_RATIO and _has_evidence(numbers):
         is_gross = _is_gross_unit(numbers, ratio, has_fraud_rows=False)
         detail = f"the median is about {_format_ratio(ratio)} times the schema's center"
@@ -80,11 +83,15 @@ def check_numbers_against_schema(numbers: NumberStatistics) -> Finding | None:
     return None
 
 
-def _compare_sentinel(numbers: NumberStatistics, reference: Reference) -> Finding | None:
-    if numbers.sentinel is None:
+def _compare_sentinel(
+    numbers: NumberStatistics, profile: NumberProfile, reference: Reference
+) -> Finding | None:
+    if numbers.sentinel is None or numbers.sentinel.value in profile.sentinels:
         return None
     training_share = reference.envelope[find_bins(np.array([numbers.sentinel.value]))[0]]
-    if numbers.sentinel.count / numbers.value_count < _MIN_SENTINEL_EXCESS_RATIO * training_share:
+    # A file of a few rows has too few other values to show that one of them stands apart.
+    min_ratio = 1 if numbers.distinct_count >= MIN_GROSS_ROW_COUNT else _MIN_SENTINEL_EXCESS_RATIO
+    if numbers.sentinel.count / numbers.value_count < min_ratio * training_share:
         return None
     return _report_sentinel(numbers, training_share == 0, _MIN_GROSS_SPIKE_SHARE)
 
@@ -119,9 +126,7 @@ def _compare_zeros(numbers: NumberStatistics, reference: Reference) -> Finding |
     )
 
 
-def _compare_unit(
-    numbers: NumberStatistics, reference: Reference, has_fraud_rows: bool
-) -> Finding | None:
+def _compare_unit(numbers: NumberStatistics, reference: Reference) -> Finding | None:
     nonzero_share = 1 - numbers.histogram[ZERO_BIN]
     min_gain = max(_MIN_UNIT_GAIN * nonzero_share, _MIN_TOTAL_UNIT_GAIN / numbers.value_count)
     likelihoods = reference.compute_likelihoods(numbers.histogram, _SHIFTS)
@@ -138,7 +143,9 @@ def _compare_unit(
         f"the values are about {_format_ratio(ratio)} times those in the training rows; "
         "check the unit"
     )
-    return _report(numbers, "unit", detail, 1, _is_gross_unit(numbers, ratio, has_fraud_rows))
+    return _report(
+        numbers, "unit", detail, 1, _is_gross_unit(numbers, ratio, reference.has_fraud_rows)
+    )
 
 
 def _is_gross_unit(numbers: NumberStatistics, ratio: float, has_fraud_rows: bool) -> bool:

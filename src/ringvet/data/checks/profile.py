@@ -32,7 +32,6 @@ MIN_CLASS_ROW_COUNT = 20
 _MIN_BUCKET_COUNT, _MAX_BUCKET_COUNT = 256, 16_384
 _BUCKETS_PER_CODE = 6
 _MAX_EXACT_LENGTH = 5
-_MAX_FEW_VALUE_COUNT = 200
 
 Share = Annotated[float, Field(ge=0, le=1)]
 Bin = Annotated[int, Field(ge=0, lt=BIN_COUNT)]
@@ -44,6 +43,7 @@ class NumberProfile(Document):
     kind: Literal["numeric"] = "numeric"
     histograms: tuple[dict[Bin, Share], ...] = Field(min_length=1)
     has_few_values: bool
+    sentinels: tuple[float, ...]
 
 
 class CodeProfile(Document):
@@ -132,8 +132,8 @@ def _profile_values(name: str, classes: Iterable[BatchStatistics]) -> ValueProfi
                 {index: _round_share(share) for index, share in enumerate(item.histogram) if share}
                 for item in numbers
             ),
-            has_few_values=numbers[0].distinct_count
-            <= min(_MAX_FEW_VALUE_COUNT, numbers[0].value_count / 10),
+            has_few_values=numbers[0].has_few_values,
+            sentinels=tuple(item.sentinel.value for item in numbers if item.sentinel),
         )
     if times := [item for item in columns if isinstance(item, TimeStatistics)]:
         return TimeProfile(

@@ -20,6 +20,9 @@ from ringvet.data.schema import (
 )
 from ringvet.data.sentinels import Sentinel, find_sentinel
 
+_MAX_FEW_VALUE_COUNT = 200
+_MIN_SPACING = 20
+
 
 @dataclass(frozen=True)
 class NumberStatistics:
@@ -33,6 +36,12 @@ class NumberStatistics:
     clipped_share: float
     histogram: Histogram
     sentinel: Sentinel | None
+
+    @property
+    def has_few_values(self) -> bool:
+        """True for a few repeated, widely spaced values, such as the sizes of customers' cities."""
+        limit = min(_MAX_FEW_VALUE_COUNT, self.value_count * 0.7, abs(self.median) / _MIN_SPACING)
+        return self.distinct_count <= limit
 
 
 @dataclass(frozen=True)

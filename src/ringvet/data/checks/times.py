@@ -31,6 +31,8 @@ def compare_times(name: str, times: TimeStatistics, profile: TimeProfile) -> Fin
         )
     shifted_shares = np.array([np.roll(times.hour_shares, -hours) for hours in range(24)])
     differences = shifted_shares[:, None] - np.array(profile.hour_shares)
+    # Averaging over three hours removes most of the noise of a small class.
+    differences = sum(np.roll(differences, hours, axis=2) for hours in (-1, 0, 1)) / 3
     distances = np.abs(differences).sum(axis=2).min(axis=1) / 2
     hours = (int(distances.argmin()) + 12) % 24 - 12
     if (

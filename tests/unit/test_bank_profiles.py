@@ -1,0 +1,62 @@
+"""Which profile belongs to which version of a bank's end layers."""
+
+from types import SimpleNamespace
+
+import polars as pl
+import pytest
+
+from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
+from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
+from ringvet.data.checks.profile import create_file_profile
+from ringvet.data.options import InputOptions
+from ringvet.data.schema import NumericColumn, Schema
+
+SCHEMA = Schema(label="fraud", columns=(NumericColumn(name="amount"),))
+
+
+@pytest.fixture
+def config(tmp_path):
+    (tmp_path / END_LAYER_DIRECTORY).mkdir()
+    return SimpleNamespace(
+        state_directory=tmp_path, data_path=tmp_path / "bank.csv", input=InputOptions()
+    )
+
+
+def write_data(config, factor):
+    pl.DataFrame({"amount": range(0, 100 * factor, factor), "fraud": 0}).write_csv(config.data_path)
+    return create_file_profile(config.data_path, SCHEMA, config.input)
+
+
+def store_end_layers(config, attempt_id):
+    (config.state_directory / END_LAYER_DIRECTORY / f"{attempt_id}.ab.pending.safetensors").touch()
+
+
+def test_replaced_file_counts_only_for_the_turns_that_trained_on_it(config):
+    store, dollars = ProfileStore(config), write_data(config, 1)
+    store.prepare_profile(SCHEMA)
+    store.activate_profile()
+    cents = write_data(config, 100)
+    store.prepare_profile(SCHEMA)
+    store_end_layers(config, 7)  # This turn began before the file was replaced.
+
+    assert ProfileStore(config).find_profile(SCHEMA, 7) == dollars != cents
+
+    store.activate_profile()
+    store_end_layers(config, 19)
+
+    assert ProfileStore(config).find_profile(SCHEMA, 7) == dollars
+    assert ProfileStore(config).find_profile(SCHEMA, 19) == cents
+    for path in (config.state_directory / PROFILE_DIRECTORY).iterdir():
+        assert path.stat().st_mode & 0o077 == 0
+
+
+def test_absent_or_damaged_profile_is_computed_from_the_data_file(config):
+    store, expected = ProfileStore(config), write_data(config, 1)
+    assert store.find_profile(SCHEMA, None) == expected
+
+    store.prepare_profile(SCHEMA)
+    (config.state_directory / PROFILE_DIRECTORY / "current.json").write_text("{")
+    assert store.find_profile(SCHEMA, None) == expected
+
+    config.data_path.unlink()
+    assert store.find_profile(SCHEMA, None) is None

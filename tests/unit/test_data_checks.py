@@ -1,0 +1,211 @@
+"""Comparing a batch with a bank's training rows, and with the schema alone."""
+
+import base64
+import json
+from datetime import datetime
+
+import numpy as np
+import polars as pl
+import pytest
+
+from ringvet.data.checks import check_batch
+from ringvet.data.checks.profile import TrainingProfile, create_profile
+from ringvet.data.checks.sampling import RowSampler
+from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.schema import CategoricalColumn, NumericColumn, Schema, create_time_columns
+
+SCHEMA = Schema(
+    version=2,
+    label="fraud",
+    columns=(
+        *create_time_columns("time"),
+        NumericColumn(name="amount", center=30, scale=1.2, log_threshold=5),
+        NumericColumn(name="risk", center=35, scale=13),
+        NumericColumn(name="age_days", center=460, scale=260),
+        NumericColumn(name="balance", center=0, scale=2000),
+        NumericColumn(name="population", center=40_000, scale=2, log_threshold=2000),
+        CategoricalColumn(name="country", levels=("de", "gb", "us")),
+        CategoricalColumn(name="merchant", bucket_count=64),
+        CategoricalColumn(name="city", bucket_count=64),
+    ),
+)
+CITY_COUNT, OWN_CITY_COUNT = 100, 4
+AMOUNT = pl.col("amount")
+EVERY_TENTH = pl.int_range(pl.len()) % 10 == 0
+
+
+def create_rows(row_count, seed=1, is_fraud=False, city_count=OWN_CITY_COUNT):
+    rng = np.random.default_rng(seed)
+    cities = rng.integers(city_count, size=row_count)
+    seconds = (rng.normal(2 if is_fraud else 14, 3, row_count) % 24 * 3600).astype(int)
+    return pl.DataFrame(
+        {
+            "time": np.datetime64(datetime(2026, 1, 5), "ms") + seconds.astype("timedelta64[s]"),
+            "amount": rng.lognormal(6 if is_fraud else 3.4, 1, row_count).round(2),
+            "risk": rng.normal(60 if is_fraud else 35, 13, row_count).clip(1, 100).round(1),
+            "age_days": rng.integers(10, 900, row_count).astype(float),
+            "balance": rng.normal(0, 2000, row_count).round(2),
+            "population": np.round(1000 * 1.08**cities),
+            "country": rng.choice(["DE", "GB", "US"], row_count),
+            "merchant": [f"Miller Shop {index}" for index in rng.integers(300, size=row_count)],
+            "city": [f"Springfield {index}" for index in cities],
+        }
+    )
+
+
+def profile_rows(legitimate, fraud):
+    profile = create_profile(*(compute_statistics(rows, SCHEMA) for rows in (legitimate, fraud)))
+    return TrainingProfile.model_validate_json(profile.model_dump_json())
+
+
+TRAINING_ROWS, FRAUD_ROWS = create_rows(5000, seed=0), create_rows(100, seed=0, is_fraud=True)
+PROFILE = profile_rows(TRAINING_ROWS, FRAUD_ROWS)
+
+
+def list_findings(frame, profile=PROFILE):
+    findings = check_batch(compute_statistics(frame, SCHEMA), profile)
+    return [(finding.column, finding.cause, finding.is_gross) for finding in findings]
+
+
+def replace_values(name, value, condition=EVERY_TENTH):
+    return pl.when(condition).then(value).otherwise(pl.col(name)).alias(name)
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 5, 20, 50, 3000])
+@pytest.mark.parametrize("is_fraud", [False, True])
+def test_later_rows_give_no_finding(row_count, is_fraud):
+    for seed in range(1, 6):
+        assert list_findings(create_rows(row_count, seed, is_fraud)) == []
+
+
+@pytest.mark.parametrize("row_count", [1, 20, 50, 3000])
+def test_other_banks_customers_are_not_refused(row_count):
+    findings = list_findings(create_rows(row_count, city_count=CITY_COUNT))
+    assert set(findings) <= {("city", "codes", False)}
+
+
+def test_one_new_customer_is_not_refused():
+    rows = create_rows(100).with_columns(city=pl.lit("Shelbyville"), population=3e6)
+    assert list_findings(rows) == [("city", "codes", False)]
+
+
+def test_fraud_is_not_refused_at_a_bank_that_had_none():
+    rows = create_rows(500).with_columns(AMOUNT * 40.5)
+    profile = profile_rows(TRAINING_ROWS, FRAUD_ROWS.clear())
+    assert list_findings(rows, profile) == [("amount", "unit", False)]
+
+
+@pytest.mark.parametrize(
+    ("expression", "cause"),
+    [
+        (AMOUNT * 100, "unit"),
+        (AMOUNT / 100, "unit"),
+        (pl.col("balance") * 1000, "unit"),
+        (pl.col("risk") / 100, "unit"),
+        (-AMOUNT, "range"),
+        (AMOUNT * 0, "zeros"),
+        (AMOUNT * None, "missing"),
+        (pl.lit("N/A").alias("merchant"), "missing"),
+        (pl.lit(None, pl.Datetime).alias("time"), "missing"),
+        (pl.col("time").dt.truncate("1d"), "time"),
+        (replace_values("age_days", -999), "sentinel"),
+        (replace_values("age_days", -1), "sentinel"),
+        (replace_values("balance", -999), "sentinel"),
+        (replace_values("risk", 9999), "sentinel"),
+        (pl.col("country") + "A", "codes"),
+        (pl.col("country").str.reverse(), "codes"),
+        (pl.col("merchant").str.replace(".+", "'$0'"), "codes"),
+        (pl.col("merchant").str.replace("Miller", "Turner"), "codes"),
+    ],
+)
+def test_gross_mismatch_names_its_column_and_cause(expression, cause):
+    rows = create_rows(300).with_columns(expression)
+    assert list_findings(rows) == [(expression.meta.output_name(), cause, True)]
+
+
+@pytest.mark.parametrize(
+    ("expression", "cause"),
+    [
+        (pl.col("age_days") * 10, "unit"),
+        (replace_values("risk", pl.col("risk") * 100), "range"),
+        (replace_values("amount", None, pl.int_range(pl.len()) % 2 == 0), "missing"),
+        (replace_values("country", pl.lit("FR"), pl.int_range(pl.len()) % 4 == 0), "codes"),
+        (replace_values("age_days", -999, pl.int_range(pl.len()) == 0), "sentinel"),
+        (pl.col("time").dt.offset_by("5h"), "time"),
+    ],
+)
+def test_partial_mismatch_is_a_warning(expression, cause):
+    rows = create_rows(2000).with_columns(expression)
+    assert list_findings(rows) == [(expression.meta.output_name(), cause, False)]
+
+
+@pytest.mark.parametrize("names", [("amount", "risk"), ("amount", "age_days", "balance")])
+def test_swapped_columns_are_refused(names):
+    rows = create_rows(200).rename(dict(zip(names, np.roll(names, 1), strict=True)))
+    assert sorted(list_findings(rows)) == [(name, "swap", True) for name in sorted(names)]
+
+
+def test_the_bank_and_not_the_schema_sets_the_expectation():
+    habits = [AMOUNT * 100, pl.col("risk") * None, replace_values("age_days", -999)]
+    profile = profile_rows(TRAINING_ROWS.with_columns(habits), FRAUD_ROWS.with_columns(habits))
+
+    assert list_findings(create_rows(300).with_columns(habits), profile) == []
+    assert list_findings(create_rows(300), profile) == [
+        ("amount", "unit", True),
+        ("risk", "missing", False),
+    ]
+
+
+def test_schema_alone_finds_what_it_can_and_ranks_it():
+    rows = create_rows(300).with_columns(
+        (AMOUNT * 100).round(),
+        pl.col("risk") * None,
+        replace_values("age_days", -999),
+        pl.col("country") + "A",
+    )
+
+    assert list_findings(TRAINING_ROWS, profile=None) == []
+    assert list_findings(create_rows(300, is_fraud=True), profile=None) == []
+    assert list_findings(rows, profile=None) == [
+        ("amount", "unit", True),
+        ("country", "codes", True),
+        ("age_days", "sentinel", True),
+        ("risk", "missing", False),
+    ]
+
+
+def test_extreme_numbers_are_checked_without_an_error():
+    rows = create_rows(4).with_columns(amount=pl.Series([np.inf, -np.inf, 1e308, 5e-324]))
+    assert list_findings(rows) == [("amount", "range", False)]
+
+
+def test_profile_holds_no_value_and_cannot_confirm_one():
+    text = PROFILE.model_dump_json().lower()
+    merchants = PROFILE.columns["merchant"].values
+    bits = json.loads(PROFILE.model_dump_json())["columns"]["merchant"]["values"]["bucket_bits"]
+    match_count = sum(merchants.contains_code(f"stranger {index}") for index in range(1000))
+
+    assert not any(word in text for word in ("miller", "springfield", "1080", "1166"))
+    assert str(TRAINING_ROWS["amount"].max()) not in text
+    assert len(base64.urlsafe_b64decode(bits)) < 300
+    assert match_count > 100
+
+
+def test_few_rows_are_left_out_of_the_profile():
+    assert profile_rows(TRAINING_ROWS, FRAUD_ROWS[:3]) == profile_rows(
+        TRAINING_ROWS, FRAUD_ROWS[:0]
+    )
+    assert profile_rows(TRAINING_ROWS[:10], FRAUD_ROWS[:3]).columns == {}
+
+
+def test_sample_is_bounded_uniform_and_independent_of_the_batches():
+    frame, samples = pl.DataFrame({"index": range(100_000)}), []
+    for batch_row_count in (7_000, 100_000):
+        sampler = RowSampler()
+        for batch in frame.iter_slices(batch_row_count):
+            sampler.add_rows(batch)
+        samples.append(sampler.sample["index"])
+
+    assert samples[0].equals(samples[1])
+    assert len(samples[0]) == 20_000
+    assert samples[0].mean() == pytest.approx(50_000, rel=0.02)
