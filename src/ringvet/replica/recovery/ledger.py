@@ -43,13 +43,9 @@ class ReplicaLedger(ABC):
         error = self._log.write_error
         return self._wait_reason or (error and f"an operator: {error}")
 
-    def record_witness(self, bank: str, entry: LedgerEntry | None) -> asyncio.Event:
-        """Record the newest entry that an authenticated bank has seen.
-
-        The returned event is set when the bank must report again.
-        """
+    def record_witness(self, bank: str, entry: LedgerEntry | None) -> None:
+        """Record the newest entry that an authenticated bank has seen."""
         self._witnesses.record(bank, entry, self._get_replica_keys())
-        return asyncio.Event()
 
     async def get_length(self) -> int:
         if self._wait_reason:
