@@ -2,6 +2,7 @@
 
 import socket
 from contextlib import suppress
+from functools import partial
 
 import grpc
 import pytest
@@ -9,6 +10,8 @@ from aetcd.rpc import rpc_pb2 as rpc
 from aetcd.rpc import rpc_pb2_grpc as stubs
 
 from ringvet.consortium.config import split_address
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.records import TurnSkipped
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.recovery.operations import request_recovery
 from ringvet.storage import etcd_settings
@@ -130,10 +133,15 @@ async def test_rejoin_outlasts_an_unresolvable_peer_name(tmp_path):
         assert cluster.get_etcd_pid("c") == first_pid
 
 
-def pad_entries(cluster):
-    create_entry = cluster.create_entry
-    cluster.create_entry = lambda name: create_entry(name).model_copy(
-        update={"previous_hash": PADDING}
+def create_padded_entry(cluster, name):
+    return LedgerEntry.create(
+        cluster.credentials[name],
+        cluster.charter.run_id,
+        index=len(cluster.entries),
+        previous_hash=PADDING,
+        record=TurnSkipped(bank="bank-0"),
+        unix_seconds=0.0,
+        epoch=cluster.ledgers[name].epoch,
     )
 
 
@@ -143,11 +151,12 @@ async def test_ledger_outgrows_the_quota_while_a_replica_is_down(tmp_path, monke
     select_etcd_release(monkeypatch, release)
     monkeypatch.setattr(etcd_settings, "QUOTA_BYTES", QUOTA_BYTES)
     async with run_ledger_cluster(tmp_path, 3) as cluster:
-        pad_entries(cluster)
+        cluster.create_entry = partial(create_padded_entry, cluster)
         await cluster.kill("c")
 
         await cluster.append("a", OVERFLOW_ENTRY_COUNT)
 
+        assert sum(map(len, cluster.entries)) > 2 * QUOTA_BYTES
         await cluster.start("c")
         await cluster.check_entries(cluster.names)
 
