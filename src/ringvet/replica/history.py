@@ -11,6 +11,7 @@ from ringvet.protocol.records import (
     AttemptOpened,
     AttemptRefused,
     CheckpointAccepted,
+    CheckpointsFlagged,
     Record,
 )
 from ringvet.protocol.state import Attempt, RingState
@@ -51,6 +52,7 @@ class EvidenceLog:
         self._releases: deque[VettedUpdate] = deque(maxlen=RELEASE_HISTORY_LENGTH)
         self._context = b""
         self._tip_id = 0
+        self._has_policy_flagged = False
 
     def observe(self, state: RingState, record: Record, attempt: Attempt | None) -> None:
         """Call after record is applied to state, with the attempt that was open before it."""
@@ -60,6 +62,7 @@ class EvidenceLog:
             # Limits that were calibrated on later turns do not suit the model that is restored.
             while self._updates and self._updates[-1].attempt_id > state.tip.id:
                 self._updates.pop()
+            self._has_policy_flagged = isinstance(record, CheckpointsFlagged)
         self._tip_id = state.tip.id
         if not (attempt and isinstance(record, CheckpointAccepted | AttemptRefused)):
             return
@@ -103,6 +106,7 @@ class EvidenceLog:
                 if (checkpoint := state.get_checkpoint(item.attempt_id)).id > state.reference_index
             ),
             reference_index=state.reference_index,
+            has_policy_flagged=self._has_policy_flagged,
             previous_context=self._context,
             turn_index=state.tip.height,
             planned_turn_count=count_planned_turns(state),

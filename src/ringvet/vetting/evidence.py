@@ -55,6 +55,8 @@ class History:
     """The newest accepted releases since reference_index, oldest first, flagged ones included."""
     reference_index: int = 0
     """The ledger index at which an operator last reset the quality reference, or 0."""
+    has_policy_flagged: bool = False
+    """Whether the newest rollback was the policy's own."""
 
     def list_lineage(self) -> list[VettedUpdate]:
         """Return the banks' updates that the tip descends from, oldest first."""
