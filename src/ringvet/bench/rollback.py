@@ -16,7 +16,7 @@ from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.data.loading import iterate_batches
 from ringvet.data.schema import Schema, load_schema
 from ringvet.model.metrics import compute_pr_auc, compute_recall
-from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
+from ringvet.protocol.commands import Action, FlagBanks, FlagCheckpoint
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Role
 from ringvet.simulation.in_process import InProcessRing
@@ -95,13 +95,12 @@ def measure_rollback(case: RollbackCase, is_control: bool) -> ReleaseQuality:
         ring.run_step()
     # The banks that train first are the worst to flag, since every later turn is rolled back.
     count = 1 if case.target == "one bank" else math.ceil(len(banks) / 10)
-    action = (
-        FlagCheckpoint(checkpoint_id=state.tip.id)
-        if case.target == "first turn"
-        else FlagBanks(names=tuple(slot.bank for slot in state.slots[:count]))
-    )
+    action: Action = FlagBanks(names=tuple(slot.bank for slot in state.slots[:count]))
     if not is_control:
         ring.run()
+    if case.target == "first turn":
+        updates = [item.id for item in state.iterate_ancestors(state.tip.id) if item.bank]
+        action = FlagCheckpoint(checkpoint_id=updates[-1])
     flag_index = state.length
     ring.submit_action(action)
     while ring.run_step():
