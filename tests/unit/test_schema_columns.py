@@ -52,6 +52,7 @@ def test_codes_are_categorical(infer_columns, suffix):
         "fee_type": repeat_values(1, 2, 3),
         "merchant_id": INTEGERS,
         "merchant_name": [f"Shop {index}" for index in INTEGERS],
+        "x0": [f"Lot {index}" for index in INTEGERS],
         "x1": repeat_values("02134", "10001", "94107"),
         "x2": RNG.integers(-(2**63), 2**63, 300)[INTEGERS],
         "x3": repeat_values(*range(2**62, 2**62 + 5)),
@@ -147,6 +148,18 @@ def test_one_extreme_fraud_row_does_not_flatten_the_usual_values(infer_columns):
     column = infer_columns({"amount": amounts}).schema.columns[0]
 
     assert column.encode_value(100) - column.encode_value(10) > 0.5
+
+
+def test_column_without_signal_is_attenuated_only_beside_a_strong_one(infer_columns):
+    rng = np.random.default_rng(1)
+    is_fraud = rng.random(8000) < 0.25
+    noise, rare, strong = rng.normal(size=(3, 8000))
+    rare[is_fraud & (rng.random(8000) < 0.03)] = 3
+    columns = {"amount": noise, "fraud": is_fraud, "rare": rare}
+
+    for shift, expected_scales in ((1, [2, 1, 1]), (0, [1, 1, 1])):
+        schema = infer_columns(columns | {"x": strong + shift * is_fraud}).schema
+        assert [item.scale for item in schema.columns] == pytest.approx(expected_scales, rel=0.1)
 
 
 def test_sentinel_is_reported_and_does_not_set_the_scale(infer_columns):

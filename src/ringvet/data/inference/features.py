@@ -10,6 +10,7 @@ from ringvet.data.columns import Column, create_time_columns
 from ringvet.data.encoding import encode_column
 from ringvet.data.inference.choices import Kind, Omission
 from ringvet.data.inference.label_copies import LabelCopyDetector
+from ringvet.data.inference.relevance import find_weak_columns
 from ringvet.data.inference.samples import FileSample
 from ringvet.data.inference.scaling import fit_numeric_column
 from ringvet.data.inference.vocabulary import VocabularyLimits, count_levels, fit_categorical_column
@@ -53,6 +54,7 @@ class FeatureFitter:
             pl.DataFrame(NumberParser(sample.table, numeric_names).parse_columns(sample.batch))
             for sample in samples
         )
+        self._weak_names = find_weak_columns(self._numbers, self._is_fraud)
 
     def fit_features(self, name: str) -> Features | Omission:
         """Return the features of column name, or why it has none."""
@@ -61,7 +63,13 @@ class FeatureFitter:
         result: Features | Omission
         if kind is Kind.NUMERIC:
             values = self._numbers[name].fill_nan(None)
-            fit = fit_numeric_column(values, self._is_fraud, is_required, is_shared)
+            fit = fit_numeric_column(
+                values,
+                self._is_fraud,
+                is_required=is_required,
+                is_shared=is_shared,
+                is_weak=name in self._weak_names,
+            )
             result = fit if isinstance(fit, Omission) else Features([fit[0]], fit[1])
         elif kind is Kind.CATEGORICAL:
             values = self._get_text(name)

@@ -11,6 +11,7 @@ from ringvet.data.inference.public_codes import is_merchant_category_code
 from ringvet.data.inference.samples import FileSample
 from ringvet.data.inference.times import is_timestamp
 from ringvet.data.names import BOOLEAN_SPELLINGS, normalize_level
+from ringvet.data.parsing.currency import CURRENCY_SYMBOL_PATTERN
 from ringvet.data.parsing.numbers import match_numbers, match_numbers_with_units
 from ringvet.data.parsing.text import strip_text
 
@@ -97,10 +98,11 @@ def _is_mostly_numeric(
     others = values.filter(~values.is_in(numbers.implode()))
     if others.is_empty():
         return True
-    has_currency = others.str.contains(r"\p{Sc}").all()
-    texts = others.filter(~match_numbers_with_units(others))
+    has_currency = others.str.contains(CURRENCY_SYMBOL_PATTERN)
+    is_numbered_name = others.str.contains("^[a-z]+ [0-9]+$") & ~has_currency
+    texts = others.filter(is_numbered_name | ~match_numbers_with_units(others))
     if not is_varied:
-        return texts.is_empty() and (has_currency or name.is_quantity)
+        return texts.is_empty() and (has_currency.all() or name.is_quantity)
     text_share = min(len(texts) / len(values), texts.n_unique() / values.n_unique())
     return text_share <= 1 - _MIN_PARSABLE_SHARE and not (name.is_code and not name.is_quantity)
 

@@ -17,18 +17,27 @@ from ringvet.data.sentinels import find_sentinel
 _MAX_LINEAR_TAIL_RATIO = 7.0
 # The 99th percentile of absolute deviations is encoded as at most this; clipping is at 4.
 _ENCODED_TAIL = 3.0
-# This quantile of the fraud rows' deviations is encoded as at most _ENCODED_FRAUD_TAIL.
-_FRAUD_TAIL_QUANTILE = 0.95
-_ENCODED_FRAUD_TAIL = 2.0
+# If this share of fraud would be encoded beyond _ENCODED_EDGE, the scale is widened until the
+# median of those rows is at _ENCODED_FRAUD_TAIL.
+_MIN_FRAUD_TAIL_SHARE = 0.05
+_ENCODED_EDGE = 3.5
+_ENCODED_FRAUD_TAIL = 2.5
 # A scale any wider would flatten the usual values.
 _MAX_WIDENING = 4.0
+# The model overfits less to a column that it receives at a lower amplitude.
+_WEAK_COLUMN_WIDENING = 2.0
 _CENTER_DIGIT_COUNT = 2
 # Differences, ratios and squares of numbers within these magnitudes are finite.
 _MAGNITUDE_RANGE = (1e-100, 1e100)
 
 
 def fit_numeric_column(
-    values: pl.Series, is_fraud: NDArray[np.bool_], is_required: bool, is_shared: bool
+    values: pl.Series,
+    is_fraud: NDArray[np.bool_],
+    *,
+    is_required: bool,
+    is_shared: bool,
+    is_weak: bool,
 ) -> tuple[NumericColumn, list[str]] | Omission:
     """Return the scaling of parsed values, and warnings. Constants are kept only if is_required."""
     is_finite = np.isfinite(values.to_numpy())
@@ -46,7 +55,7 @@ def fit_numeric_column(
         is_other = numbers != sentinel.value
         if len(np.unique(numbers[is_other])) > 1:
             numbers, is_fraud = numbers[is_other], is_fraud[is_other]
-    column = _fit_scaling(values.name, numbers, is_fraud)
+    column = _fit_scaling(values.name, numbers, is_fraud, is_weak)
     if not is_shared:
         center = _round_significant(column.center, _CENTER_DIGIT_COUNT)
         offset = abs(column.compress_value(center) - column.compress_value(column.center))
@@ -61,7 +70,7 @@ def fit_numeric_column(
 
 
 def _fit_scaling(
-    name: str, numbers: NDArray[np.float64], is_fraud: NDArray[np.bool_]
+    name: str, numbers: NDArray[np.float64], is_fraud: NDArray[np.bool_], is_weak: bool
 ) -> NumericColumn:
     fraud_numbers = numbers[is_fraud]
     # The sample has more than its share of fraud, so the other rows describe the usual values.
@@ -83,9 +92,12 @@ def _fit_scaling(
         tail_deviation = np.quantile(deviations, 0.99)
     capped_deviations = np.minimum(deviations / tail_deviation, 1.0)
     scale = max(math.sqrt(np.mean(capped_deviations**2)), 1 / _ENCODED_TAIL) * tail_deviation
-    if len(fraud_numbers):
-        fraud_tail = np.quantile(np.abs(fraud_numbers - median), _FRAUD_TAIL_QUANTILE)
-        scale = np.clip(fraud_tail / _ENCODED_FRAUD_TAIL, scale, _MAX_WIDENING * scale)
+    fraud_deviations = np.abs(fraud_numbers - median)
+    fraud_tail = fraud_deviations[fraud_deviations > _ENCODED_EDGE * scale]
+    if len(fraud_tail) > _MIN_FRAUD_TAIL_SHARE * len(fraud_numbers):
+        scale = min(np.median(fraud_tail) / _ENCODED_FRAUD_TAIL, _MAX_WIDENING * scale)
+    elif is_weak:
+        scale *= _WEAK_COLUMN_WIDENING
     scale = _round_significant(scale, 2)
     return NumericColumn(name=name, center=center, scale=scale, log_threshold=log_threshold)
 
