@@ -156,6 +156,16 @@ async def test_upgrade_works_and_a_downgrade_keeps_the_data(tmp_path, monkeypatc
         await cluster.check_entries(cluster.names)
 
 
+def write_simulation_input(directory):
+    """Return the options of `ringvet simulate` for the written files."""
+    (directory / "data").mkdir()
+    for seed, name in enumerate(BANK_NAMES):
+        generator = GENERATORS["transactions"](seed)
+        generator.generate_test_set(5000).write_parquet(directory / "data" / f"{name}.parquet")
+    save_schema(generator.schema, directory / "schema.toml")
+    return ["--data", "data", "--schema", "schema.toml", "--output", "run", "--model", "tiny"]
+
+
 @pytest.mark.parametrize("command", ["replica run", "doctor", "simulate"])
 def test_commands_refuse_etcd_3_3(tmp_path, monkeypatch, command):
     generator, cluster = GENERATORS["transactions"](0), LedgerCluster(tmp_path / "addresses", 3)
@@ -165,12 +175,7 @@ def test_commands_refuse_etcd_3_3(tmp_path, monkeypatch, command):
     save_config(config, tmp_path / "replica.toml")
     arguments = command.split()
     if command == "simulate":
-        arguments += ["--data", "data", "--schema", "schema.toml", "--output", "run"]
-        save_schema(generator.schema, tmp_path / "schema.toml")
-        (tmp_path / "data").mkdir()
-        for seed, name in enumerate(BANK_NAMES):
-            rows = GENERATORS["transactions"](seed).generate_test_set(5000)
-            rows.write_parquet(tmp_path / "data" / f"{name}.parquet")
+        arguments += write_simulation_input(tmp_path)
     select_etcd_script(monkeypatch, tmp_path, "echo 'etcd Version: 3.3.25'")
 
     output = run_command(*arguments, cwd=tmp_path, expected_exit_code=1)
