@@ -78,8 +78,8 @@ that ends. The guard is therefore a task of its own, and may also delete what it
 written from its local log. Those entries are on no fewer disks than before the recovery.
 
 **Wrong guess: `dbSizeInUse` says whether a defragmentation will help.** bbolt counts pages as free
-only at a later write, and during the alarm there is none. The test hung on 3.4 and passed on 3.5 by
-chance. During an alarm the guard now always defragments, for at most a fifth of the time.
+only at a later write, and during the alarm there is none. The test hung on 3.4 and passed on 3.5.
+During an alarm the guard now always defragments, for at most a fifth of the time.
 
 **A test that passed without reaching the quota.** It padded a copy of each entry, but entries
 serialise to their stored bytes. The benchmark's peak of 5 MiB gave it away. The test now asserts the
