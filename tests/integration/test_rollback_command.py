@@ -46,6 +46,8 @@ def test_flagged_bank_leaves_the_model_and_the_next_release_is_as_good(tmp_path)
     kept_turns = [(turn["bank"], turn["lap"]) for turn in report["turns"] if turn["in_final_model"]]
     other_banks = {path.stem for path in (tmp_path / "data" / "banks").iterdir()} - {FLAGGED_BANK}
     assert {bank for bank, _ in kept_turns} == other_banks
+    assert 0.5 < report["release_quality"]["pr_auc"] <= 1
+    assert "at 0.1% false positives" in (tmp_path / "run" / "report.html").read_text()
     assert len(kept_turns) == len(set(kept_turns))
     run_command("ledger", "verify", "run/ledger.jsonl", cwd=tmp_path)
 

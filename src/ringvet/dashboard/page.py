@@ -12,8 +12,11 @@ from ringvet.dashboard import charts
 from ringvet.protocol.listing import get_checkpoint_statuses
 from ringvet.protocol.summary import LedgerSummary, summarize_phases
 from ringvet.storage.files import write_atomically
+from ringvet.vetting.context import Quality
+from ringvet.vetting.held_out import PREVALENCE
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.policy import Policy
+from ringvet.vetting.quality import summarize_quality
 from ringvet.vetting.settings import LearningSettings
 
 PAGE_ATTEMPT_COUNT = 240
@@ -39,6 +42,16 @@ def describe_watchlist(summary: LedgerSummary) -> list[str]:
     return load_policy(summary.state.settings).describe_watchlist(summary.context)
 
 
+def describe_quality(quality: Quality | None) -> str:
+    if quality is None:
+        return ""
+    return (
+        f"PR-AUC {quality.pr_auc:.3f} at {PREVALENCE:.0%} fraud, recall "
+        f"{quality.recall_at_0_1_percent:.1%} at 0.1% false positives and "
+        f"{quality.recall_at_1_percent:.1%} at 1%"
+    )
+
+
 def render_page(
     summary: LedgerSummary, status: ClusterStatus | None = None, before_id: int | None = None
 ) -> str:
@@ -57,6 +70,7 @@ def render_page(
         progress=summarize_progress(state),
         attempts=shown,
         checkpoint_statuses=get_checkpoint_statuses(state),
+        qualities={item.id: describe_quality(summarize_quality(item.audits)) for item in shown},
         has_older=len(shown) < len(attempts),
         has_newer=before_id is not None,
         refusals=Counter(turn.reason for turn in turns if turn.outcome == "refused"),

@@ -10,6 +10,7 @@ from ringvet.protocol import commands, records
 from ringvet.protocol.identity import parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, fold_entry
 from ringvet.protocol.state import Attempt, RingState
+from ringvet.protocol.statements import Assessment
 
 ROLLED_BACK = "rolled_back"
 
@@ -38,6 +39,8 @@ class AttemptSummary:
     verifier_score: float | None = None
     """The median score of the verifiers that decided: the panel, or else the committee."""
     votes: tuple[Vote, ...] = ()
+    audits: tuple[Assessment, ...] = ()
+    """For a release, what each member of its panel measured."""
     is_flagged: bool = False
 
     @property
@@ -115,6 +118,8 @@ class LedgerSummary:
                 Vote(v.signer, v.assessment.passed, v.assessment.score, v.signer in attempt.panel)
                 for v in verdicts
             )
+            if attempt.opening.kind is records.AttemptKind.RELEASE:
+                summary.audits = tuple(verdict.assessment for verdict in verdicts)
             scores = [vote.score for vote in summary.votes if vote.is_panel == bool(attempt.panel)]
             summary.verifier_score = median(scores) if scores else None
         match record:

@@ -9,6 +9,7 @@ from statistics import mean, median
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 
+from ringvet.dashboard.page import describe_quality
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.summary import AttemptSummary, LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec
@@ -114,6 +115,8 @@ def describe_scores(turns: Iterable[TurnReport]) -> str:
 
 def print_run_summary(directory: Path, report: RunReport) -> None:
     console.print(f"Turns: {describe_turns(report.turns)}")
+    if report.release_quality:
+        console.print(f"Release, on held-out rows: {describe_quality(report.release_quality)}")
     if any(turn.score for turn in report.turns):
         console.print(f"Highest mean scores (1 refuses a turn): {describe_scores(report.turns)}")
     console.print(

@@ -7,6 +7,8 @@ from ringvet.logs import read_log_events
 from ringvet.protocol.document import Document
 from ringvet.protocol.summary import LedgerSummary, summarize_phases
 from ringvet.simulation.cluster import LocalCluster
+from ringvet.vetting.context import Quality
+from ringvet.vetting.quality import summarize_quality
 
 
 class TurnReport(Document):
@@ -29,6 +31,7 @@ class RunReport(Document):
     bank_count: int
     lap_count: int | None
     release_id: int
+    release_quality: Quality | None
     elapsed_seconds: float
     rows_per_second: float
     handoff_seconds_p50: float | None
@@ -65,6 +68,7 @@ def create_report(
         bank_count=len(cluster.bank_configs),
         lap_count=state.lap_count,
         release_id=state.release.id,
+        release_quality=summarize_quality(summary.attempts[state.release.id].audits),
         elapsed_seconds=elapsed_seconds,
         rows_per_second=sum(t.row_count for t in turns if t.id in kept_ids) / elapsed_seconds,
         handoff_seconds_p50=handoff.p50_seconds if handoff else None,
