@@ -1,7 +1,7 @@
 """Turn time at 60M parameters, with and without a bank that downloads the tip in a loop.
 
 Usage: python benchmarks/download_loop.py DIRECTORY
-One cluster alternates between both conditions, so that other load affects them alike.
+One cluster alternates between the conditions, so that other load affects them alike.
 """
 
 import asyncio
@@ -33,16 +33,23 @@ WORKLOAD = RingWorkload(
 ROUND_COUNT, STREAM_COUNT = 3, 4
 
 
-def download_continuously(config, byte_count):
+def download_continuously(config, byte_count, condition):
+    """With "once", download each tip once from each replica, which the limit permits."""
+
     async def run_stream(client, replica):
+        request = messages.FetchRequest()
         while True:
-            request = messages.FetchRequest(digest=(await client.get_state(600)).tip.digest)
+            digest = (await client.get_state(600)).tip.digest
+            if condition == "once" and digest == request.digest:
+                await asyncio.sleep(0.3)
+                continue
+            request = messages.FetchRequest(digest=digest)
             with suppress(grpc.aio.AioRpcError):
                 async for chunk in client.get_stub(replica, bulk=True).Fetch(request):
                     byte_count.value += len(chunk.data)
 
     async def run_streams(client):
-        replicas = client.replica_names * STREAM_COUNT
+        replicas = client.replica_names * (STREAM_COUNT if condition == "loop" else 1)
         await asyncio.gather(*(run_stream(client, replica) for replica in replicas))
 
     call_ring(config, run_streams)
@@ -74,18 +81,19 @@ def measure_turns(cluster, byte_count):
 
 def main(directory):
     context = multiprocessing.get_context("forkserver")
-    byte_count, results = context.RawValue("q", 0), {"alone": [], "loop": []}
+    byte_count, results = context.RawValue("q", 0), {"alone": [], "once": [], "loop": []}
     with LinkEmulator() as links:
         spec = create_cluster_spec(directory / "data", WORKLOAD, links)
     with LocalCluster(directory / "run", spec) as cluster:
         call_ring(cluster.operator_config, lambda client: wait_for_turns(client, 2))
         for _ in range(ROUND_COUNT):
             results["alone"].append(measure_turns(cluster, byte_count))
-            arguments = (cluster.bank_configs["bank-000"], byte_count)
-            loop = context.Process(target=download_continuously, args=arguments, daemon=True)
-            loop.start()
-            results["loop"].append(measure_turns(cluster, byte_count))
-            loop.kill()
+            for condition, bank in (("once", "bank-001"), ("loop", "bank-000")):
+                arguments = (cluster.bank_configs[bank], byte_count, condition)
+                process = context.Process(target=download_continuously, args=arguments, daemon=True)
+                process.start()
+                results[condition].append(measure_turns(cluster, byte_count))
+                process.kill()
     for condition, rows in results.items():
         for unit, values in zip(("s", "processor s", "MB"), zip(*rows, strict=True), strict=True):
             rounds = ", ".join(f"{value:.2f}" for value in values)

@@ -61,11 +61,10 @@ def test_consortium_is_renewed_after_every_certificate_expired(
     directory, output, metrics = train_before_expiry(tmp_path, replica_count, monkeypatch)
     cluster = create_cluster(directory, 3, 1, policy="none", replica_count=replica_count)
     kits = cluster.kits
-    expiry_seconds = get_expiry_seconds(kits.banks["bank-001"])
+    expiry_seconds = get_expiry_seconds(kits.banks["bank-000"])
     assert "certificates expire from" in output
     assert "bank-001" in output.partition("Warning")[2]
-    metric = "ringvet_certificate_expiry_timestamp_seconds", "bank-001", "bank"
-    assert metrics[metric] == expiry_seconds
+    assert metrics["ringvet_certificate_expiry_timestamp_seconds", "bank"] == expiry_seconds
 
     time.sleep(max(0, get_expiry_seconds(kits.auditor) + 1 - time.time()))
     expired_kit = shutil.copytree(kits.banks["bank-000"], tmp_path / "expired-kit")

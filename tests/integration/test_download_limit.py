@@ -16,6 +16,7 @@ from tests.commands import wait_until
 from tests.live_cluster import (
     create_cluster,
     get_state,
+    list_log_events,
     read_metrics,
     run_as_bank,
     run_as_operator,
@@ -46,8 +47,12 @@ def cluster(tmp_path_factory):
 
 
 def list_delayed_banks(cluster):
+    return [event["bank"] for event in list_log_events(cluster, REPLICA, "downloads_delayed")]
+
+
+def get_delay_seconds(cluster):
     metrics = read_metrics(cluster.spec.metrics_addresses[REPLICA])
-    return [key[1] for key in metrics if key[0] == "ringvet_download_delay_seconds_total"]
+    return metrics["ringvet_download_delay_seconds_total",]
 
 
 def test_turns_panels_rollbacks_and_exports_are_not_delayed(cluster, tmp_path):
@@ -56,7 +61,7 @@ def test_turns_panels_rollbacks_and_exports_are_not_delayed(cluster, tmp_path):
     for bank in cluster.bank_configs:
         run_as_bank(cluster, bank, "export", "--output", tmp_path / bank)
 
-    assert list_delayed_banks(cluster) == []
+    assert (list_delayed_banks(cluster), get_delay_seconds(cluster)) == ([], 0)
 
 
 def test_bank_that_downloads_in_a_loop_gets_only_its_bucket(cluster):
@@ -77,4 +82,5 @@ def test_bank_that_downloads_in_a_loop_gets_only_its_bucket(cluster):
         WEIGHTS_DTYPE.itemsize * count_parameters(cluster.spec.settings.model)
     )
     assert 1 <= checkpoint_count <= BURST_CHECKPOINT_COUNT + 3
-    wait_until(lambda: list_delayed_banks(cluster) == ["bank-000"], 60)
+    assert list_delayed_banks(cluster) == ["bank-000"]
+    wait_until(lambda: get_delay_seconds(cluster) > 0, 60)

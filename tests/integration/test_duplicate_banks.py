@@ -76,7 +76,7 @@ def test_second_process_is_refused_and_reported(cluster):
     assert status["duplicate_banks"] == [BANK]
     assert f"refused in the last hour: {BANK}" in run_as_operator(cluster, "status")
     metrics = read_metrics(cluster.spec.metrics_addresses[status["leader"]])
-    assert metrics["ringvet_refused_bank_processes_total", BANK] == 1
+    assert metrics["ringvet_refused_bank_processes_total",] == 1
 
 
 def test_refused_copy_takes_over_only_with_the_newest_end_layers(cluster, tmp_path):

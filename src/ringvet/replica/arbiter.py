@@ -1,7 +1,7 @@
 """Admits one of several processes that claim to be one bank. See journal/duplicate-banks.md."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
 from time import monotonic
@@ -35,7 +35,7 @@ class ProcessArbiter:
     """Only the leader chooses. The refused process exits, so the other replicas need not agree."""
 
     def __init__(self, log: RingLog, sessions: SessionRegistry, timeout_seconds: float) -> None:
-        self.refusal_counts = Counter[str]()
+        self.refusal_count = 0
         self._log, self._sessions, self._timeout_seconds = log, sessions, timeout_seconds
         self._processes = defaultdict[str, dict[str, BankProcess]](dict)
         self._admitted_ids: dict[str, str] = {}
@@ -150,7 +150,7 @@ class ProcessArbiter:
     def _refuse(self, process: BankProcess, winner: BankProcess) -> None:
         bank = process.session.bank
         process.refusal = f"another process runs as {bank!r}, from {winner.address}"
-        self.refusal_counts[bank] += 1
+        self.refusal_count += 1
         self._refused_at[bank] = monotonic()
         logger.warning(
             "bank_process_refused", bank=bank, address=process.address, admitted=winner.address

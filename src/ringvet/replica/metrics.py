@@ -1,7 +1,7 @@
 """Prometheus metrics of a replica. docs/monitoring.md lists them."""
 
 import asyncio
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 from prometheus_client import (
@@ -70,28 +70,33 @@ class RingMetrics(Collector):
 
     async def _read_metrics(self) -> list[Metric]:
         gauges = self._read_gauges()
-        members = self._log.state.members.values() if self._log.length else ()
-        expiry = GaugeMetricFamily(
-            "ringvet_certificate_expiry_timestamp_seconds",
-            "When the certificate of each active member expires.",
-            labels=["member", "role"],
-        )
-        for identity in (member.identity for member in members if member.status == "active"):
-            expiry.add_metric([identity.name, identity.role], identity.expiry_unix_seconds)
         return [
             *(GaugeMetricFamily(f"ringvet_{name}", text, value) for name, text, value in gauges),
-            expiry,
-            create_bank_counter(
+            self._read_expiries(),
+            CounterMetricFamily(
                 "ringvet_refused_bank_processes",
                 "Second processes of a bank that this replica refused.",
-                self._replica.arbiter.refusal_counts,
+                self._replica.arbiter.refusal_count,
             ),
-            create_bank_counter(
+            CounterMetricFamily(
                 "ringvet_download_delay_seconds",
-                "Time for which the limit on bytes has delayed a bank's downloads.",
-                self._replica.access.get_download_delays(),
+                "Time for which this replica has delayed the downloads of banks.",
+                self._replica.access.get_download_delay_seconds(),
             ),
         ]
+
+    def _read_expiries(self) -> Metric:
+        """The label is the role, because the endpoint is unauthenticated and names no member."""
+        metric = GaugeMetricFamily(
+            "ringvet_certificate_expiry_timestamp_seconds",
+            "When the first certificate of an active member expires.",
+            labels=["role"],
+        )
+        for role in Role if self._log.length else ():
+            members = map(self._log.state.members.__getitem__, self._log.state.list_members(role))
+            if expiries := [member.identity.expiry_unix_seconds for member in members]:
+                metric.add_metric([role], min(expiries))
+        return metric
 
     def _read_gauges(self) -> list[tuple[str, str, float]]:
         status = self._replica.get_status(self._ledger)
@@ -117,13 +122,6 @@ class RingMetrics(Collector):
                 ("is_paused", "1 while the ring is paused.", state.pause_reason is not None),
             ]
         return gauges
-
-
-def create_bank_counter(name: str, text: str, values: Mapping[str, float]) -> Metric:
-    counter = CounterMetricFamily(name, text, labels=["bank"])
-    for bank, value in values.items():
-        counter.add_metric([bank], value)
-    return counter
 
 
 @contextmanager

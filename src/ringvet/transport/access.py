@@ -9,6 +9,7 @@ from functools import lru_cache
 from typing import Any, TypeAlias
 
 import grpc
+import structlog
 from pydantic import PositiveFloat, PositiveInt
 
 from ringvet.protocol.document import Document
@@ -18,7 +19,10 @@ from ringvet.transport.token_bucket import TokenBucket
 
 Context: TypeAlias = "grpc.aio.ServicerContext[Any, Any]"
 
+logger = structlog.get_logger()
+
 _ABORT_TIMEOUT_SECONDS = 0.1
+_WARNING_INTERVAL_SECONDS = 60.0
 _REQUEST_PROCESSOR_SECONDS = 250e-6
 """The work that counts as one request. At the default rate, a bank gets 5% of the event loop."""
 
@@ -41,6 +45,7 @@ _DEFAULT_LIMITS = PeerLimits()
 class _Peer:
     requests: TokenBucket
     downloads: TokenBucket
+    next_warning_time: float = 0.0
     calls: "dict[asyncio.Task[Any], Context | None]" = field(default_factory=dict)
     """The context is None for a call that is open to non-members."""
 
@@ -131,13 +136,16 @@ class AccessControl:
 
     async def count_download(self, identity: Identity, byte_count: int) -> None:
         """Wait until a bank's download rate permits a reply of byte_count bytes."""
-        if identity.role is Role.BANK:
-            await self.get_download_bucket(identity).consume(byte_count)
+        if identity.role is not Role.BANK:
+            return
+        peer, now = self._peers[identity], time.monotonic()
+        if peer.downloads.get_token_count() < 0 and now >= peer.next_warning_time:
+            logger.warning("downloads_delayed", bank=identity.name)
+            peer.next_warning_time = now + _WARNING_INTERVAL_SECONDS
+        await peer.downloads.consume(byte_count)
 
-    def get_download_delays(self) -> dict[str, float]:
-        """Return the seconds for which each bank's downloads have waited, where not 0."""
-        delays = {item.name: peer.downloads.waited_seconds for item, peer in self._peers.items()}
-        return {name: seconds for name, seconds in delays.items() if seconds}
+    def get_download_delay_seconds(self) -> float:
+        return sum(peer.downloads.waited_seconds for peer in self._peers.values())
 
     def _is_unlimited(self, identity: Identity) -> bool:
         return identity.role is Role.REPLICA and self._is_member(identity)
