@@ -15,8 +15,10 @@ from tests.live_cluster import (
     create_cluster,
     get_state,
     list_records,
+    rotate_key,
     run_as_operator,
     run_command,
+    train_lap,
     wait_for,
 )
 
@@ -127,3 +129,11 @@ def test_wait_for_running_returns_a_ready_leader_after_a_restart(cluster):
         status = wait_for(cluster, "running")
         assert status["leader"] == "replica-0"
         assert status["replicas"]["replica-0"]["is_ready"]
+
+
+def test_rotation_of_the_only_replica_can_be_repeated_while_it_stops_the_ring(cluster):
+    address = cluster.replica_configs["replica-0"].bind_address
+    rotate_key(cluster, cluster.kits.replicas["replica-0"], "--address", address, count=2)
+    cluster.kill("replica-0")
+    wait_for(cluster, "connected")
+    assert train_lap(cluster)

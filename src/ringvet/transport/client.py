@@ -10,7 +10,7 @@ import grpc
 import structlog
 
 from ringvet.protocol.command_effects import ActionRequest, CommandPlan
-from ringvet.protocol.commands import Action, Command
+from ringvet.protocol.commands import Action, Command, RotateKey
 from ringvet.protocol.ledger import LedgerEntry, parse_snapshot
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Attestation, Verdict
@@ -98,6 +98,9 @@ class RingClient(ReplicaPool):
 
         However often this is repeated, the ledger gets action once, unless it was undone since.
         """
+        known_certificates = self.credentials.roster.certificates.values()
+        if isinstance(action, RotateKey) and action.certificate in known_certificates:
+            return  # The ring may be unable to confirm it until that replica has its new key.
         try:
             plan = await self._plan_command(action, timeout_seconds)
         except ClusterUnavailableError as error:
