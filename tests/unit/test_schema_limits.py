@@ -79,3 +79,14 @@ def test_parquet_file_read_in_passes_gives_the_schema_of_its_csv_copy(tmp_path, 
     monkeypatch.setattr(inference, "SAMPLE_ROW_COUNT", 300)
 
     assert infer_schema([tmp_path / "a.parquet"], "y") == infer_schema([tmp_path / "a.csv"], "y")
+
+
+def test_rare_values_count_toward_the_bucket_budget_unless_their_column_is_left_out(tmp_path):
+    values = ["common"] * 300 + [f"rare {index}" for index in range(700)]
+    frame = pl.DataFrame({"a": values, "b": values, "c": values}).with_row_index("memo")
+    frame.with_columns(pl.format("note {}", "memo").alias("memo"), y=0).write_csv(
+        tmp_path / "a.csv"
+    )
+
+    schema = infer_schema([tmp_path / "a.csv"], "y").schema
+    assert [column.bucket_count for column in schema.columns] == [128] * 3

@@ -13,7 +13,12 @@ from ringvet.data.inference.label_copies import LabelCopyDetector
 from ringvet.data.inference.relevance import find_weak_columns
 from ringvet.data.inference.samples import FileSample
 from ringvet.data.inference.scaling import fit_numeric_column
-from ringvet.data.inference.vocabulary import VocabularyLimits, count_levels, fit_categorical_column
+from ringvet.data.inference.vocabulary import (
+    VocabularyLimits,
+    count_levels,
+    fit_categorical_column,
+    has_repeated_values,
+)
 from ringvet.data.names import normalize_name
 from ringvet.data.parsing.numbers import NumberParser
 from ringvet.data.parsing.timestamps import TimestampParser
@@ -44,10 +49,8 @@ class FeatureFitter:
         self._required_keys, self._shared_keys = {*required_keys, *shared_keys}, shared_keys
         self._is_fraud = np.concatenate([sample.is_fraud for sample in samples])
         self._detector = LabelCopyDetector(label, samples)
-        categories = (self._get_text(name) for name in kinds if kinds[name] is Kind.CATEGORICAL)
-        # Values that occur once do not count, because free text is left out.
         self._level_limit = limits.choose_level_limit(
-            [int((values.unique_counts() > 1).sum()) for values in categories]
+            [self._count_categories(name) for name in kinds if kinds[name] is Kind.CATEGORICAL]
         )
         numeric_names = [name for name, kind in kinds.items() if kind is Kind.NUMERIC]
         self._numbers = pl.concat(
@@ -88,6 +91,12 @@ class FeatureFitter:
 
     def _get_text(self, name: str) -> pl.Series:
         return pl.concat(sample.get_values(name).cast(pl.String) for sample in self._samples)
+
+    def _count_categories(self, name: str) -> int:
+        """Return the number of distinct values, or 0 if the column will be left out."""
+        row_counts = self._get_text(name).drop_nulls().unique_counts().to_list()
+        is_kept = normalize_name(name) in self._required_keys or has_repeated_values(row_counts)
+        return len(row_counts) if is_kept else 0
 
     def _fit_levels(
         self, values: pl.Series, is_required: bool, is_shared: bool

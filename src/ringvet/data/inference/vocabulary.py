@@ -61,11 +61,16 @@ class LevelCounts:
     def find_omission(self) -> Omission | None:
         if list(self.counts.values()) == [self.row_count]:
             return Omission("it is constant")
-        repeated_count = sum(count for count in self.counts.values() if count >= _MIN_REPEAT_COUNT)
-        if repeated_count < _MIN_REPEATED_SHARE * self.counts.total():
+        if not has_repeated_values(list(self.counts.values())):
             reason = "its values rarely repeat, as in an identifier or free text"
             return Omission(reason, "--categorical")
         return None
+
+
+def has_repeated_values(row_counts: Sequence[int]) -> bool:
+    """Return whether values in row_counts rows each repeat enough to be categories."""
+    repeated_count = sum(count for count in row_counts if count >= _MIN_REPEAT_COUNT)
+    return repeated_count >= _MIN_REPEATED_SHARE * sum(row_counts)
 
 
 def count_levels(values: pl.Series) -> LevelCounts:
