@@ -174,6 +174,16 @@ def test_schema_alone_finds_what_it_can_and_ranks_it():
     ]
 
 
+def test_schema_alone_tells_drained_values_from_a_smaller_unit():
+    rows, is_drained = create_rows(300), pl.int_range(pl.len()) % 3 > 0
+    drained_rows = rows.with_columns(replace_values("amount", AMOUNT / 1000, is_drained))
+
+    assert list_findings(drained_rows, profile=None) == []
+    assert list_findings(rows.with_columns(AMOUNT / 100), profile=None) == [
+        ("amount", "unit", True)
+    ]
+
+
 def test_extreme_numbers_are_checked_without_an_error():
     rows = create_rows(4).with_columns(amount=pl.Series([np.inf, -np.inf, 1e308, 5e-324]))
     assert list_findings(rows) == [("amount", "range", False)]

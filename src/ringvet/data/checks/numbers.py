@@ -29,6 +29,7 @@ _MIN_SENTINEL_EXCESS_RATIO = 4
 # Fraud amounts are up to 17 times the usual ones on public data (journal/scoring-checks.md).
 _MIN_GROSS_UNIT_RATIO = 30
 _MIN_CERTAIN_UNIT_RATIO = 70
+_MAX_SMALLER_UNIT_MAGNITUDE = 0.15
 _MIN_SHIFT_BIN_COUNT = 7
 _SHIFTS = np.arange(-50, 51)
 # Log-likelihood, per value and of all values, that another unit must gain.
@@ -65,7 +66,11 @@ def check_numbers_against_schema(numbers: NumberStatistics) -> Finding | None:
     ratio = numbers.median / column.center if abs(column.encode_value(0)) >= 0.5 else 0
     if numbers.has_few_values and numbers.clipped_share <= _MIN_OUTSIDE_SHARE:
         return None
-    if ratio > 0 and max(ratio, 1 / ratio) >= _MIN_GROSS_UNIT_RATIO and _has_evidence(numbers):
+    # Drained balances have a small median too, but another unit shrinks the high values as well.
+    is_smaller = 0 < ratio <= 1 / _MIN_GROSS_UNIT_RATIO and (
+        numbers.high_magnitude <= _MAX_SMALLER_UNIT_MAGNITUDE * abs(column.center)
+    )
+    if (is_smaller or ratio >= _MIN_GROSS_UNIT_RATIO) and _has_evidence(numbers):
         is_gross = _is_gross_unit(numbers, ratio, has_fraud_rows=False)
         detail = f"the median is about {_format_ratio(ratio)} times the schema's center"
         if numbers.clipped_share > _MIN_CLIPPED_SHARE:

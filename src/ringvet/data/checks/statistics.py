@@ -32,6 +32,8 @@ class NumberStatistics:
     value_count: int
     distinct_count: int
     median: float
+    high_magnitude: float
+    """The 90th percentile of the absolute values."""
     is_integral: bool
     clipped_share: float
     histogram: Histogram
@@ -105,13 +107,15 @@ def compute_statistics(frame: pl.DataFrame, schema: Schema) -> BatchStatistics:
 
 def _summarize_numbers(values: pl.Series, column: NumericColumn) -> NumberStatistics:
     numbers = values.to_numpy()
-    finite_numbers = np.sort(numbers[np.isfinite(numbers)])
+    finite_numbers = numbers[np.isfinite(numbers)]
+    sorted_numbers = np.sort(finite_numbers) if len(finite_numbers) else np.zeros(1)
     clipped_count = (np.abs(encode_column(values, column)) >= ENCODED_LIMIT).sum()
     return NumberStatistics(
         column,
         value_count=len(numbers),
         distinct_count=len(np.unique(finite_numbers)),
-        median=float(finite_numbers[len(finite_numbers) // 2]) if len(finite_numbers) else 0.0,
+        median=float(sorted_numbers[len(sorted_numbers) // 2]),
+        high_magnitude=float(np.quantile(np.abs(sorted_numbers), 0.9, method="higher")),
         is_integral=np.allclose(finite_numbers, finite_numbers.round(), rtol=1e-7),
         clipped_share=float(clipped_count / max(1, len(numbers))),
         histogram=create_histogram(numbers),
