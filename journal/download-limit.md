@@ -27,9 +27,10 @@ Only the last was built. The others failed on paper.
 | Refuse instead of delay | Turns a wrong estimate into a lost verdict, and invites a loop of retries. |
 | One free copy for banks that are about to vet or train, and a token bucket for the rest | Chosen. |
 
-Honest banks fetch almost nothing twice: 12 banks with the tiny model repeated no object in about 50
-downloads each, through a rollback and its audits. The bucket is for what that run does not show: a
-restart, a follower that misjudges who is needed, or a cache of three checkpoints at 60M parameters.
+I had expected a bank's cache of three checkpoints to cause repeated downloads at 60M parameters. It
+did not: 10 banks with the control policy took 1.2 to 1.4 GB each over 31 turns, a rollback and 4
+releases, fetched no object twice and were never delayed. The bucket is for what that run does not
+show: a restart, a follower that misjudges who is needed, or the real policy's reference release.
 It holds eight checkpoints and gains three with each turn or panel, so a reference release can be
 fetched for any number of audits. A test scales the bucket to the small model and requires no delay
 through turns, panels, a rollback and exports.
