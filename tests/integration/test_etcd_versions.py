@@ -16,6 +16,7 @@ from ringvet.replica.recovery import create_etcd_settings
 from ringvet.replica.recovery.admission import Start
 from ringvet.replica.recovery.member import MAX_CRASH_COUNT, Member
 from ringvet.simulation.generators import GENERATORS
+from ringvet.storage.etcd_binary import find_etcd
 from tests.commands import run_command
 from tests.etcd_programs import (
     TESTED_RELEASES,
@@ -181,3 +182,12 @@ def test_commands_refuse_etcd_3_3(tmp_path, monkeypatch, command):
     output = run_command(*arguments, cwd=tmp_path, expected_exit_code=1)
 
     assert "is etcd 3.3.25, which is unsupported" in " ".join(output.split())
+
+
+def test_simulate_reports_an_etcd_that_cannot_start(tmp_path, monkeypatch):
+    select_etcd_script(monkeypatch, tmp_path, f'exec {find_etcd()} "$@" --election-timeout=1')
+    options = write_simulation_input(tmp_path)
+
+    output = run_command("simulate", *options, cwd=tmp_path, expected_exit_code=1)
+
+    assert "etcd exits at every start: failed to verify flags" in " ".join(output.split())

@@ -18,6 +18,7 @@ from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
+from ringvet.simulation.etcd_startup import EtcdStartupCheck
 from ringvet.simulation.report import RunReport, create_report
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RingClient
@@ -61,14 +62,16 @@ class RunMonitor:
         self._has_set_lap_count = False
 
     async def wait_for_completion(self) -> RingState:
+        startup_check = EtcdStartupCheck()
         async with self._cluster.create_operator_client() as client:
             while True:
                 self._cluster.raise_failure()
                 try:
                     if await self._poll(client) and self.summary.state:
                         return self.summary.state
-                except ClusterUnavailableError:
-                    pass  # The cluster is starting, or electing a leader.
+                except ClusterUnavailableError:  # The cluster is starting, or electing a leader.
+                    if not self._entries:
+                        await startup_check.raise_failure(client)
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _poll(self, client: RingClient) -> bool:
