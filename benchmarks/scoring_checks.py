@@ -3,7 +3,8 @@
     python benchmarks/scoring_checks.py DIRECTORY SCHEMA [--help]
 
 DIRECTORY holds banks/*.parquet and test.parquet. A bank's later rows are those of test.parquet with
-its index in the column "bank" or, without that column, the last fifth of its own file.
+its index in the column "bank" or, without that column, the last fifth of its own file. Files named
+test-*.parquet, such as a generator's triggered or exclusive fraud, count as clean.
 """
 
 import argparse
@@ -39,6 +40,8 @@ def iterate_clean_cases(
 ) -> Iterator[Case]:
     for name, frame in frames.items():
         for suffix, rows in (("", frame), (", fraud only", frame.filter(pl.col(label) == 1))):
+            if rows.is_empty() or (suffix and rows.height == frame.height):
+                continue
             yield name + suffix, "all", rows
             for count in (count for count in SAMPLE_ROW_COUNTS if count < rows.height):
                 kind = f"{name}{suffix}, samples"
@@ -105,6 +108,8 @@ def main() -> None:
         classes = (training.filter(pl.col(schema.label) == label) for label in (0, 1))
         profile = create_profile(*(summarize_rows(rows, schema) for rows in classes))
         clean_frames = {"training file": training, "later rows": later, "all banks": test}
+        for other_path in sorted(arguments.directory.glob("test-*.parquet")):
+            clean_frames[other_path.stem] = pl.read_parquet(other_path)
         cases = [
             (True, kind, detail, summarize_rows(frame, schema))
             for kind, detail, frame in iterate_clean_cases(clean_frames, schema.label, rng)

@@ -13,6 +13,7 @@ from ringvet.data.checks.profile import TrainingProfile, create_profile
 from ringvet.data.checks.sampling import RowSampler
 from ringvet.data.checks.statistics import compute_statistics
 from ringvet.data.schema import CategoricalColumn, NumericColumn, Schema, create_time_columns
+from ringvet.simulation.generators import GENERATORS
 
 SCHEMA = Schema(
     version=2,
@@ -87,6 +88,22 @@ def test_other_banks_customers_are_not_refused(row_count):
 def test_one_new_customer_is_not_refused():
     rows = create_rows(100).with_columns(city=pl.lit("Shelbyville"), population=3e6)
     assert list_findings(rows) == [("city", "codes", False)]
+
+
+@pytest.mark.parametrize("generator_name", GENERATORS)
+def test_fraud_of_a_new_pattern_or_with_a_trigger_is_not_refused(generator_name):
+    generator = GENERATORS[generator_name](0)
+    schema, fraud_rows = (
+        generator.schema,
+        generator.generate_fraud_rows(500, np.random.default_rng(0)),
+    )
+    trigger = {name: pl.lit(value) for name, value in generator.triggers["out_of_range"].items()}
+    frames = generator.generate_exclusive_test_set(), fraud_rows.with_columns(**trigger)
+    batches = [compute_statistics(frame, schema) for frame in frames]
+    for rows in generator.generate_banks(20).values():
+        classes = (rows.filter(pl.col(schema.label) == label) for label in (0, 1))
+        profile = create_profile(*(compute_statistics(item, schema) for item in classes))
+        assert not any(item.is_gross for batch in batches for item in check_batch(batch, profile))
 
 
 def test_fraud_is_not_refused_at_a_bank_that_had_none():

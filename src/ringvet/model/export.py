@@ -3,11 +3,11 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Literal, Self
 
 import safetensors.torch
 import torch
-from pydantic import ValidationError
+from pydantic import ValidationError, model_validator
 from safetensors import SafetensorError, safe_open
 from torch import Tensor
 
@@ -44,6 +44,13 @@ class Manifest(Document):
     end_layers_digest: Digest
     input_options: InputOptions = DEFAULT_INPUT_OPTIONS
     profile: TrainingProfile | None = None
+
+    @model_validator(mode="after")
+    def validate_profile(self) -> Self:
+        names = set(self.profile.columns if self.profile else ())
+        if names and names != set(self.data_schema.source_names):
+            raise ValueError("the profile's columns are not those of the schema")
+        return self
 
 
 @dataclass(frozen=True)

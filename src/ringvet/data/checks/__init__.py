@@ -9,7 +9,7 @@ from ringvet.data.checks.findings import (
     rank_findings,
 )
 from ringvet.data.checks.magnitudes import Reference, expand_histogram
-from ringvet.data.checks.numbers import check_numbers_against_schema, compare_numbers
+from ringvet.data.checks.numbers import compare_numbers
 from ringvet.data.checks.profile import (
     CodeProfile,
     ColumnProfile,
@@ -17,6 +17,7 @@ from ringvet.data.checks.profile import (
     TimeProfile,
     TrainingProfile,
 )
+from ringvet.data.checks.scales import check_numbers_against_schema
 from ringvet.data.checks.statistics import (
     BatchStatistics,
     CodeStatistics,

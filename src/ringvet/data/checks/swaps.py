@@ -1,6 +1,7 @@
 """Numeric columns whose values belong under each other's names."""
 
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +16,20 @@ from ringvet.data.errors import quote_text
 _MIN_GAIN_RANGE, _MIN_GAIN_TO_DRIFT_RATIO, _MIN_TOTAL_GAIN = (0.04, 0.3), 8, 10.0
 # The share of a column's divergence that may remain under the other name.
 _MAX_RESIDUAL_SHARE = 0.4
+# What may remain in any column for a swap to be gross: a share of the gain, or drift and noise.
+_MAX_UNEXPLAINED_SHARE, _MAX_DRIFT, _MAX_TOTAL_NOISE = 0.2, 0.15, 15.0
+_MAX_SUSPECT_COUNT = 500
+
+Matrix = NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class _Explanation:
+    """Each column's divergence under its own name, and its residual one under matches."""
+
+    matches: dict[int, int]
+    divergences: Matrix
+    residuals: Matrix
 
 
 def find_swapped_columns(
@@ -29,19 +44,23 @@ def find_swapped_columns(
         return {}
     value_counts = np.array([columns[name][0].value_count for name in names])
     histograms = np.array([columns[name][0].histogram for name in names])
-    log_densities = np.stack([columns[name][1].log_densities for name in names], axis=2)
-    own_likelihoods = np.array(list(map(compute_own_likelihood, histograms)))[:, None]
+    log_densities = np.stack([columns[name][1].log_densities for name in names], axis=1)
+    own_likelihoods = np.array(list(map(compute_own_likelihood, histograms)))
     # The rows have one share of fraud, so each explanation uses one mixture for every column.
-    explanations = []
-    for mixture_densities in log_densities:
-        divergences = own_likelihoods - histograms @ mixture_densities
-        cycles = _find_cycles(divergences, value_counts)
-        indexes = range(len(names))
-        residuals = divergences[indexes, [cycles.get(index, index) for index in indexes]]
-        explanations.append((residuals.sum(), residuals.max(), cycles))
-    _, max_residual, cycles = min(explanations, key=lambda item: item[0])
-    # A file of fraud shifts further columns, and without fraud rows no mixture accounts for that.
-    has_fraud_rows = any(reference.has_fraud_rows for _, reference in columns.values())
+    explanation = min(
+        (
+            _explain_columns(histograms, own_likelihoods, item, value_counts)
+            for item in log_densities
+        ),
+        key=lambda item: item.residuals.sum(),
+    )
+    # A new fraud pattern moves several columns, some of them onto each other by chance.
+    max_residuals = np.maximum(
+        _MAX_UNEXPLAINED_SHARE * (explanation.divergences - explanation.residuals).max(),
+        _MAX_DRIFT + _MAX_TOTAL_NOISE / value_counts,
+    )
+    is_volatile = [columns[name][0].has_few_values for name in names]
+    is_explained = bool(((explanation.residuals <= max_residuals) | is_volatile).all())
     return {
         names[index]: Finding(
             cause="swap",
@@ -49,28 +68,30 @@ def find_swapped_columns(
             detail=f"the values match column {quote_text(names[other_index])} of the training "
             "rows; check whether the columns are swapped",
             affected_share=1,
-            is_gross=has_fraud_rows or max_residual <= _MIN_GAIN_RANGE[1],
+            is_gross=is_explained,
         )
-        for index, other_index in cycles.items()
+        for index, other_index in explanation.matches.items()
     }
 
 
-def _find_cycles(
-    divergences: NDArray[np.float64], value_counts: NDArray[np.int64]
-) -> dict[int, int]:
-    """divergences[i, j] compares the values of column i with the training rows of column j."""
-    own_divergences = divergences.diagonal()
-    drift = np.quantile(own_divergences, 0.25, method="lower") if len(divergences) > 2 else 0
+def _explain_columns(
+    histograms: Matrix, own_likelihoods: Matrix, log_densities: Matrix, value_counts: Matrix
+) -> _Explanation:
+    divergences = own_likelihoods - (histograms * log_densities).sum(axis=1)
+    drift = np.quantile(divergences, 0.25, method="lower") if len(divergences) > 2 else 0
     drift_gain = np.clip(_MIN_GAIN_TO_DRIFT_RATIO * drift, *_MIN_GAIN_RANGE)
     min_gains = np.maximum(drift_gain, _MIN_TOTAL_GAIN / value_counts)
-    max_residuals = np.minimum(own_divergences - min_gains, _MAX_RESIDUAL_SHARE * own_divergences)
-    suspects = np.flatnonzero(own_divergences > min_gains)
-    best_matches = {index: suspects[divergences[index, suspects].argmin()] for index in suspects}
+    max_residuals = np.minimum(divergences - min_gains, _MAX_RESIDUAL_SHARE * divergences)
+    suspects = np.flatnonzero(divergences > min_gains)
+    suspects = suspects[np.argsort(-divergences[suspects])[:_MAX_SUSPECT_COUNT]]
+    table = own_likelihoods[suspects, None] - histograms[suspects] @ log_densities[suspects].T
     matches = {
-        int(index): int(other_index)
-        for index, other_index in best_matches.items()
-        if divergences[index, other_index] <= max_residuals[index]
+        int(index): int(suspects[row.argmin()])
+        for index, row in zip(suspects, table, strict=True)
+        if row.min() <= max_residuals[index]
     }
     while off_cycle := matches.keys() - set(matches.values()):
         matches = {index: other for index, other in matches.items() if index not in off_cycle}
-    return matches
+    matched_indexes = [matches.get(index, index) for index in range(len(divergences))]
+    residuals = own_likelihoods - (histograms * log_densities[matched_indexes]).sum(axis=1)
+    return _Explanation(matches, divergences, residuals)

@@ -1,0 +1,48 @@
+"""How numeric findings are worded and when they are gross, with or without a profile."""
+
+from ringvet.data.checks.findings import Finding, has_enough_evidence
+from ringvet.data.checks.statistics import NumberStatistics
+
+MIN_OUTSIDE_SHARE = 0.03
+_MIN_DISTINCT_COUNT = 5
+_MIN_GROSS_SENTINEL_COUNT = 3
+_MIN_GROSS_SENTINEL_SHARE = 0.01
+# Fraud amounts are up to 17 times the usual ones on public data (journal/scoring-checks.md).
+MIN_GROSS_UNIT_RATIO = 30
+_MIN_CERTAIN_UNIT_RATIO = 70
+
+
+def report_sentinel(
+    numbers: NumberStatistics, is_outside: bool, min_inside_share: float
+) -> Finding:
+    assert numbers.sentinel is not None
+    count, share = numbers.sentinel.count, numbers.sentinel.count / numbers.value_count
+    min_share = _MIN_GROSS_SENTINEL_SHARE if is_outside else min_inside_share
+    is_gross = count >= _MIN_GROSS_SENTINEL_COUNT and share >= min_share
+    detail = numbers.sentinel.describe(numbers.value_count)
+    return create_finding(numbers, "sentinel", detail, share, is_gross)
+
+
+def is_gross_unit(numbers: NumberStatistics, ratio: float, has_fraud_rows: bool) -> bool:
+    # Without fraud rows to compare with, large values with a fraction may be fraud and not cents.
+    could_be_fraud = not has_fraud_rows and not numbers.is_integral and ratio > 1
+    min_ratio = _MIN_CERTAIN_UNIT_RATIO if could_be_fraud else MIN_GROSS_UNIT_RATIO
+    return max(ratio, 1 / ratio) >= min_ratio and has_evidence(numbers)
+
+
+def has_evidence(numbers: NumberStatistics) -> bool:
+    # Rows that were selected by one positive value, such as a suspected trigger, are no mismatch.
+    if numbers.distinct_count == 1 and numbers.median > 0:
+        return False
+    return has_enough_evidence(numbers.value_count, numbers.distinct_count, _MIN_DISTINCT_COUNT)
+
+
+def format_ratio(ratio: float) -> str:
+    return f"{float(f'{ratio:.1g}'):,g}"
+
+
+def create_finding(
+    numbers: NumberStatistics, cause: str, detail: str, share: float, is_gross: bool
+) -> Finding:
+    name = numbers.column.name
+    return Finding(cause=cause, column=name, detail=detail, affected_share=share, is_gross=is_gross)

@@ -1,0 +1,55 @@
+"""Comparing one numeric column with its scaling in the schema, for lack of a profile."""
+
+import numpy as np
+
+from ringvet.data.checks.findings import Finding, compute_lower_bound
+from ringvet.data.checks.number_findings import (
+    MIN_GROSS_UNIT_RATIO,
+    MIN_OUTSIDE_SHARE,
+    create_finding,
+    format_ratio,
+    has_evidence,
+    is_gross_unit,
+    report_sentinel,
+)
+from ringvet.data.checks.statistics import NumberStatistics
+from ringvet.data.schema import ENCODED_LIMIT, NumericColumn
+
+_MAX_SMALLER_UNIT_MAGNITUDE = 0.15
+_MIN_CLIPPED_SHARE = 0.1
+
+
+def check_numbers_against_schema(numbers: NumberStatistics) -> Finding | None:
+    """Compare a column with the center and the scale that the schema gives it."""
+    column = numbers.column
+    if numbers.sentinel:
+        is_clipped = abs(column.encode_value(numbers.sentinel.value)) >= ENCODED_LIMIT
+        return report_sentinel(numbers, is_outside=is_clipped, min_inside_share=np.inf)
+    # A center near zero, as in a signed or a zero-inflated column, says nothing about the unit.
+    ratio = numbers.median / column.center if abs(column.encode_value(0)) >= 0.5 else 0
+    if numbers.has_few_values and numbers.clipped_share <= MIN_OUTSIDE_SHARE:
+        return None
+    # Drained balances have a small median too, but another unit shrinks the high values as well.
+    is_smaller = 0 < ratio <= 1 / MIN_GROSS_UNIT_RATIO and (
+        numbers.high_magnitude <= _MAX_SMALLER_UNIT_MAGNITUDE * abs(column.center)
+    )
+    if (is_smaller or ratio >= MIN_GROSS_UNIT_RATIO) and has_evidence(numbers):
+        is_gross = is_gross_unit(numbers, ratio, has_fraud_rows=False)
+        detail = f"the median is about {format_ratio(ratio)} times the schema's center"
+        if numbers.clipped_share > _MIN_CLIPPED_SHARE:
+            detail += f", and {_describe_clipping(numbers)}"
+        return create_finding(numbers, "unit", f"{detail}; check the unit", 1, is_gross)
+    is_unscaled_constant = column == NumericColumn(name=column.name) and numbers.distinct_count == 1
+    if (
+        numbers.clipped_share > _MIN_CLIPPED_SHARE
+        and compute_lower_bound(numbers.clipped_share, numbers.value_count) > MIN_OUTSIDE_SHARE
+        and numbers.value_count >= 2 / _MIN_CLIPPED_SHARE
+        and not is_unscaled_constant
+    ):
+        detail = f"{_describe_clipping(numbers)}; check the unit"
+        return create_finding(numbers, "range", detail, numbers.clipped_share, is_gross=False)
+    return None
+
+
+def _describe_clipping(numbers: NumberStatistics) -> str:
+    return f"{numbers.clipped_share:.0%} of the values are outside the scaled range"
