@@ -84,6 +84,12 @@ def test_other_format_is_named_and_not_blamed_on_the_encoding(tmp_path, message)
     assert "cp1252" not in str(error.value)
 
 
+def test_utf_8_file_read_with_another_encoding_is_not_blamed(tmp_path):
+    (tmp_path / "bank.csv").write_bytes(CSV)
+    with pytest.raises(DataError, match=r'not utf-16 text.*encoding = "utf-8"'):
+        count_rows(tmp_path / "bank.csv", InputOptions(encoding="utf-16"))
+
+
 @pytest.fixture
 def directory(tmp_path):
     directory = tmp_path / "run=7" / "bank"

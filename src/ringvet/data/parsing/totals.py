@@ -50,9 +50,9 @@ class TotalRowDetector:
                 raise batch.create_error(name, pl.Series([True]), cause)
 
     def _accumulate(self, frame: pl.DataFrame) -> None:
-        for index, name in enumerate(self._names):
-            values = frame[name].drop_nulls().drop_nans().to_numpy()
-            with np.errstate(all="ignore"):
-                self._sums[index] += values.sum()
-            self._maximums[index] = np.abs(values).max(initial=self._maximums[index])
-            self._term_counts[index] += np.count_nonzero(values)
+        columns = np.array([frame[name].to_numpy() for name in self._names], ndmin=2)
+        columns[np.isnan(columns)] = 0
+        with np.errstate(all="ignore"):
+            self._sums += columns.sum(axis=1)
+        self._maximums = np.maximum(self._maximums, np.abs(columns).max(axis=1, initial=0))
+        self._term_counts += np.count_nonzero(columns, axis=1)

@@ -71,7 +71,6 @@ def _explain_decoding_error(error: UnicodeError, encoding: str, head: bytes) -> 
     cause = str(error)
     if isinstance(error, UnicodeDecodeError):
         cause = f"{error.reason} in {error.object[max(0, error.start - 20) : error.end + 20]!r}"
-    return (
-        f"{subject}: {cause}. Save it as UTF-8, or name its encoding, such as "
-        f"{describe_option('encoding', 'cp1252')}."
-    )
+    # An exported model may carry an encoding that this file does not have.
+    example = "cp1252" if encoding.lower().startswith("utf-8") else "utf-8"
+    return f"{subject}: {cause}. Name its encoding, such as {describe_option('encoding', example)}."
