@@ -3,7 +3,6 @@
 import math
 from collections.abc import Sequence
 
-import numpy as np
 import polars as pl
 
 from ringvet.data.tables.base import RawBatch
@@ -19,7 +18,7 @@ class TotalRowDetector:
 
     def __init__(self, names: Sequence[str]) -> None:
         self._names = names
-        self._sums, self._maximums, self._term_counts = np.zeros((3, len(names)))
+        self._sums, self._maximums, self._term_counts = ([0.0] * len(names) for _ in range(3))
         self._last: tuple[RawBatch, pl.DataFrame] | None = None
 
     def add_batch(self, batch: RawBatch, frame: pl.DataFrame) -> None:
@@ -50,9 +49,13 @@ class TotalRowDetector:
                 raise batch.create_error(name, pl.Series([True]), cause)
 
     def _accumulate(self, frame: pl.DataFrame) -> None:
-        columns = np.array([frame[name].to_numpy() for name in self._names], ndmin=2)
-        columns[np.isnan(columns)] = 0
-        with np.errstate(all="ignore"):
-            self._sums += columns.sum(axis=1)
-        self._maximums = np.maximum(self._maximums, np.abs(columns).max(axis=1, initial=0))
-        self._term_counts += np.count_nonzero(columns, axis=1)
+        for index, name in enumerate(self._names):
+            values = frame[name]
+            if math.isnan(total := float(values.sum())):
+                values = values.drop_nans()
+                total = float(values.sum())
+            self._sums[index] += total
+            magnitude: float = values.abs().max() or 0  # type: ignore[assignment]
+            self._maximums[index] = max(self._maximums[index], magnitude)
+            if self._term_counts[index] < _MIN_INTEGER_TERM_COUNT:
+                self._term_counts[index] += int((values != 0).sum())

@@ -77,7 +77,9 @@ class DelimitedTable(Table):
                 is_blank = self._classifier.match_blanks(lines)
                 if (is_record | is_blank).all():
                     is_kept = is_record if keep_empty_rows else ~is_blank
-                    batch = self._parse_regular_lines(lines, is_kept, line_count, indexes)
+                    if not is_kept.all():
+                        text = lines.filter(is_kept).str.join("\n").item()
+                    batch = self._parse_regular_lines(text, is_kept, line_count, indexes)
                     line_count += len(lines)
                 else:
                     batch, line_count = self._parse_irregular_lines(
@@ -95,14 +97,12 @@ class DelimitedTable(Table):
             )
 
     def _parse_regular_lines(
-        self, lines: pl.Series, is_kept: pl.Series, line_count: int, indexes: dict[str, int]
+        self, text: str, is_kept: pl.Series, line_count: int, indexes: dict[str, int]
     ) -> RawBatch:
         # The generated header keeps polars from stripping anything from the first record.
-        fields = [str(index) for index in range(self._layout.field_count)]
-        header = pl.Series([self._layout.separator.join(fields)])
-        text = pl.concat([header, lines.filter(is_kept), pl.Series([""])]).str.join("\n")
+        header = self._layout.separator.join(map(str, range(self._layout.field_count)))
         frame = pl.read_csv(
-            text.cast(pl.Binary).item(),
+            (f"{header}\n{text}\n" if is_kept.any() else header).encode(),
             separator=self._layout.separator,
             columns=[str(index) for index in indexes.values()],
             infer_schema=False,

@@ -112,9 +112,13 @@ def _simplify_column(column: pl.Expr, dtype: pl.DataType) -> pl.Expr:
         return text.fill_null(pl.format("{} days after 1970", days))
     if dtype == pl.Binary:
         return column.cast(pl.String, strict=False).fill_null(column.bin.encode("hex"))
-    if isinstance(dtype, pl.Datetime) and dtype.time_zone not in {None, *list_time_zones()}:
+    if (
+        isinstance(dtype, pl.Datetime)
+        and (zone := dtype.time_zone)
+        and zone not in list_time_zones()
+    ):
         utc_times = column.to_physical().cast(pl.Datetime(dtype.time_unit))
-        if match := re.fullmatch(r"(?:UTC)?(([+-])(\d\d):?(\d\d))", dtype.time_zone or ""):
+        if match := re.fullmatch(r"(?:UTC)?(([+-])(\d\d):?(\d\d))", zone):
             local_times = utc_times.dt.offset_by(f"{match[2]}{match[3]}h{match[4]}m".lstrip("+"))
             return local_times.dt.to_string(f"%Y-%m-%dT%H:%M:%S{match[1]}")
         return utc_times.dt.replace_time_zone("UTC")
