@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from contextlib import suppress
 
 import pytest
@@ -80,6 +81,7 @@ async def test_unsupervised_etcd_loses_acknowledged_entries(tmp_path, replica_co
                 head = None
                 while head is None:
                     await asyncio.sleep(0.1)
+                    assert not any(process.exit_code for process in processes[: len(majority) - 1])
                     if processes[-1].exit_code is not None:  # It started before any peer listened.
                         processes.append(EtcdProcess(settings, "unused", is_new_cluster=False))
                     with suppress(LedgerUnavailableError):
@@ -175,6 +177,9 @@ async def test_log_that_was_discarded_for_a_rejoin_is_no_lost_disk(tmp_path, mon
             patch.setattr(Member, "remove_data", stop_after_removal)
             await cluster.start("b")
             await cluster.wait_until(is_removed.is_set)
+        since, peers = time.monotonic(), cluster.ledgers["a"].peers
+        await cluster.wait_until(lambda: len(peers.list_statuses(since)) == 2)
+        assert [item.position for item in peers.list_statuses(since) if item.name == "b"] == [None]
         await cluster.kill(cluster.names)
         cluster.replace_disk("c", "empty")
 

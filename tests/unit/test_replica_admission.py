@@ -1,14 +1,15 @@
-from contextlib import nullcontext
 from itertools import product
 
 import pytest
 
 from ringvet.replica.recovery.admission import PeerStatus, Start, compute_quorum, decide_start
 from ringvet.replica.recovery.member import identify_members
+from ringvet.replica.recovery.peers import _Peer
 from ringvet.storage.etcd_client import EtcdMember
 from ringvet.storage.etcd_wal import LogPosition
 from ringvet.storage.ledger import LedgerUnavailableError
 from tests.admission_model import NO_OBJECTION, ClusterModel, EntryLostError
+from tests.admission_search import search_states
 
 SEED_COUNT = 300
 STEP_COUNT = 600
@@ -81,33 +82,29 @@ def skip_announcement(own, peers, names, witnesses):
 
 
 @pytest.mark.parametrize("rule", [accept_a_majority, start_every_member])
-def test_model_finds_the_loss_under_each_weaker_rule(rule):
+def test_random_model_finds_the_loss_under_each_weaker_rule(rule):
     with pytest.raises(EntryLostError):
         for seed in range(SEED_COUNT):
             ClusterModel(3, seed, rule).run_random_steps(STEP_COUNT)
 
 
-@pytest.mark.parametrize("rule", [decide_start, skip_announcement])
-def test_replica_that_decides_late_on_old_statuses_is_safe_only_with_the_announcement(rule):
-    model = ClusterModel(3, seed=0, rule=rule)
-    holder, damaged, late = model.replicas
-    late.phase = "stopped"
-    model.poll(late, holder)
-    model.poll(late, damaged)
-    model.append_entry([holder, damaged])
-    holder.has_quorum = damaged.has_quorum = False
-    damaged.phase, damaged.log = "stopped", ()
+def test_no_reachable_state_of_three_replicas_loses_an_entry():
+    assert search_states(decide_start) > 100_000
 
-    for _ in range(3):
-        model.poll(damaged, holder)
-        model.poll(damaged, late)
-        model.advance(damaged)
-    for _ in range(3):
-        model.advance(late)
 
-    assert damaged.phase == "running"
-    with pytest.raises(EntryLostError) if rule is skip_announcement else nullcontext():
-        model.check_quorums()
+@pytest.mark.parametrize("rule", [accept_a_majority, start_every_member, skip_announcement])
+def test_search_finds_the_loss_under_each_weaker_rule(rule):
+    with pytest.raises(EntryLostError):
+        search_states(rule)
+
+
+@pytest.mark.parametrize(("age_seconds", "expected"), [(0.5, LogPosition(2, 2)), (1.5, None)])
+def test_position_counts_only_if_it_was_read_after_the_announcement(age_seconds, expected):
+    status = PeerStatus(name="a", position=LogPosition(2, 2), position_age_seconds=age_seconds)
+    peer = _Peer(channel=None, status=status, request_time=11.0)
+
+    assert peer.get_status(since=10.0).position == expected
+    assert peer.get_status(since=12.0) is None
 
 
 def test_member_that_cannot_run_yields_its_start_to_another_lagging_one():
