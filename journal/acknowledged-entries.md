@@ -103,9 +103,9 @@ All three models call the real `decide_start`.
 | 1,000 seeds of 600 random steps, 3 replicas: seeds that lose an entry (`tests/admission_model.py`) | 0 | 127 | 265 | 0 |
 | The same, 5 replicas | 0 | 6 | 23 | 0 |
 
-Wrong guess: that random interleavings would be enough. They never found the missing announcement,
-even with long pauses, and the search finds it in a second. The first search kept both peers' statuses
-in every state and was stopped after 14 minutes. Deciding as soon as the second status arrives loses no
+Wrong guess: that random interleavings would be enough. They never found the missing announcement, even
+with long pauses, and the search finds it in a second. The first search kept both peers' statuses in
+every state and was stopped after 14 minutes. Deciding as soon as the second status arrives loses no
 behaviour and takes 17 s. With two new entries there are 1,012,896 states, also without a loss.
 
 The third check gives 2 to 5 replicas every combination of current, lagging, old and empty disks within
@@ -157,5 +157,5 @@ at aef1d4a, 6 to 8 at once on 3 cores, keeping every failure. Two failed, both f
 A TCP port looks free until its server binds it, and again whenever the server is stopped, which this
 test does to five servers. `simulate` had the same fault. The function now keeps the UDP port of the
 same number bound as a reservation that every process can see. `test_simulation_ports.py` fails without
-that, and STRESS runs of the original test passed with it. Nothing was specific to an empty disk, and
-neither of the other two guesses ever showed.
+that, and 367 runs of the original test passed with it (at 2 in 351, weak evidence by itself). Nothing
+was specific to an empty disk, and neither of the other two guesses ever showed.
