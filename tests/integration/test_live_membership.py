@@ -167,7 +167,7 @@ def test_flagged_release_is_refused_and_a_paused_ring_makes_no_other(cluster, tm
         with pytest.raises(ReleaseUnavailableError, match=f"release {state.release.id} is flagged"):
             run_as_bank(cluster, "bank-000", *predict, *options)
     assert not (tmp_path / "scores.csv").exists()
-    checkpoints = json.loads(run_as_operator(cluster, "checkpoint", "list", "--json"))
+    checkpoints = json.loads(run_as_operator(cluster, "checkpoint", "list", "--all", "--json"))
     assert (checkpoints[-1]["id"], checkpoints[-1]["status"]) == (state.release.id, "flagged")
 
     run_as_operator(cluster, "consortium", "resume")
