@@ -107,6 +107,34 @@ def plant_early_promotion(role: str, name: str) -> None:
         return end_layers
 
 
+def ruin_releases_on_request(request_path: Path, role: str, name: str) -> None:
+    """Make every release subtract all turns from the tip while request_path exists."""
+
+    @wrap_attribute(RingvetPolicy, "plan_release")
+    def plan_release(original, policy, history, is_final):
+        if request_path.exists():
+            return {update.attempt_id: -1.0 for update in history.list_lineage()}
+        return original(policy, history, is_final)
+
+
+def plant_no_quality_check(request_path: Path, role: str, name: str) -> None:
+    ruin_releases_on_request(request_path, role, name)
+    RingvetPolicy.check_release = lambda *arguments: None
+
+
+def pause_policy_on_request(request_path: Path, role: str, name: str) -> None:
+    """Rename request_path to *.paused inside the policy's work, and wait until that is deleted."""
+    paused_path = request_path.with_suffix(".paused")
+
+    @wrap_attribute(RingvetPolicy, "find_poisoned_updates")
+    def find_poisoned_updates(original, *arguments):
+        if request_path.exists():
+            request_path.rename(paused_path)
+            while paused_path.exists():
+                time.sleep(0.01)
+        return original(*arguments)
+
+
 def find_poison_on_request(request_path: Path, role: str, name: str) -> None:
     """Make the policy suspect the tip while request_path exists."""
 

@@ -4,11 +4,12 @@ import ast
 import copy
 from pathlib import Path
 
+from ringvet.protocol.commands import FlagCheckpoint, PauseRing, ResumeRing
 from ringvet.simulation import history as history_package
 from ringvet.simulation.faults.scenarios import run_scenario
 from ringvet.simulation.faults.session import FaultSession
 from ringvet.simulation.faults.workload import create_workload_spec
-from ringvet.simulation.history.checker import find_violations
+from ringvet.simulation.history.checker import check_history
 from ringvet.simulation.history.events import RecordedHistory, load_history
 
 
@@ -75,6 +76,53 @@ def copy_whole_windows(history):
     history.events["object_fetched"] *= 8
 
 
+def list_release_ids(history: RecordedHistory) -> list[int]:
+    """Return the releases that reads were given, in order. The second one was flagged."""
+    release_ids = (event["release_id"] for event in history.events["state_read"])
+    return sorted(set(filter(None, release_ids)))
+
+
+def read_older_release(history):
+    older_id, newer_id = list_release_ids(history)[:2]
+    event = next(item for item in history.events["state_read"] if item["release_id"] == newer_id)
+    event["release_id"] = older_id
+
+
+def export_older_release(history):
+    history.events["model_exported"][0]["release_id"] = list_release_ids(history)[0]
+
+
+def export_flagged_release(history):
+    history.events["model_exported"][-1]["release_id"] = list_release_ids(history)[1]
+
+
+def refuse_export_despite_a_release(history):
+    history.events["export_refused"].append(
+        history.events["model_exported"].pop() | {"release_id": None}
+    )
+
+
+def acknowledge_absent_command(history):
+    history.events["command_acknowledged"][0]["action"]["reason"] = "never appended"
+
+
+def acknowledge_undone_command(history):
+    pause, resume = (
+        next(item for item in history.events["command_acknowledged"] if item["action"] == action)
+        for action in (PauseRing().model_dump(), ResumeRing().model_dump())
+    )
+    pause.update(start_time=resume["time"], time=resume["time"])
+
+
+def apply_command_twice(history):
+    record = find_record(history, "command_applied", 1)
+    history.entries.append(history.entries[-1] | {"index": len(history.entries), "record": record})
+
+
+def forge_command(history):
+    find_record(history, "command_applied", 0)["command"]["signature"] = "0" * 128
+
+
 ALTERATIONS = [
     (lose_newest_entries, "P1", "is lost"),
     (drop_receipts, "P1", "0 valid receipts"),
@@ -89,27 +137,43 @@ ALTERATIONS = [
     (reset_end_layers, "P6", "out of step"),
     (seat_two_neighbours, "P7", "by 2 seats"),
     (copy_whole_windows, "P8", "checkpoints a turn"),
+    (read_older_release, "P3", "was served release"),
+    (export_older_release, "P3", "was served release"),
+    (export_flagged_release, "P3", "the flagged release"),
+    (refuse_export_despite_a_release, "P3", "was served release None"),
+    (acknowledge_absent_command, "P1", "never appended"),
+    (acknowledge_undone_command, "P1", "is not applied"),
+    (apply_command_twice, "P2", "1 calls applied"),
+    (forge_command, "P2", "no operator signed"),
 ]
 
 
 def test_each_alteration_of_a_clean_history_is_found(tmp_path):
-    async def train_two_laps(session: FaultSession) -> None:
-        await session.observer.wait_for_turns(22)
+    async def train_and_flag_a_release(session: FaultSession) -> None:
+        observer, operator = session.observer, session.operator
+        await observer.wait_until("second release", lambda: len(observer.state.releases) == 2)
+        release_id = observer.state.release.id
+        await operator.pause_when_settled()
+        await operator.export_release("bank-000")
+        await operator.submit_command(FlagCheckpoint(checkpoint_id=release_id))
+        await operator.export_release("bank-000")
+        await operator.submit_command(ResumeRing())
+        await observer.wait_for_turns(2)
 
     spec = create_workload_spec(tmp_path, replica_count=1, attack_name="no_attack")
-    assert run_scenario(tmp_path, spec, train_two_laps).violations == []
-    history, disks = load_history(tmp_path), list(tmp_path.glob("replicas/*/state"))
+    assert run_scenario(tmp_path, spec, train_and_flag_a_release).violations == []
+    history = load_history(tmp_path)
 
     for alter, promise, description in ALTERATIONS:
         alter(altered_history := copy.deepcopy(history))
-        violations = find_violations(altered_history, disks)
+        violations = check_history(altered_history, tmp_path).violations
         assert any(
             item.promise == promise and description in item.description for item in violations
         ), alter.__name__
 
     delta_digest = find_record(history, "candidate_sealed", 0)["artifacts"]["delta"]
-    (disks[0] / "objects" / delta_digest).write_bytes(b"corrupt")
-    assert [item.promise for item in find_violations(history, disks)] == ["P1"]
+    (tmp_path / "replicas/replica-0/state/objects" / delta_digest).write_bytes(b"corrupt")
+    assert [item.promise for item in check_history(history, tmp_path).violations] == ["P1"]
 
 
 def test_checker_imports_nothing_from_the_protocol():

@@ -31,9 +31,9 @@ CRASH_STEPS = {"trainer": "bank.training_step", "verifier": "bank.candidate_scor
 async def wait_for_progress(session: FaultSession) -> None:
     """Wait for a few more turns. As an operator would, resume a ring whose breaker has opened."""
     observer = session.observer
-    height = observer.state.tip.height + PROGRESS_TURN_COUNT
+    turn_count = observer.count_turns() + PROGRESS_TURN_COUNT
     await observer.wait_until(
-        "progress", lambda: observer.state.tip.height >= height or observer.state.pause_reason
+        "progress", lambda: observer.count_turns() >= turn_count or observer.state.pause_reason
     )
     if observer.state.pause_reason:
         length = observer.state.length

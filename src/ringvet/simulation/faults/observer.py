@@ -32,12 +32,17 @@ class RingObserver:
         self.status_times: dict[str, float] = {}
         """When the request that each status answers was sent."""
         self.latest_state: RingState | None = None
+        self.undone_turn_count = 0
+        """Turns that flags of old turns and of banks took out, which is no sign of a stall."""
         self._cluster, self._writer = cluster, writer
 
     @property
     def state(self) -> RingState:
         assert self.latest_state is not None
         return self.latest_state
+
+    def count_turns(self) -> int:
+        return self.state.tip.height + self.undone_turn_count
 
     def get_leader(self) -> str | None:
         leaders = [status for status in self.statuses.values() if status.is_leader]
@@ -104,9 +109,9 @@ class RingObserver:
     async def wait_for_turns(self, turn_count: int) -> None:
         """Wait until turn_count more deltas are in the lineage."""
         await self.wait_until("ring state", lambda: True)
-        expected_height = self.state.tip.height + turn_count
+        expected_count = self.count_turns() + turn_count
         await self.wait_until(
-            f"lineage of {expected_height} turns", lambda: self.state.tip.height >= expected_height
+            f"lineage of {expected_count} turns", lambda: self.count_turns() >= expected_count
         )
 
     async def wait_for_replicas(self, replicas: list[str]) -> None:

@@ -29,7 +29,7 @@ class FaultKind(StrEnum):
     BLACKOUT = "blackout"
     """SIGKILL of every replica at once."""
     FLAG = "flag"
-    """An operator flags a recent checkpoint, so that other faults meet a rollback."""
+    """An operator flags a turn or a bank, so that other faults meet a rollback."""
 
 
 class Target(StrEnum):

@@ -9,7 +9,7 @@ import psutil
 
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.history.events import EventWriter
-from ringvet.simulation.history.ledger_model import Json
+from ringvet.simulation.history.membership import Json
 
 MEASURES = ("memory_mib", "thread_count", "descriptor_count")
 QUARTER_COUNT = 4

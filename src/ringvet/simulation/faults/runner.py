@@ -2,14 +2,15 @@
 
 import asyncio
 import random
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
+from ringvet.simulation.faults.flags import FlagFault
 from ringvet.simulation.faults.injector import DATA_LOSS_KINDS
 from ringvet.simulation.faults.plan import Fault, FaultKind, FaultPlan, Target
 from ringvet.simulation.faults.session import FaultSession
 from ringvet.simulation.faults.steps import RECURRING_STEPS
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
 
-MAX_FLAG_AGE = 12
 STEP_TIMEOUT_SECONDS = 10.0
 
 
@@ -26,6 +27,7 @@ class FaultRunner:
         self._busy_names: set[str] = set()
         self._damaged_replicas: set[str] = set()
         self._stopping = asyncio.Event()
+        self._flags = FlagFault(session)
 
     def stop(self) -> None:
         """Make run return as soon as the faults in force have been undone."""
@@ -45,7 +47,8 @@ class FaultRunner:
     async def _inject(self, fault: Fault) -> None:
         session, generator = self._session, random.Random(fault.seed)
         if fault.kind is FaultKind.FLAG:
-            await session.operator.flag_turn(generator.randint(0, MAX_FLAG_AGE))
+            await self._flags.inject(generator, fault.duration_seconds)
+            await self._export_release(generator)
             return
         if fault.kind is FaultKind.CRASH_STEP:
             names = [generator.choice(RECURRING_STEPS)]
@@ -63,6 +66,17 @@ class FaultRunner:
         else:
             await self._hold_fault(fault, names)
         self._busy_names.difference_update(names)
+
+    async def _export_release(self, generator: random.Random) -> None:
+        """Let a bank export during the rollback. No fault replaces its disk meanwhile."""
+        session = self._session
+        banks = set(session.cluster.bank_configs) - self._busy_names
+        if active_banks := sorted(filter(session.observer.state.is_active, banks)):
+            self._busy_names.add(bank := generator.choice(active_banks))
+            # Other faults may keep the replicas down, or suspend the bank.
+            with suppress(ClusterUnavailableError, RequestRefusedError):
+                await session.operator.export_release(bank)
+            self._busy_names.remove(bank)
 
     def _list_targets(self, fault: Fault) -> list[str]:
         observer, bank_names = self._session.observer, list(self._session.cluster.bank_configs)

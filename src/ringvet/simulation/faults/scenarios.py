@@ -1,12 +1,21 @@
 """Runs a cluster under faults from start to finish, and checks its history."""
 
 import asyncio
+import math
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, closing
+from itertools import pairwise
 from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import torch
+from torch import Tensor
 
 from ringvet.consortium.kits import CHARTER_FILE
+from ringvet.data.dataset import open_dataset
+from ringvet.data.options import DEFAULT_INPUT_OPTIONS
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Document
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
@@ -14,15 +23,17 @@ from ringvet.simulation.faults.plan import FaultPlan
 from ringvet.simulation.faults.resources import summarize_resources
 from ringvet.simulation.faults.runner import FaultRunner
 from ringvet.simulation.faults.session import FaultSession, instrument_spec, open_session
-from ringvet.simulation.history.checker import find_violations
-from ringvet.simulation.history.events import HISTORY_DIRECTORY_NAME, EventWriter, load_history
+from ringvet.simulation.history.checker import check_history
+from ringvet.simulation.history.events import OBJECT_DIRECTORY, EventWriter, load_history
 from ringvet.simulation.history.ledger_checks import Violation
+from ringvet.simulation.history.quality_checks import store_test_rows
 from ringvet.simulation.history.recorder import record_export
 from ringvet.simulation.report import RunReport
 from ringvet.simulation.run import ProgressCallback, RunError, run_simulation
 from ringvet.storage.files import write_atomically
 
 FAULT_REPORT_FILE = "faults.json"
+TEST_ROW_COUNT = 4096
 
 Scenario = Callable[[FaultSession], Awaitable[None]]
 
@@ -39,6 +50,8 @@ class FaultReport(Document):
     """Ledger records by type, with attempts also by kind and refusals by reason."""
     resources: dict[str, dict[str, list[int]]]
     """By role and measure: the median in each quarter of the run, then the peak."""
+    release_pr_aucs: dict[int, float]
+    """Every accepted release, as the checker scored it."""
     violations: list[Violation]
 
     def describe(self) -> str:
@@ -49,6 +62,11 @@ class FaultReport(Document):
                 f"{role} {name} by quarter, then peak: {values}"
                 for name, values in measures.items()
             ]
+        if pr_aucs := list(self.release_pr_aucs.values()):
+            loss = max([0.0, *(earlier - later for earlier, later in pairwise(pr_aucs))])
+            lines.append(
+                f"releases: {len(pr_aucs)}, last PR-AUC {pr_aucs[-1]:.3f}, largest loss {loss:.3f}"
+            )
         return "\n".join([*lines, f"violations: {len(self.violations)}"])
 
     def raise_violations(self) -> None:
@@ -66,6 +84,7 @@ def check_run(directory: Path) -> FaultReport:
     """Check the history of the stopped run in directory, and write the report there."""
     history = load_history(directory)
     records = [entry["record"] for entry in history.entries]
+    result = check_history(history, directory)
     report = FaultReport(
         fault_counts=Counter(event["kind"] for event in history.events["fault_injected"]),
         record_counts=Counter(
@@ -73,7 +92,8 @@ def check_run(directory: Path) -> FaultReport:
             for record in records
         ),
         resources=summarize_resources(history.events["resources_sampled"]),
-        violations=find_violations(history, sorted(directory.glob("replicas/*/state"))),
+        release_pr_aucs=result.release_pr_aucs,
+        violations=result.violations,
     )
     write_atomically(directory / FAULT_REPORT_FILE, report.model_dump_json(indent=1).encode())
     return report
@@ -122,14 +142,25 @@ def run_scenario(directory: Path, spec: ClusterSpec, scenario: Scenario) -> Faul
     return check_run(directory)
 
 
+def sample_bank_rows(spec: ClusterSpec) -> tuple[Tensor, Tensor]:
+    """Return an equal share of each bank's rows, for a run on files that have no test rows."""
+    samples, row_count = [], math.ceil(TEST_ROW_COUNT / len(spec.bank_files))
+    for bank, path in spec.bank_files.items():
+        options = spec.input_options.get(bank, DEFAULT_INPUT_OPTIONS)
+        with TemporaryDirectory() as cache:
+            dataset = open_dataset(path, spec.settings.data_schema, Path(cache), options)
+            samples.append(dataset.get_first_rows(math.ceil(row_count / 8), row_count))
+    return torch.cat([rows for rows, _ in samples]), torch.cat([labels for _, labels in samples])
+
+
 def simulate_with_faults(
     directory: Path, spec: ClusterSpec, plan: FaultPlan, on_progress: ProgressCallback | None = None
 ) -> RunReport:
     """Like run_simulation, under plan. Raises PromiseViolatedError if the history breaks one."""
-    if (directory / CHARTER_FILE).exists() and not (directory / HISTORY_DIRECTORY_NAME).exists():
+    if (directory / CHARTER_FILE).exists() and not (directory / OBJECT_DIRECTORY).exists():
         raise RunError(
-            f"{directory} holds a run that started without --faults, so it has no history to "
-            "check. Choose another --output."
+            f"{directory} holds a run that started without --faults or under an older version, "
+            "so it has no history to check. Choose another --output."
         )
 
     @asynccontextmanager
@@ -142,7 +173,9 @@ def simulate_with_faults(
     with instrument_spec(directory, spec) as (instrumented_spec, network):
         report = run_simulation(directory, instrumented_spec, on_progress, disturb)
     with closing(EventWriter(directory, "runner")) as writer:
-        for bank in spec.bank_files:
-            record_export(writer, bank, directory / "banks" / bank / "model")
+        store_test_rows(writer, *sample_bank_rows(spec))
+        # The run has ended, so every export must be of its final release.
+        for model_directory in directory.glob("banks/*/model"):
+            record_export(writer, model_directory.parent.name, model_directory, time.time())
     check_run(directory).raise_violations()
     return report

@@ -127,7 +127,7 @@ async def open_session(cluster: LocalCluster, network: FaultNetwork) -> AsyncIte
         )
         try:
             async with cluster.create_operator_client() as client:
-                operator = RingOperator(cluster, observer, client)
+                operator = RingOperator(cluster, observer, client, writer)
                 yield FaultSession(cluster, writer, failpoints, injector, observer, operator)
         finally:
             observing.cancel()

@@ -1,7 +1,10 @@
 """The ring that fault tests and benchmarks run: short turns of the tiny model, with attackers."""
 
+from contextlib import closing
 from functools import partial
 from pathlib import Path
+
+import torch
 
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.model.config import MODEL_PRESETS
@@ -12,6 +15,8 @@ from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import create_scenario
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.simulation.cluster import ClusterSpec
+from ringvet.simulation.history.events import EventWriter
+from ringvet.simulation.history.quality_checks import store_test_rows
 from ringvet.simulation.run import RunError
 from ringvet.vetting.settings import LearningSettings
 
@@ -44,6 +49,10 @@ def create_workload_spec(
     attack = get_attack(attack_name)
     scenario = create_scenario(attack, list(workload.frames), rules, workload.triggers, seed)
     bank_files = workload.write_files(directory / "data", scenario)
+    holdout = workload.holdout
+    rows = torch.cat([holdout.fraud, holdout.legitimate])
+    with closing(EventWriter(directory, "runner")) as writer:
+        store_test_rows(writer, rows, torch.arange(len(rows)) < len(holdout.fraud))
     training = TrainingConfig(min_step_count=STEP_COUNT, max_step_count=STEP_COUNT)
     settings = LearningSettings(
         data_schema=workload.schema, model=MODEL_PRESETS["tiny"], training=training

@@ -1,36 +1,42 @@
 """Checks a recorded history against the promises."""
 
-from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
-from ringvet.simulation.history import event_checks
-from ringvet.simulation.history.events import RecordedHistory
-from ringvet.simulation.history.ledger_checks import (
-    Violation,
-    check_ledger,
-    check_progress_is_kept,
-    expect,
-)
-from ringvet.simulation.history.storage_checks import check_stored_objects
+from ringvet.simulation.history import client_checks, event_checks
+from ringvet.simulation.history.events import OBJECT_DIRECTORY, RecordedHistory
+from ringvet.simulation.history.ledger_checks import Violation, check_ledger, expect
+from ringvet.simulation.history.quality_checks import check_release_quality, measure_releases
+from ringvet.simulation.history.rollback_checks import check_rollbacks
+from ringvet.simulation.history.storage_checks import check_stored_objects, find_intact_objects
 
 MAX_CHECKPOINTS_PER_TURN = 4
 """480 MB at 60M parameters, a quarter of a naively copied window of float32 checkpoints."""
 
 
-def find_violations(
-    history: RecordedHistory, replica_directories: Sequence[Path]
-) -> list[Violation]:
-    """Return every broken promise. Call once the ring is idle and all faults have been undone."""
+@dataclass(frozen=True)
+class CheckResult:
+    violations: list[Violation]
+    release_pr_aucs: dict[int, float]
+
+
+def check_history(history: RecordedHistory, run_directory: Path) -> CheckResult:
+    """Find every broken promise. Call once the ring is idle and all faults have been undone."""
     model, violations = check_ledger(history.entries)
-    violations += check_progress_is_kept(model, history.entries)
+    violations += check_rollbacks(history.entries)
     violations += event_checks.check_observers(history)
     violations += event_checks.check_durability(history, model)
     violations += event_checks.check_bases(history, model)
     violations += event_checks.check_verdicts(history, model)
-    violations += event_checks.check_serving(history, model)
     violations += event_checks.check_end_layers(history, model)
-    violations += check_stored_objects(model, replica_directories)
+    violations += client_checks.check_releases(history, model)
+    violations += client_checks.check_downloads(history, model)
+    violations += client_checks.check_commands(history, model)
+    disks = [find_intact_objects(path) for path in run_directory.glob("replicas/*/state")]
+    violations += check_stored_objects(model, disks)
+    pr_aucs = measure_releases(history, model, disks, run_directory / OBJECT_DIRECTORY)
+    violations += check_release_quality(model, pr_aucs)
     traffic = event_checks.measure_checkpoint_traffic(history, model)
     description = f"banks downloaded {traffic:.1f} checkpoints a turn"
     violations += expect(traffic <= MAX_CHECKPOINTS_PER_TURN, "P8", description)
-    return violations
+    return CheckResult(violations, pr_aucs)

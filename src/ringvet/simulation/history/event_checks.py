@@ -2,13 +2,14 @@
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from itertools import accumulate
 from math import inf
 
 from ringvet.simulation.history.events import RecordedHistory
 from ringvet.simulation.history.ledger_checks import Violations, expect
-from ringvet.simulation.history.ledger_model import Json, LedgerModel, compute_entry_hash
+from ringvet.simulation.history.ledger_model import LedgerModel, compute_entry_hash
+from ringvet.simulation.history.membership import Json
 
 
 class Timeline:
@@ -27,10 +28,6 @@ class Timeline:
         """Return when the entry at index was first seen."""
         count = bisect_right(self._lengths, index)
         return float(self._times[count]) if count < len(self._times) else inf
-
-
-def list_events(history: RecordedHistory, event_type: str, process: str) -> list[Json]:
-    return [event for event in history.events[event_type] if event["process"] == process]
 
 
 def check_observers(history: RecordedHistory) -> Violations:
@@ -53,7 +50,7 @@ def check_observers(history: RecordedHistory) -> Violations:
 
 def check_durability(history: RecordedHistory, model: LedgerModel) -> Violations:
     """A majority of replicas had synced each delta before anyone saw it accepted."""
-    replicas = model.list_members("replica")
+    replicas = model.members.list_active("replica")
     timeline = Timeline(history.events["entry_applied"])
     syncs = defaultdict(list)
     for event in sorted(history.events["directory_synced"], key=lambda item: item["start_time"]):
@@ -109,40 +106,6 @@ def check_verdicts(history: RecordedHistory, model: LedgerModel) -> Violations:
             yield from expect(is_scored or not verdict["assessment"]["passed"], "P4", description)
 
 
-def check_serving(history: RecordedHistory, model: LedgerModel) -> Violations:
-    """No bank is given a flagged release, or an object that was already pruned or flagged."""
-    timeline = Timeline(history.events["entry_applied"])
-    for event in history.events["state_read"]:
-        if release := model.attempts.get(event["release_id"]):
-            known_length = max(event["length"], timeline.get_length(event["start_time"]))
-            is_clean = release.is_accepted and (release.flagged_index or inf) >= known_length
-            description = f"{event['process']} was served the flagged release {release.id}"
-            yield from expect(is_clean, "P3", description)
-    retired_indices: defaultdict[str | None, float] = defaultdict(float)
-    for attempt in model.attempts.values():
-        refused_index = None if attempt.is_accepted else attempt.closed_index
-        retired_index = min(attempt.pruned_index or inf, attempt.flagged_index or inf)
-        for digest in (attempt.candidate.get("digest"), attempt.delta_digest):
-            retired_indices[digest] = max(retired_indices[digest], refused_index or retired_index)
-    replicas = model.list_members("replica")
-    timelines = [Timeline(list_events(history, "entry_applied", name)) for name in replicas]
-    for event in history.events["object_fetched"]:
-        # A download is not linearizable: it is stale only if every replica knew better.
-        known_length = min(timeline.get_length(event["start_time"]) for timeline in timelines)
-        is_current = retired_indices[event["digest"]] >= known_length
-        description = f"{event['process']} was served the retired object {event['digest'][:16]}"
-        yield from expect(is_current or event["process"] in replicas, "P3", description)
-
-
-def iterate_turn_ids(model: LedgerModel, checkpoint_id: int, bank: str) -> Iterator[int]:
-    """Yield the turns of bank whose deltas are in checkpoint_id, newest first."""
-    while checkpoint_id:
-        checkpoint = model.attempts[checkpoint_id]
-        if checkpoint.turn and checkpoint.opening["bank"] == bank:
-            yield checkpoint.id
-        checkpoint_id = checkpoint.opening["parent_id"]
-
-
 def check_end_layers(history: RecordedHistory, model: LedgerModel) -> Violations:
     """A bank trains and exports with the end layers of its newest turn in the backbone.
 
@@ -156,11 +119,7 @@ def check_end_layers(history: RecordedHistory, model: LedgerModel) -> Violations
         for event in started
         if event["attempt_id"] in model.attempts
     ]
-    releases = {
-        attempt.candidate["digest"]: attempt.id
-        for attempt in model.attempts.values()
-        if attempt.kind == "release" and attempt.is_accepted
-    }
+    releases = {item.candidate["digest"]: item.id for item in model.list_accepted_releases()}
     for event in history.events["model_exported"]:
         is_release = event["weights_digest"] in releases
         yield from expect(is_release, "P3", f"{event['process']} exported unreleased weights")
@@ -171,7 +130,8 @@ def check_end_layers(history: RecordedHistory, model: LedgerModel) -> Violations
         loss_times[event["target"]].append(event["time"])
     for event, checkpoint_id in uses:
         bank, allowed_digests = event["process"], set()
-        for turn_id in iterate_turn_ids(model, checkpoint_id, bank):
+        turns = model.iterate_turns(checkpoint_id)
+        for turn_id in (turn.id for turn in turns if turn.opening["bank"] == bank):
             allowed_digests.add(trained[turn_id]["end_layers_digest"])
             if not any(
                 trained[turn_id]["time"] < time < event["time"] for time in loss_times[bank]
@@ -188,7 +148,7 @@ def measure_checkpoint_traffic(history: RecordedHistory, model: LedgerModel) -> 
 
     Each bank process starts without weights, so its first checkpoint is not charged to a turn.
     """
-    banks = set(model.members) - set(model.list_members("replica"))
+    banks = {name for name, role in model.members.roles.items() if role == "bank"}
     downloads = [event for event in history.events["object_fetched"] if event["process"] in banks]
     sizes = Counter(event["byte_count"] for event in downloads)
     candidate_count = sum(bool(attempt.candidate) for attempt in model.attempts.values())

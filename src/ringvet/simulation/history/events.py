@@ -1,4 +1,7 @@
-"""A run's history on disk: RUN/history/NAME.jsonl, one JSON event a line."""
+"""A run's history on disk: RUN/history/NAME.jsonl, one JSON event a line.
+
+RUN/history/objects holds the tensors with which the checker scores releases.
+"""
 
 import json
 import os
@@ -9,9 +12,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringvet.simulation.history.ledger_model import Json
+from ringvet.simulation.history.membership import Json
 
 HISTORY_DIRECTORY_NAME = "history"
+OBJECT_DIRECTORY = Path(HISTORY_DIRECTORY_NAME, "objects")
 
 
 class EventWriter:
@@ -19,13 +23,18 @@ class EventWriter:
 
     def __init__(self, run_directory: Path, process_name: str) -> None:
         path = run_directory / HISTORY_DIRECTORY_NAME / f"{process_name}.jsonl"
-        path.parent.mkdir(parents=True, exist_ok=True)
+        self._object_directory = run_directory / OBJECT_DIRECTORY
+        self._object_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._process_name = process_name
         self._file = path.open("ab", buffering=0)
 
     def record(self, event: str, **fields: object) -> None:
         header = {"event": event, "process": self._process_name, "pid": os.getpid()}
         self._file.write(json.dumps({**header, "time": time.time(), **fields}).encode() + b"\n")
+
+    def store_object(self, name: str, data: bytes) -> None:
+        """Call before recording the event that names the object, since a crash may cut it short."""
+        (self._object_directory / name).write_bytes(data)
 
     def close(self) -> None:
         self._file.close()

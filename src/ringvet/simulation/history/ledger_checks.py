@@ -1,21 +1,19 @@
 """The promises that the ledger alone can confirm. Each check sees the state before an entry."""
 
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from math import inf
 from statistics import median
 
 from ringvet.simulation.history.ledger_model import (
     AttemptModel,
-    Json,
     LedgerModel,
     compute_entry_hash,
 )
+from ringvet.simulation.history.membership import Json
 
 COLLUDER_COUNT = 3
 EVIDENCE_REASONS = ("server_check_failed", "committee_vote_failed", "panel_vote_failed")
-FLAG_TYPES = ("checkpoints_flagged", "review_concluded")
+REORDERING_TYPES = ("turn_skipped", "command_applied", "checkpoints_flagged")
 SERVER_FAULT_REASONS = ("interrupted", "candidate_lost")
 
 
@@ -40,7 +38,7 @@ def check_ledger(entries: Sequence[Json]) -> tuple[LedgerModel, list[Violation]]
     for index, entry in enumerate(entries):
         is_chained = (entry["index"], entry["previous_hash"]) == (index, previous_hash)
         violations += expect(is_chained, "P2", f"entry {index} breaks the hash chain")
-        is_signed = model.is_signed(entry, "LedgerEntry", "replica")
+        is_signed = model.members.is_signed(entry, "LedgerEntry", "replica")
         violations += expect(is_signed, "P2", f"entry {index} is not signed by a replica")
         violations += check_record(model, index, entry["record"])
         model.apply_entry(entry)
@@ -54,6 +52,12 @@ def check_record(model: LedgerModel, index: int, record: Json) -> Violations:
     if record["type"] == "attempt_opened":
         yield from expect(not attempt, "P4", f"attempt {index} opens before the last is decided")
         yield from check_base(model, index, record)
+    elif record["type"] == "certificate_renewed":
+        is_renewal = model.members.is_renewal(record["certificate"])
+        yield from expect(is_renewal, "P2", f"entry {index} has a certificate that renews nothing")
+    elif record["type"] == "command_applied":
+        is_signed = model.members.is_signed(record["command"], "Command", "operator")
+        yield from expect(is_signed, "P2", f"entry {index} has a command that no operator signed")
     elif "attempt_id" not in record:
         return
     elif attempt is None or attempt.id != record["attempt_id"]:
@@ -95,14 +99,14 @@ def collect_assessments(
         statement["signer"]: statement["assessment"]
         for statement in statements
         if (statement["attempt_id"], statement["parent_digest"], statement["digest"]) == binding
-        and model.is_signed(statement, type_name, role)
+        and model.members.is_signed(statement, type_name, role)
     }
 
 
 def check_receipts(model: LedgerModel, attempt: AttemptModel, record: Json) -> Violations:
     receipts = collect_assessments(model, attempt, record["receipts"], "Receipt")
     subject = f"checkpoint {attempt.id} is accepted"
-    has_majority = 2 * len(receipts) > len(model.list_members("replica"))
+    has_majority = 2 * len(receipts) > len(model.members.list_active("replica"))
     yield from expect(has_majority, "P1", f"{subject} with {len(receipts)} valid receipts")
     is_checked = all(receipt["passed"] for receipt in receipts.values())
     yield from expect(is_checked, "P4", f"{subject} although a server check failed")
@@ -123,7 +127,7 @@ def check_vote(model: LedgerModel, attempt: AttemptModel, record: Json) -> Viola
     has_next = not attempt.committee or attempt.committee[0] in verdicts
     yield from expect(has_next, "P1", f"{subject} without the next bank's verdict")
     yield from expect(author not in seats, "P7", f"{subject} with its author among the verifiers")
-    other_count = len(set(model.list_members("bank")) - {author})
+    other_count = len(set(model.members.list_active("bank")) - {author})
     seat_count = min(model.rules["committee_size"], other_count)
     yield from expect(len(set(seats)) >= seat_count, "P7", f"{subject} by {len(seats)} seats")
     if other_count > COLLUDER_COUNT:
@@ -133,7 +137,7 @@ def check_vote(model: LedgerModel, attempt: AttemptModel, record: Json) -> Viola
         is_complete = (
             completion
             and (completion["signer"], completion["attempt_id"]) == (author, attempt.id)
-            and model.is_signed(completion, "Completion", "bank")
+            and model.members.is_signed(completion, "Completion", "bank")
         )
         yield from expect(is_complete, "P6", f"{subject} before its bank stored its end layers")
 
@@ -159,18 +163,20 @@ def check_refusal(model: LedgerModel, attempt: AttemptModel, record: Json) -> Vi
         description = f"{subject} with {fail_count} fail votes from {len(seats)} seats"
         yield from expect(2 * fail_count >= len(seats) > 0, "P4", description)
     elif reason == "release_check_failed":
-        yield from expect(attempt.kind == "release", "P4", f"{subject} but is no release")
+        verdicts = collect_assessments(model, attempt, record["verdicts"], "Verdict")
+        is_audited = attempt.kind == "release" and 2 * len(verdicts) > len(attempt.panel) > 0
+        yield from expect(is_audited, "P4", f"{subject} without the figures of a release's panel")
     elif reason not in (*SERVER_FAULT_REASONS, "member_inactive"):
         is_training = attempt.kind == "train" and not attempt.candidate
         yield from expect(is_training, "P4", f"{subject} although its bank is not at fault")
 
 
 def check_turn_sequence(model: LedgerModel, entries: Sequence[Json]) -> Violations:
-    """Check who trains after each decision, and that no turn commits twice."""
+    """Check who trains after each decision."""
     previous: AttemptModel | None = None
     for entry in entries:
         record = entry["record"]
-        if record["type"] in ("turn_skipped", "command_applied", *FLAG_TYPES):
+        if record["type"] in REORDERING_TYPES or record.get("confirmed"):
             previous = None
         if record["type"] != "attempt_opened" or record["kind"] != "train":
             continue
@@ -184,28 +190,3 @@ def check_turn_sequence(model: LedgerModel, entries: Sequence[Json]) -> Violatio
             description = f"{bank} trains after checkpoint {previous.id} without a verdict on it"
             yield from expect(bank in excused, "P1", description)
         previous = model.attempts[entry["index"]]
-    commit_counts = Counter(
-        (attempt.opening["bank"], attempt.opening["lap"])
-        for attempt in model.attempts.values()
-        if attempt.kind == "train" and attempt.is_accepted and not attempt.flagged_index
-    )
-    for (bank, lap), count in commit_counts.items():
-        yield from expect(count == 1, "P2", f"{bank} has {count} accepted turns in lap {lap}")
-
-
-def check_progress_is_kept(model: LedgerModel, entries: Sequence[Json]) -> Violations:
-    """A rolled-back turn is offered to its bank again, unless a flag named it or the bank left."""
-    last_attempts = {item.turn: item for item in model.attempts.values() if item.turn}
-    skip_indices = {
-        entry["record"]["bank"]: entry["index"]
-        for entry in entries
-        if entry["record"]["type"] == "turn_skipped"
-    }
-    for turn, attempt in last_attempts.items():
-        if turn and attempt.is_accepted and attempt.id not in model.lineage:
-            is_excused = (
-                attempt.id in model.poisoned_ids
-                or turn[1] in model.inactive_members
-                or skip_indices.get(turn[1], 0) > (attempt.flagged_index or inf)
-            )
-            yield from expect(is_excused, "P1", f"the accepted turn {attempt.id} left the lineage")

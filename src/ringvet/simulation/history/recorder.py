@@ -54,11 +54,17 @@ def install_recorder(writer: EventWriter) -> None:
     record_training(writer)
 
 
-def record_export(writer: EventWriter, bank: str, model_directory: Path) -> None:
+def record_export(writer: EventWriter, bank: str, model_directory: Path, start_time: float) -> None:
+    """Record the model that an export, which began at start_time, has written."""
     with safe_open(model_directory / MODEL_FILE_NAME, "pt") as file:
         manifest = json.loads(file.metadata()["ringvet"])
-    digests = {name: manifest[name] for name in ("weights_digest", "end_layers_digest")}
-    writer.record("model_exported", process=bank, **digests)
+    writer.record(
+        "model_exported",
+        process=bank,
+        start_time=start_time,
+        release_id=manifest["release"]["checkpoint_id"],
+        **{name: manifest[name] for name in ("weights_digest", "end_layers_digest")},
+    )
 
 
 def record_ledger_views(writer: EventWriter) -> None:
@@ -147,7 +153,8 @@ def record_training(writer: EventWriter) -> None:
     def handle_frame(original: Function, session: BankSession, frame: bytes) -> Any:
         frames = original(session, frame)
         if session.is_complete and session in attempt_ids:
-            digest = compute_digest(session.end_layers.to_bytes())
+            data = session.end_layers.to_bytes()
+            writer.store_object(digest := compute_digest(data), data)
             writer.record("turn_trained", attempt_id=attempt_ids[session], end_layers_digest=digest)
         return frames
 

@@ -1,0 +1,75 @@
+"""Release quality, measured by the checker itself and not taken from the panel's figures."""
+
+from bisect import bisect
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
+from pathlib import Path
+from statistics import median
+
+import safetensors.torch
+import torch
+from torch import Tensor
+
+from ringvet.data.schema import Schema
+from ringvet.model.backbone import load_backbone
+from ringvet.model.config import ModelConfig
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.metrics import compute_pr_auc
+from ringvet.simulation.history.events import EventWriter, RecordedHistory
+from ringvet.simulation.history.ledger_checks import Violations, expect
+from ringvet.simulation.history.ledger_model import LedgerModel
+from ringvet.simulation.history.storage_checks import rebuild_checkpoints
+
+TEST_ROWS_NAME = "test-rows"
+PREVALENCE = 0.01
+SCORING_BANK_COUNT = 5
+MAX_PR_AUC_LOSS = 0.15
+"""Between consecutive releases. journal/fault-testing.md has the losses of honest runs."""
+
+
+def store_test_rows(writer: EventWriter, rows: Tensor, labels: Tensor) -> None:
+    writer.store_object(TEST_ROWS_NAME, safetensors.torch.save({"rows": rows, "labels": labels}))
+
+
+@torch.no_grad()
+def measure_releases(
+    history: RecordedHistory,
+    model: LedgerModel,
+    disks: Sequence[Mapping[str, Path]],
+    object_directory: Path,
+) -> dict[int, float]:
+    """Return each accepted release's PR-AUC on the test rows, as the median of a few banks.
+
+    Each bank scores with the end layers that its newest turn in that release produced.
+    """
+    config = ModelConfig.model_validate(model.settings["model"])
+    level_counts = Schema.model_validate(model.settings["data_schema"]).level_counts
+    end_layers = EndLayers(config, level_counts, seed=b"").eval()
+    test = safetensors.torch.load_file(object_directory / TEST_ROWS_NAME)
+    digests = {e["attempt_id"]: e["end_layers_digest"] for e in history.events["turn_trained"]}
+    pr_aucs = {}
+    for release, weights in rebuild_checkpoints(model, disks):
+        if release.kind != "release":
+            continue
+        turns = reversed(list(model.iterate_turns(release.id)))
+        newest_ids = {turn.opening["bank"]: turn.id for turn in turns}
+        backbone, values = load_backbone(config, weights), []
+        for bank in sorted(newest_ids)[:SCORING_BANK_COUNT]:
+            end_layers.load_bytes((object_directory / digests[newest_ids[bank]]).read_bytes())
+            logits = end_layers(backbone, test["rows"])
+            values.append(compute_pr_auc(logits, test["labels"], PREVALENCE))
+        pr_aucs[release.id] = median(values)
+    return pr_aucs
+
+
+def check_release_quality(model: LedgerModel, pr_aucs: Mapping[int, float]) -> Violations:
+    """No release is clearly worse than the one before, flagged or not, without a reset between."""
+    if model.settings["policy"] != "ringvet":
+        return  # The comparison policies promise no quality.
+    for (earlier_id, earlier), (later_id, later) in pairwise(pr_aucs.items()):
+        is_reset = bisect(model.reset_indices, earlier_id) < bisect(model.reset_indices, later_id)
+        description = (
+            f"release {later_id} has PR-AUC {later:.3f}, "
+            f"after {earlier:.3f} of release {earlier_id}"
+        )
+        yield from expect(is_reset or earlier - later <= MAX_PR_AUC_LOSS, "quality", description)
