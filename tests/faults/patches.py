@@ -26,6 +26,7 @@ from ringvet.vetting.ringvet_policy import RingvetPolicy
 
 VERDICT_DELAY_SECONDS = 1.0
 LONG_COMPUTATION_SECONDS = 7.0
+RUINING_COEFFICIENT = -16.0
 
 
 def plant_accept_before_fsync(role: str, name: str) -> None:
@@ -108,12 +109,12 @@ def plant_early_promotion(role: str, name: str) -> None:
 
 
 def ruin_releases_on_request(request_path: Path, role: str, name: str) -> None:
-    """Make every release subtract all turns from the tip while request_path exists."""
+    """Make every release apply all turns in reverse, many times over, while request_path exists."""
 
     @wrap_attribute(RingvetPolicy, "plan_release")
     def plan_release(original, policy, history, is_final):
         if request_path.exists():
-            return {update.attempt_id: -1.0 for update in history.list_lineage()}
+            return {update.attempt_id: RUINING_COEFFICIENT for update in history.list_lineage()}
         return original(policy, history, is_final)
 
 

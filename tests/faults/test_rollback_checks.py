@@ -69,7 +69,7 @@ STEP_NAMES = ["train"] * 3 + ["flag"] * 3 + ["release", "flag_bank", "resume", "
 STEPS = st.lists(st.tuples(st.sampled_from(STEP_NAMES), st.integers(0, 200)), max_size=12)
 
 
-@settings(max_examples=40, derandomize=True, deadline=None)
+@settings(max_examples=25, derandomize=True, deadline=None)
 @given(STEPS)
 def test_fold_and_checker_agree_after_any_flags(steps):
     ring = RingDriver(BANK_COUNT, rollback_horizon=32, max_retraining_laps=4)

@@ -22,7 +22,9 @@ KINDS_WITHOUT_FLAGS = tuple(
 
 
 def create_spec(directory, replica_count=1, seed=0, **rules):
-    spec = create_workload_spec(directory, 6, replica_count, seed, "no_attack")
+    spec = create_workload_spec(
+        directory, 6, replica_count, seed, "no_attack", generator_name="narrow"
+    )
     rules = spec.rules.model_copy(update={"rollback_horizon": SHORT_HORIZON, **rules})
     return replace(spec, rules=rules)
 
@@ -180,6 +182,7 @@ def test_ring_pauses_when_no_release_passes_until_the_reference_is_reset(tmp_pat
 
     assert report.violations == []
     assert report.record_counts["ring_paused"] == 1
+    assert report.record_counts["attempt_refused.release_check_failed"] >= 3
     assert min(report.release_pr_aucs.values()) < max(report.release_pr_aucs.values()) / 2
 
 

@@ -88,7 +88,9 @@ def check_run(directory: Path) -> FaultReport:
     report = FaultReport(
         fault_counts=Counter(event["kind"] for event in history.events["fault_injected"]),
         record_counts=Counter(
-            ".".join(filter(None, (record["type"], record.get("kind"), record.get("reason"))))
+            f"{record['type']}.{record['reason']}"
+            if record["type"] == "attempt_refused"
+            else ".".join(filter(None, (record["type"], record.get("kind"))))
             for record in records
         ),
         resources=summarize_resources(history.events["resources_sampled"]),

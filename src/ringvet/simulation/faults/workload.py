@@ -33,6 +33,7 @@ def create_workload_spec(
     seed: int = 0,
     attack_name: str = "heavy",
     release_interval_turns: int = 8,
+    generator_name: str = "transactions",
 ) -> ClusterSpec:
     """Write the banks' files under directory, and return an open-ended ring that trains on them.
 
@@ -40,7 +41,7 @@ def create_workload_spec(
     """
     if (directory / CHARTER_FILE).exists():
         raise RunError(f"{directory} already holds a run. Choose another --output.")
-    workload = Workload("transactions", bank_count, MEAN_ROW_COUNT, seed)
+    workload = Workload(generator_name, bank_count, MEAN_ROW_COUNT, seed)
     rules = RingRules(
         order_seed=seed,
         release_interval_turns=release_interval_turns,

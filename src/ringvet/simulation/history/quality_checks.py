@@ -23,7 +23,7 @@ from ringvet.simulation.history.storage_checks import rebuild_checkpoints
 TEST_ROWS_NAME = "test-rows"
 PREVALENCE = 0.01
 SCORING_BANK_COUNT = 5
-MAX_PR_AUC_LOSS = 0.15
+MAX_PR_AUC_LOSS = 0.12
 """Between consecutive releases. journal/fault-testing.md has the losses of honest runs."""
 
 

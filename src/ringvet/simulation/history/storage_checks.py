@@ -49,14 +49,14 @@ def rebuild_checkpoints(
         return
     parameter_count = count_parameters(ModelConfig.model_validate(model.settings["model"]))
     last_child_ids = {attempt.opening["parent_id"]: attempt.id for attempt in accepted}
-    weights_by_id = {0: deserialize_weights(initial_path.read_bytes(), parameter_count)}
+    weights_by_id = {0: deserialize_weights(bytearray(initial_path.read_bytes()), parameter_count)}
     for attempt in accepted:
         parent_id, digest = attempt.opening["parent_id"], attempt.delta_digest
         if parent_id not in weights_by_id or (digest and digest not in paths):
             continue
         weights = weights_by_id[parent_id]
         if digest:
-            delta = Delta.from_bytes(paths[digest].read_bytes(), parameter_count)
+            delta = Delta.from_bytes(bytearray(paths[digest].read_bytes()), parameter_count)
             weights = apply_delta(weights, delta)
         yield attempt, weights
         if attempt.id in last_child_ids:
