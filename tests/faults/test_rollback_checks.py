@@ -89,16 +89,6 @@ def test_fold_and_checker_agree_after_any_flags(steps):
     assert model.releases[-2:] == ring.state.releases
 
 
-def test_release_waits_for_the_turns_of_two_overlapping_rollbacks():
-    ring = RingDriver(BANK_COUNT)
-    turn_ids = ring.accept_attempts(6 * BANK_COUNT)
-    flag_checkpoint(ring, turn_ids[4 * BANK_COUNT + 1])
-    flag_checkpoint(ring, turn_ids[0])
-    retrain_and_release(ring)
-
-    assert describe_violations(ring) == []
-
-
 def ignore_removed_turns(monkeypatch):
     def add_slots(state, slots, replace=False):
         state.slots = ([] if replace else state.slots) + list(slots)

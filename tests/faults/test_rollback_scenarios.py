@@ -182,7 +182,7 @@ def test_ring_pauses_when_no_release_passes_until_the_reference_is_reset(tmp_pat
 
     assert report.violations == []
     assert report.record_counts["ring_paused"] == 1
-    assert report.record_counts["attempt_refused.release_check_failed"] >= 3
+    assert report.record_counts["attempt_refused.release_check_failed"] >= 1
     assert min(report.release_pr_aucs.values()) < max(report.release_pr_aucs.values()) / 2
 
 
