@@ -2,8 +2,9 @@
 
 import math
 import statistics
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 
 from ringvet.vetting.context import Quality
 from ringvet.vetting.panel import Estimate, EvidenceCarrier, Panel, estimate_mean, parse_figures
@@ -66,8 +67,9 @@ def summarize_quality(reports: Iterable[EvidenceCarrier]) -> Quality | None:
     qualities = [item.quality for item in figures if item and item.quality]
     if not qualities:
         return None
+    deviation = _estimate_bank_deviation(qualities)
     metrics = {
-        name: round(_estimate_level([getattr(q, name) for q in qualities], qualities).mean, 3)
+        name: round(_estimate_level(qualities, deviation, attrgetter(name)).mean, 3)
         for name in METRIC_NAMES
     }
     return Quality(
@@ -101,7 +103,8 @@ def _iterate_comparisons(
     }
     if not (qualities and records):
         return
-    levels = {release_id: _estimate_index(recorded) for release_id, recorded in records.items()}
+    deviations = {key: _estimate_bank_deviation(item.values()) for key, item in records.items()}
+    levels = {key: _estimate_level(item.values(), deviations[key]) for key, item in records.items()}
     best_id = max(levels, key=lambda item: levels[item].mean - levels[item].standard_error)
     tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
     for release_id in dict.fromkeys((max(records), best_id)):
@@ -111,8 +114,9 @@ def _iterate_comparisons(
             (item, recorded[bank]) for bank, item in qualities.items() if bank in recorded
         ]:
             yield _compare_pairs(name, tolerance, pairs)
-        # The panels of a large ring hardly overlap, so their levels are compared too.
-        current = _estimate_index(qualities)
+        # The panels of a large ring hardly overlap, so their levels are compared too. The
+        # deviation is the record's, or an erratic model would widen its own limit.
+        current = _estimate_level(qualities.values(), deviations[release_id])
         error = math.hypot(level.standard_error, current.standard_error)
         drops = [level.mean - compute_quality_index(item) for item in qualities.values()]
         yield Comparison(
@@ -135,20 +139,24 @@ def _get_qualities(panel: Panel) -> dict[str, Quality]:
     return {bank: item.quality for bank, item in panel.figures.items() if item.quality}
 
 
-def _estimate_index(qualities: Mapping[str, Quality]) -> Estimate:
-    items = list(qualities.values())
-    return _estimate_level([compute_quality_index(item) for item in items], items)
+def _estimate_level(
+    qualities: Collection[Quality],
+    bank_deviation: float,
+    get_value: Callable[[Quality], float] = compute_quality_index,
+) -> Estimate:
+    """Estimate the mean of a figure over the consortium, of which the panel is a sample."""
+    row_counts = list(map(_count_effective_rows, qualities))
+    return estimate_mean(list(map(get_value, qualities)), row_counts, ROW_DEVIATION, bank_deviation)
 
 
-def _estimate_level(values: Sequence[float], qualities: Sequence[Quality]) -> Estimate:
-    """Estimate the consortium's mean of values, which differ between banks as well as by chance."""
-    row_counts = [_count_effective_rows(item) for item in qualities]
+def _estimate_bank_deviation(qualities: Collection[Quality]) -> float:
+    """Return the deviation of the banks' quality indexes that their rows' noise leaves."""
+    values = list(map(compute_quality_index, qualities))
     center = statistics.median(values)
     spread = statistics.median(abs(value - center) for value in values)
     variance = (NORMAL_DEVIATIONS_PER_MEDIAN_DEVIATION * spread) ** 2
-    variance -= ROW_DEVIATION**2 / statistics.median(row_counts)
-    bank_deviation = math.sqrt(max(MIN_BANK_DEVIATION**2, variance))
-    return estimate_mean(values, row_counts, ROW_DEVIATION, bank_deviation)
+    variance -= ROW_DEVIATION**2 / statistics.median(map(_count_effective_rows, qualities))
+    return math.sqrt(max(MIN_BANK_DEVIATION**2, variance))
 
 
 def _count_effective_rows(quality: Quality) -> float:

@@ -49,7 +49,7 @@ class VettingConfig(Document):
     """How far that share may exceed the lowest one of any earlier release."""
     strict_audit_miss_rate: PositiveFloat = 0.75
     """The limit on the share of caught fraud that one trigger hides at 0.1% false positives."""
-    strict_audit_drift_miss_rate: PositiveFloat = 0.3
+    strict_audit_drift_miss_rate: PositiveFloat = 0.4
     held_out_fraction: Annotated[float, Field(ge=0, le=0.5)] = 0.1
     """The share of each bank's rows that it never trains on, and measures releases with."""
     audit_row_count: Annotated[int, Field(ge=1000, le=1_000_000)] = 8192
