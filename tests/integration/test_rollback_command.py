@@ -55,3 +55,7 @@ def test_flagged_bank_leaves_the_model_and_the_next_release_is_as_good(tmp_path)
     run_command(*SIMULATE, "--output", "control", "--replicas", "1", cwd=tmp_path)
     # Banks draw secret seeds, so two runs differ. `ringvet bench rollback` measures the ratio.
     assert measure_pr_auc(tmp_path, "run") > 0.9 * measure_pr_auc(tmp_path, "control")
+
+    run_command(*SIMULATE, "--output", "control", "--flag-bank", "bank-001", cwd=tmp_path)
+    assert not (tmp_path / "control" / "banks" / "bank-001" / "model").exists()
+    assert measure_pr_auc(tmp_path, "control") > 0.8 * measure_pr_auc(tmp_path, "run")

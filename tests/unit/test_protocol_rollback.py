@@ -200,3 +200,12 @@ def test_open_ended_ring_pauses_after_failed_audits_until_the_reference_is_reset
 
     assert (ring.state.pause_reason, ring.state.reference_release) == (None, None)
     assert is_release_due(ring.state)
+
+
+def test_bank_that_returns_within_a_lap_has_no_second_turn_in_it():
+    ring = RingDriver(4)
+    ring.accept_attempts(1)
+    for status in ("suspended", "active"):
+        submit_action(ring, commands.SetMemberStatus(name=ring.banks[0], status=status))
+    ring.accept_attempts(7)
+    assert sorted(list_turns(ring)) == [(lap, bank) for lap in (1, 2) for bank in ring.banks]

@@ -142,8 +142,8 @@ def find_release_failure(state: RingState) -> str | None:
     if turn_count < limit:
         return None
     return (
-        f"no release passed its audit in {turn_count} extra turns. Flag the cause, or accept a "
-        "worse model with `ringvet checkpoint reset-reference`"
+        f"no release passed its audit in {turn_count} extra turns. Flag the cause and run "
+        "`ringvet consortium resume`, or accept a worse model with `ringvet checkpoint reset-reference`"
     )
 
 

@@ -76,8 +76,8 @@ def schedule_retraining(state: RingState, rolled_back: Sequence[Checkpoint]) -> 
         for item in rolled_back
         if item.slot and state.is_scheduled(item.slot) and not item.is_removed
     ]
-    last_lap = max((slot.lap for slot in slots), default=0)
     slots += state.slots
+    last_lap = max((slot.lap for slot in slots if slot.is_retraining), default=0)
     if last_lap > queued_lap:
         slots = [slot for slot in slots if slot.lap <= queued_lap]
         state.planned_lap = queued_lap

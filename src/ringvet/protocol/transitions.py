@@ -226,6 +226,10 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
         last_indices = {
             slot.lap: index for index, slot in enumerate(state.slots) if slot.deferral_count == 0
         }
+        slots = [state.checkpoints[item].slot for item in state.lineage]
+        slots.append(state.attempt.slot if state.attempt else None)
+        # Version 1 gave a returning bank a second turn in a lap.
+        past_turns = {slot.turn for slot in slots if slot} | set(state.removed_turns)
         for lap, index in sorted(last_indices.items(), reverse=True):
-            if (lap, name) not in state.removed_turns:
+            if state.version == 1 or (lap, name) not in past_turns:
                 state.slots.insert(index + 1, Slot(lap=lap, bank=name))

@@ -123,10 +123,7 @@ def print_run_summary(directory: Path, report: RunReport) -> None:
         f"Time: {report.elapsed_seconds:.0f} s, {report.rows_per_second:,.0f} rows/s kept"
     )
     if report.inactive_banks:
-        console.print(
-            f"Suspended or removed, so not exported: {', '.join(report.inactive_banks)}. A model "
-            "that such a bank exported earlier is not this release."
-        )
+        console.print(f"Suspended or removed, so not exported: {', '.join(report.inactive_banks)}")
     print_next_steps(directory, report, "INPUT")
 
 

@@ -2,9 +2,10 @@
 
 import asyncio
 import fcntl
+import shutil
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -13,8 +14,10 @@ import torch
 from ringvet.bank.serving import export_release
 from ringvet.dashboard.page import write_report
 from ringvet.errors import RingvetError
-from ringvet.protocol.commands import Action, SetLapCount
+from ringvet.model.export import InvalidModelError, load_model
+from ringvet.protocol.commands import Action, FlagBanks, ResumeRing, SetLapCount
 from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.records import RingPaused
 from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
@@ -53,7 +56,10 @@ class RunMonitor:
     """Follows and verifies the ledger as an operator, and keeps RUN/ledger.jsonl current."""
 
     def __init__(
-        self, cluster: LocalCluster, on_progress: ProgressCallback | None, actions: Sequence[Action]
+        self,
+        cluster: LocalCluster,
+        on_progress: ProgressCallback | None,
+        actions: Sequence[Action] = (),
     ) -> None:
         self.summary = LedgerSummary()
         self._cluster, self._on_progress = cluster, on_progress
@@ -85,14 +91,16 @@ class RunMonitor:
         if state is None:
             return False
         if self._actions:
-            await client.submit_command(self._actions[0])
-            del self._actions[0]
+            await client.submit_command(action := self._actions[0])
+            is_resumed = isinstance(action, FlagBanks) and state.pause_reason is not None
+            self._actions[:1] = [ResumeRing()] if is_resumed else []
             return False
         if lap_count and (state.lap_count or 0) < lap_count and not self._has_set_lap_count:
             await client.submit_command(SetLapCount(lap_count=lap_count))
             return False
         self._has_set_lap_count = True
-        if self._entries[-1].record.type == "ring_paused":
+        records = (entry.record for entry in reversed(self._entries))
+        if state.pause_reason and RingPaused(reason=state.pause_reason) in records:
             raise RunError(
                 f"the ring paused itself: {state.pause_reason}. For a simulation, repeat the "
                 "command with --flag-bank BANK or --reset-reference."
@@ -115,14 +123,26 @@ class RunMonitor:
             write_atomically(self._cluster.directory / "ledger.jsonl", lines)
 
 
+def get_model_path(cluster: LocalCluster, bank: str) -> Path:
+    return cluster.directory / "banks" / bank / "model"
+
+
+def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None:
+    """Delete the exports, left by an earlier start of the run, of releases flagged since."""
+    flagged_ids = {attempt.id for attempt in summary.attempts.values() if attempt.is_flagged}
+    for bank in cluster.bank_configs if flagged_ids else ():
+        with suppress(InvalidModelError):
+            path = get_model_path(cluster, bank)
+            if load_model(path).release["checkpoint_id"] in flagged_ids:
+                shutil.rmtree(path)
+
+
 async def export_models(cluster: LocalCluster, names: Sequence[str]) -> None:
     slots = asyncio.Semaphore(CONCURRENT_EXPORT_COUNT)
 
     async def export_bank_model(name: str) -> None:
         async with slots:
-            await export_release(
-                cluster.bank_configs[name], cluster.directory / "banks" / name / "model"
-            )
+            await export_release(cluster.bank_configs[name], get_model_path(cluster, name))
 
     # Every export ends before a failure is raised, so that none overwrites a later one.
     for result in await asyncio.gather(*map(export_bank_model, names), return_exceptions=True):
@@ -169,6 +189,7 @@ def run_simulation(
             raise RunError("interrupted. The same command resumes the run.") from None
         finally:
             monitor.write_ledger()
+            delete_flagged_models(cluster, monitor.summary)
     report = create_report(cluster, monitor.summary, monitor.count_active_seconds(start_times))
     write_atomically(directory / "report.json", report.model_dump_json(indent=1).encode())
     write_report(monitor.summary, directory / "report.html")
