@@ -184,6 +184,23 @@ def test_cold_start_turn_is_flagged_only_if_its_trigger_was_refused_elsewhere(
     assert create_policy(SETTINGS).find_poisoned_updates(history) == expected_ids
 
 
+@pytest.mark.parametrize(("turn_count", "expected_ids"), [(20, []), (119, []), (120, [2])])
+def test_cold_start_is_scored_again_only_after_half_a_lap(
+    turn_count: int, expected_ids: list[int]
+) -> None:
+    history = create_history([HONEST, POISONED, *[HONEST] * (turn_count - 2), REFUSED], 240)
+
+    assert create_policy(SETTINGS).find_poisoned_updates(history) == expected_ids
+
+
+def test_retrained_cold_start_is_not_flagged_again() -> None:
+    history = create_history([HONEST, POISONED, *[HONEST] * 18, REFUSED])
+    policy = create_policy(SETTINGS)
+
+    assert policy.find_poisoned_updates(history) == [2]
+    assert policy.find_poisoned_updates(replace(history, has_policy_flagged=True)) == []
+
+
 def test_only_the_final_release_may_precede_the_end_of_calibration() -> None:
     policy, history = create_policy(SETTINGS), create_history([HONEST] * 3)
 

@@ -71,7 +71,11 @@ class RingvetPolicy(Policy):
         """
         lineage_ids = {update.attempt_id for update in history.list_lineage()}
         count = self._config.calibration_turn_count
-        if not count // 2 <= history.turn_index == len(lineage_ids) <= 2 * count:
+        # Until half a lap has been seen, the calibration is mostly padding.
+        start = max(count, history.bank_count) // 2
+        is_due = start <= history.turn_index == len(lineage_ids) <= start + 3 * count // 2
+        # The retrained first turns have the same honest effects, so a second flag would loop.
+        if not is_due or history.has_policy_flagged:
             return []
         updates = self._observe_updates(history)
         limits = self._calibrate(history, updates).compute_effect_limits(0)
