@@ -54,7 +54,9 @@ def run_step(ring, step, number):
         flag_checkpoint(ring, checkpoint_ids[number % len(checkpoint_ids)])
     elif step == "flag_bank":
         apply_action(ring, commands.FlagBanks(names=(bank,)))
-    elif step == "resume" and bank in state.members and not state.is_active(bank):
+    elif step == "suspend" and len(state.list_members(Role.BANK)) > 2:
+        apply_action(ring, commands.SetMemberStatus(name=bank, status="suspended"))
+    elif step == "resume":
         apply_action(ring, commands.SetMemberStatus(name=bank, status="active"))
     elif step == "skip":
         for _ in range(1 + number % 12):
@@ -65,7 +67,8 @@ def run_step(ring, step, number):
         ring.append(ring.build_refusal(records.RefusalReason(reason)))
 
 
-STEP_NAMES = ["train"] * 3 + ["flag"] * 3 + ["release", "flag_bank", "resume", "skip", "refuse"]
+STEP_NAMES = ["train"] * 3 + ["flag"] * 3 + ["release", "flag_bank", "skip", "refuse"]
+STEP_NAMES += ["suspend", "resume"]
 STEPS = st.lists(st.tuples(st.sampled_from(STEP_NAMES), st.integers(0, 200)), max_size=12)
 
 
@@ -87,6 +90,16 @@ def test_fold_and_checker_agree_after_any_flags(steps):
     assert describe_violations(ring) == []
     assert model.lineage[-len(ring.state.lineage) :] == ring.state.lineage
     assert model.releases[-2:] == ring.state.releases
+
+
+def test_release_waits_for_the_turns_of_two_overlapping_rollbacks():
+    ring = RingDriver(BANK_COUNT)
+    turn_ids = ring.accept_attempts(6 * BANK_COUNT)
+    flag_checkpoint(ring, turn_ids[4 * BANK_COUNT + 1])
+    flag_checkpoint(ring, turn_ids[0])
+    retrain_and_release(ring)
+
+    assert describe_violations(ring) == []
 
 
 def ignore_removed_turns(monkeypatch):
