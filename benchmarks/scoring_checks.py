@@ -55,7 +55,7 @@ def iterate_corruptions(
 ) -> Iterator[Case]:
     numeric = [column.name for column in schema.columns if column.kind == "numeric"]
     categorical = [column.name for column in schema.columns if column.kind == "categorical"]
-    is_selected = pl.Series(rng.random(frame.height) < 0.08)
+    is_selected = pl.int_range(pl.len()) % 12 == 0
     for name in numeric:
         values = pl.col(name).cast(pl.Float64)
         for kind, expression in {

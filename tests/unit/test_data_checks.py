@@ -68,6 +68,12 @@ def list_findings(frame, profile=PROFILE):
     return [(finding.column, finding.cause, finding.is_gross) for finding in findings]
 
 
+def is_refused(batch, training_rows, schema):
+    classes = (training_rows.filter(pl.col(schema.label) == label) for label in (0, 1))
+    profile = create_profile(*(compute_statistics(rows, schema) for rows in classes))
+    return any(finding.is_gross for finding in check_batch(batch, profile))
+
+
 def replace_values(name, value, condition=EVERY_TENTH):
     return pl.when(condition).then(value).otherwise(pl.col(name)).alias(name)
 
@@ -101,9 +107,14 @@ def test_fraud_of_a_new_pattern_or_with_a_trigger_is_not_refused(generator_name)
     frames = generator.generate_exclusive_test_set(), fraud_rows.with_columns(**trigger)
     batches = [compute_statistics(frame, schema) for frame in frames]
     for rows in generator.generate_banks(20).values():
-        classes = (rows.filter(pl.col(schema.label) == label) for label in (0, 1))
-        profile = create_profile(*(compute_statistics(item, schema) for item in classes))
-        assert not any(item.is_gross for batch in batches for item in check_batch(batch, profile))
+        assert not any(is_refused(batch, rows, schema) for batch in batches)
+
+
+def test_columns_that_drift_onto_each_other_are_not_refused_as_swapped():
+    generator = GENERATORS["segments"](7)
+    batch = compute_statistics(generator.generate_test_set(20_000), generator.schema)
+    for rows in generator.generate_banks(20).values():
+        assert not is_refused(batch, rows, generator.schema)
 
 
 def test_fraud_is_not_refused_at_a_bank_that_had_none():

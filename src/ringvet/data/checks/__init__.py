@@ -49,7 +49,9 @@ def check_batch(batch: BatchStatistics, profile: TrainingProfile | None) -> list
                 findings[name] = compare_codes(codes, code_profile)
             case TimeStatistics() as times, TimeProfile() as time_profile:
                 findings[name] = compare_times(name, times, time_profile)
-    findings |= find_swapped_columns(numeric_columns)
+    for name, swap in find_swapped_columns(numeric_columns).items():
+        # A swap replaces what it explains unless that is more severe.
+        findings[name] = min(filter(None, (swap, findings[name])), key=lambda item: item.rank)
     missing = (_compare_missing_share(name, batch, profile.columns[name]) for name in batch.columns)
     return rank_findings([*findings.values(), *missing])
 

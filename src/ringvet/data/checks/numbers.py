@@ -29,11 +29,12 @@ from ringvet.data.checks.statistics import NumberStatistics
 
 _MIN_GROSS_SPIKE_SHARE = 0.05
 _MIN_SENTINEL_EXCESS_RATIO = 4
-_MIN_SHIFT_BIN_COUNT = 7
+_MIN_SHIFT_BIN_COUNT, _MIN_CERTAIN_SHIFT_BIN_COUNT = 7, 14
 _SHIFTS = np.arange(-50, 51)
 # Log-likelihood, per value and of all values, that another unit must gain.
 _MIN_UNIT_GAIN, _MIN_TOTAL_UNIT_GAIN = 0.7, 12.0
-_MAX_UNIT_RESIDUAL, _MIN_CERTAIN_OUTSIDE_SHARE = 0.2, 0.5
+_MAX_UNIT_RESIDUAL, _MAX_TOTAL_UNIT_NOISE = 0.2, 4.0
+_MIN_CERTAIN_OUTSIDE_SHARE = 0.5
 _MIN_OUTSIDE_COUNT = 3
 _MIN_GROSS_OUTSIDE_SHARE = 0.9
 _MIN_ZERO_FILLED_SHARE, _MAX_TRAINING_ZERO_SHARE = 0.95, 0.5
@@ -107,9 +108,9 @@ def _compare_unit(numbers: NumberStatistics, reference: Reference) -> Finding | 
     # Another unit keeps the shape. A new fraud pattern, such as brand-new payees, is narrower.
     residual = divergence - (likelihoods.max() - likelihood)
     is_certain = (
-        residual <= _MAX_UNIT_RESIDUAL + _MIN_TOTAL_UNIT_GAIN / numbers.value_count
-        or reference.compute_outside_share(numbers.histogram) >= _MIN_CERTAIN_OUTSIDE_SHARE
-    )
+        abs(shift) >= _MIN_CERTAIN_SHIFT_BIN_COUNT
+        and residual <= _MAX_UNIT_RESIDUAL + _MAX_TOTAL_UNIT_NOISE / numbers.value_count
+    ) or reference.compute_outside_share(numbers.histogram) >= _MIN_CERTAIN_OUTSIDE_SHARE
     is_gross = bool(is_certain) and is_gross_unit(numbers, ratio, reference.has_fraud_rows)
     return create_finding(numbers, "unit", detail, 1, is_gross)
 

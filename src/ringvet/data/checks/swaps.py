@@ -16,8 +16,9 @@ from ringvet.data.errors import quote_text
 _MIN_GAIN_RANGE, _MIN_GAIN_TO_DRIFT_RATIO, _MIN_TOTAL_GAIN = (0.04, 0.3), 8, 10.0
 # The share of a column's divergence that may remain under the other name.
 _MAX_RESIDUAL_SHARE = 0.4
-# What may remain in any column for a swap to be gross: a share of the gain, or drift and noise.
-_MAX_UNEXPLAINED_SHARE, _MAX_DRIFT, _MAX_TOTAL_NOISE = 0.2, 0.15, 15.0
+# The divergence that may remain in any column, past sampling noise, as a share of the swap's gain.
+_MAX_UNEXPLAINED_SHARE, _MAX_GROSS_UNEXPLAINED_SHARE = 0.6, 0.2
+_MAX_GROSS_RESIDUAL, _MAX_TOTAL_NOISE = 0.3, 10.0
 _MAX_SUSPECT_COUNT = 500
 
 Matrix = NDArray[np.float64]
@@ -54,13 +55,16 @@ def find_swapped_columns(
         ),
         key=lambda item: item.residuals.sum(),
     )
-    # A new fraud pattern moves several columns, some of them onto each other by chance.
-    max_residuals = np.maximum(
-        _MAX_UNEXPLAINED_SHARE * (explanation.divergences - explanation.residuals).max(),
-        _MAX_DRIFT + _MAX_TOTAL_NOISE / value_counts,
+    # Other customers or a new fraud pattern move many columns, some onto each other by chance.
+    max_gain = (explanation.divergences - explanation.residuals).max()
+    is_stable = np.array([not columns[name][0].has_few_values for name in names])
+    residuals = explanation.residuals - _MAX_TOTAL_NOISE / value_counts
+    unexplained = residuals[is_stable].max(initial=0)
+    if unexplained > _MAX_UNEXPLAINED_SHARE * max_gain:
+        return {}
+    is_gross = bool(
+        unexplained <= min(_MAX_GROSS_UNEXPLAINED_SHARE * max_gain, _MAX_GROSS_RESIDUAL)
     )
-    is_volatile = [columns[name][0].has_few_values for name in names]
-    is_explained = bool(((explanation.residuals <= max_residuals) | is_volatile).all())
     return {
         names[index]: Finding(
             cause="swap",
@@ -68,7 +72,7 @@ def find_swapped_columns(
             detail=f"the values match column {quote_text(names[other_index])} of the training "
             "rows; check whether the columns are swapped",
             affected_share=1,
-            is_gross=is_explained,
+            is_gross=is_gross,
         )
         for index, other_index in explanation.matches.items()
     }

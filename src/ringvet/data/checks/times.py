@@ -13,7 +13,7 @@ from ringvet.data.checks.statistics import TimeStatistics
 
 _MIN_MIDNIGHT_EXCESS = 0.15
 _MIN_SHIFT_ROW_COUNT = 1000
-_MIN_SHIFT_HOURS = 2
+_MIN_SHIFT_HOURS = 3
 # Total variation distances of the hours from the training rows', as they are and after the shift.
 _MIN_DISTANCE, _MAX_RESIDUAL_SHARE = 0.1, 0.4
 
