@@ -10,6 +10,7 @@ from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
 from ringvet.data.checks.profile import create_file_profile
 from ringvet.data.options import InputOptions
 from ringvet.data.schema import NumericColumn, Schema
+from ringvet.storage.files import DiskFullError
 
 SCHEMA = Schema(label="fraud", columns=(NumericColumn(name="amount"),))
 
@@ -48,6 +49,20 @@ def test_replaced_file_counts_only_for_the_turns_that_trained_on_it(config):
     assert ProfileStore(config).find_profile(SCHEMA, 19) == cents
     for path in (config.state_directory / PROFILE_DIRECTORY).iterdir():
         assert path.stat().st_mode & 0o077 == 0
+
+
+def test_profile_that_a_full_disk_refused_is_written_before_the_next_turn(config, monkeypatch):
+    def refuse_write(*arguments):
+        raise DiskFullError
+
+    store, expected = ProfileStore(config), write_data(config, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr("ringvet.bank.profile_store.write_atomically", refuse_write)
+        store.prepare_profile(SCHEMA)
+    store.activate_profile()
+    config.data_path.unlink()
+
+    assert store.find_profile(SCHEMA, None) == expected
 
 
 def test_absent_or_damaged_profile_is_computed_from_the_data_file(config):

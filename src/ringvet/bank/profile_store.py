@@ -13,7 +13,7 @@ from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
 from ringvet.data.tables.sources import get_source_status
 from ringvet.protocol.document import Digest, Document, compute_digest
-from ringvet.storage.files import create_directory, write_atomically
+from ringvet.storage.files import DiskFullError, create_directory, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 logger = structlog.get_logger()
@@ -51,9 +51,12 @@ class ProfileStore:
             return
         profile = create_file_profile(config.data_path, schema, config.input)
         prepared = StoredProfile(source_digest=source_digest, profile=profile)
-        self._prepared = prepared if current and current.profile != profile else None
-        if self._prepared is None:
-            self._write_files({_CURRENT_FILE: prepared.to_bytes()})
+        if not current or current.profile == profile:
+            with suppress(DiskFullError):  # activate_profile then writes it before the next turn.
+                self._write_files({_CURRENT_FILE: prepared.to_bytes()})
+                self._prepared = None
+                return
+        self._prepared = prepared
 
     def activate_profile(self) -> None:
         """Make the prepared profile, if there is one, the current one. Call before each turn."""
