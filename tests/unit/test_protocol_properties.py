@@ -178,7 +178,12 @@ class RingMachine(RuleBasedStateMachine):
     @rule(index=INDICES)
     def append_old_record_again(self, index):
         record = select_item(self.ring.entries, index).record
-        if not isinstance(record, records.AttemptOpened | records.CheckpointsFlagged):
+        if isinstance(record, records.LapPlanned):
+            # Only a rollback makes a lap due for a second time.
+            is_due = record.lap == self.ring.state.planned_lap + 1
+            assert self.try_append(record) == is_due
+            assert self.flagged or not is_due
+        elif not isinstance(record, records.AttemptOpened | records.CheckpointsFlagged):
             is_reseating = isinstance(record, records.VerifiersSelected)
             assert not self.try_append(record) or is_reseating
 

@@ -143,7 +143,8 @@ def find_release_failure(state: RingState) -> str | None:
         return None
     return (
         f"no release passed its audit in {turn_count} extra turns. Flag the cause and run "
-        "`ringvet consortium resume`, or accept a worse model with `ringvet checkpoint reset-reference`"
+        "`ringvet consortium resume`, or accept a worse model with "
+        "`ringvet checkpoint reset-reference`"
     )
 
 
