@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from operator import attrgetter
 
 from ringvet.vetting.context import Quality
@@ -32,17 +32,22 @@ class Comparison:
     """The share of baseline that may be lost, apart from sampling error."""
     drop: Estimate
     bank_drops: Sequence[float]
+    is_paired: bool = False
+    """Whether the same banks measured both sides."""
 
 
 def find_quality_loss(
-    config: VettingConfig, panel: Panel, releases: Mapping[int, Panel], limit_factor: float = 1.0
+    config: VettingConfig,
+    panel: Panel,
+    releases: Mapping[int, Panel],
+    paired_limit_factor: float = 1.0,
 ) -> str | None:
     """Return a description of the first comparison that panel's release fails, or None.
 
     releases has the audits of the earlier releases by attempt id, oldest first.
     """
     for comparison in _iterate_comparisons(config, panel, releases):
-        limit = limit_factor * math.hypot(
+        limit = (paired_limit_factor if comparison.is_paired else 1) * math.hypot(
             comparison.tolerance * comparison.baseline,
             config.quality_standard_error_count * comparison.drop.standard_error,
         )
@@ -103,9 +108,15 @@ def _iterate_comparisons(
     }
     if not (qualities and records):
         return
-    deviations = {key: _estimate_bank_deviation(item.values()) for key, item in records.items()}
-    levels = {key: _estimate_level(item.values(), deviations[key]) for key, item in records.items()}
+    # The records give the deviation between banks, or an erratic model would widen its own limit.
+    deviation = statistics.median(_estimate_bank_deviation(i.values()) for i in records.values())
+    levels = {key: _estimate_level(item.values(), deviation) for key, item in records.items()}
     best_id = max(levels, key=lambda item: levels[item].mean - levels[item].standard_error)
+    if best_id != max(records):
+        # The best of many records is partly the luck of its panel.
+        best = levels[best_id]
+        excess = math.sqrt(math.log(len(records))) * best.standard_error
+        levels[best_id] = replace(best, mean=best.mean - excess)
     tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
     for release_id in dict.fromkeys((max(records), best_id)):
         recorded, level = records[release_id], levels[release_id]
@@ -114,9 +125,8 @@ def _iterate_comparisons(
             (item, recorded[bank]) for bank, item in qualities.items() if bank in recorded
         ]:
             yield _compare_pairs(name, tolerance, pairs)
-        # The panels of a large ring hardly overlap, so their levels are compared too. The
-        # deviation is the record's, or an erratic model would widen its own limit.
-        current = _estimate_level(qualities.values(), deviations[release_id])
+        # The panels of a large ring hardly overlap, so their levels are compared too.
+        current = _estimate_level(qualities.values(), deviation)
         error = math.hypot(level.standard_error, current.standard_error)
         drops = [level.mean - compute_quality_index(item) for item in qualities.values()]
         yield Comparison(
@@ -132,7 +142,7 @@ def _compare_pairs(
     row_counts = [min(map(_count_effective_rows, pair)) for pair in pairs]
     baseline = statistics.median(compute_quality_index(old) for _, old in pairs)
     drop = estimate_mean(drops, row_counts, PAIRED_ROW_DEVIATION)
-    return Comparison(name, baseline, tolerance, drop, drops)
+    return Comparison(name, baseline, tolerance, drop, drops, is_paired=True)
 
 
 def _get_qualities(panel: Panel) -> dict[str, Quality]:

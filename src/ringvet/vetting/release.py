@@ -15,7 +15,7 @@ MIN_LIMIT_SETTING_RECALL = 0.5
 POOLED_AUDIT_COUNT = 4
 RETRY_LIMIT_FACTOR = 0.8
 """Once a release has failed on quality, the next ones are judged by the panels of the last
-POOLED_AUDIT_COUNT audits together, with limits scaled by this, so that none passes by chance."""
+POOLED_AUDIT_COUNT audits together, so that none passes by chance. This scales paired limits."""
 
 
 def list_failed_audits(history: History) -> list[VettedUpdate]:
