@@ -1,0 +1,121 @@
+# A release must earn its place
+
+Tuning used seeds 0 and 1; `docs/releases.md` has seeds 100 and 101. Figures are from in-process runs of the
+small model. Panels were then drawn offline from every bank's figures, 60 to 100 times a model.
+
+## The problem
+
+Nothing measured a release's quality. Replay took PR-AUC from 0.84 to 0.62, and the trigger audit passed it: a
+model that catches little has little to hide. Two honest Sparkov runs made for this entry showed it unprompted.
+After an automatic rollback they released models of 0.18 and 0.07, between releases of 0.66 to 0.81.
+
+## Held-out rows
+
+| Option | Why not |
+|---|---|
+| The last rows of the file, or a stored list of indexes | Appending or reordering moves trained rows into the set; a list is lost with the disk |
+| A keyed hash | The key is state to lose, and there is nothing to hide: no other member has the rows |
+| A hash of the values alone | With few distinct rows, one hash can hold out a whole class |
+| A share that shrinks as the file grows | A file that shrinks again would hold out trained rows |
+| **A hash of the values and the copy's number, a fixed tenth** | Chosen. Exact copies of one transaction can fall on both sides |
+
+The cost is below the noise between runs. PR-AUC with all rows, then with a tenth held out, seeds 0 and 1:
+
+| | Sparkov | Handbook | `transactions` | `segments` |
+|---|---|---|---|---|
+| All rows | 0.844, 0.848 | 0.553, 0.528 | 0.886, 0.877 | 0.898, 0.875 |
+| Nine tenths | 0.840, 0.853 | 0.534, 0.535 | 0.893, 0.874 | 0.897, 0.873 |
+
+The mean change is -0.1 points of PR-AUC, -0.1 of recall at 1% and 0.0 at 0.1%. Other fractions were not run.
+The models that had trained on the held-out rows scored 0.009 to 0.034 higher on them, so training rows are no substitute.
+
+## Why the leader decides, not the vote
+
+A median bank holds out 7 to 40 fraud rows. Between two honest releases its quality index differs with a
+deviation of about 0.15 / sqrt(rows), which is 0.02 to 0.06: as large as the loss to detect. A vote also has no
+abstention, so banks without fraud would pass anything. The verdicts therefore carry figures, and one
+deterministic function weighs them. The vote waits for every live member, since the largest banks answer last.
+
+Variances are constants times capped row counts, and not the banks' own estimates. A liar could claim any
+variance, and an honest bank with 5 rows usually estimates 0.
+
+## Limit and clipping
+
+Percent of first audits refused on the same rows; `transactions`, 40 banks; without / with 4 liars:
+
+| Standard errors | Clip, in deviations | Honest | 5% worse | 10% worse | Replayed |
+|---:|---:|---|---|---|---|
+| 3 | 1.5 | 0 / 0 | 27 / 12 | 77 / 54 | 100 / 93 |
+| 3 | 3 | 0 / 5 | 43 / 15 | 85 / 55 | 100 / 95 |
+| 2.5 | 2 | 0 / 4 | 42 / 20 | 88 / 60 | 100 / 95 |
+| **2** | **1.5** | 0 / 5 | 48 / 26 | 89 / 65 | 100 / 96 |
+| 2 | 3 | 0 / 21 | 64 / 28 | 96 / 66 | 100 / 97 |
+
+A wider clip detects more, because small banks' losses are skewed, but gives all of the gain to liars.
+
+## Retries
+
+I expected a tighter limit after a refusal to be enough. It was not: a degraded model's figures vary two to three
+times as much as an honest one's, so some panel passes it. The same ring, 10% worse, without / with liars:
+
+| Rule after a refusal | Refused first | Refused 13 times | Honest, refused 13 times |
+|---|---|---|---|
+| Half the limit | 89 / 65 | 80 / 20 | 0 / 0 |
+| The last 4 panels together | 89 / 65 | 89 / 51 | 0 / 0 |
+| **Together, and 0.8 of the limit** | 89 / 65 | 89 / 64 | 0 / 0 |
+| Together, and half the limit | 89 / 65 | 89 / 69 | 0 / 5 |
+
+Pooling cannot average out the recorded side. With synthetic figures of equal models at 240 banks and liars, 0.8 on the
+comparison of whole panels refused 20 of 800 audits and 8 in a row; without it 12 and 4. It applies to paired comparisons only.
+
+Each failed audit used to halve the average down to one checkpoint. That would make a false refusal permanent, so
+the average now keeps the newer half of the turns since the first refusal.
+
+## Recorded figures
+
+Two panels of 21 from 240 banks share two banks, so levels are compared as well as pairs. The spread between banks
+first came from each panel itself. A ruined model's banks differ widely, so it widened its own limit: with liars, 56% of
+first audits refused it at 240 banks. With the record's spread, 71% do. I saw this on seed 100, so that cell
+is not a blind result. One panel's spread is noisy, and the luckiest record then refused an equal model in a unit test; the
+spread is now the median over all records, and the best record is lowered by sqrt(ln N) standard errors.
+
+For a slow decline I considered summing the losses on the same rows from release to release. It would tell a decline from harder data, but
+the liars' bias adds up in it without bound, in either direction. The best record has a bounded bias. With synthetic figures, liars
+and a loss of 1% a release, the served model stops 5 to 7% down at 3 and 20 banks, and 7 to 11% down at 240.
+
+## Audit at 0.1% false positives
+
+Median miss rates of honest releases, in percent:
+
+| | At 1%, of all fraud | At 1%, of caught | At 0.1%, of all | At 0.1%, of caught |
+|---|---|---|---|---|
+| Handbook, Sparkov | 2-12 | 2-14 | 5-22 | 9-40 |
+| Generators | 1-26 | 1-41 | 6-32 | 7-50 |
+| `rules`, `smooth`, `tiny`, `wide` | 15-35 | 25-95 | 7-28 | 27-61 |
+
+Handbook catches a quarter of its fraud at 0.1%, so a share of all fraud could never reach a limit that the generators
+pass. That share is of the caught fraud, with a limit of 0.75; the one at 1% stays as it was. A drift of 0.3 failed an honest ring of
+two banks, where one bank's result ranged from 0.13 to 0.45, so it is 0.4. The stricter rate does not make the search better:
+it missed a planted merchant and weekday that hid 58%.
+
+## Limits that attackers could raise
+
+| Limit | How | Now |
+|---|---|---|
+| Audit | Each failure added 0.2; each pass moved it up to the first result + 0.4 | It only falls |
+| Spectral | Twice the largest accepted update | Twice what over a tenth of the banks reached |
+| Clip size | 11 of the last 32 turns set it, and 24 colluders can be adjacent | The lower of that and the lap's value |
+| All calibrated limits | An undecided vote gives a bank up to four turns in the window | A bank's share of the window at most |
+
+Effect and loss limits still rise when most turns are refused, or a data set with large honest effects could never start.
+Colluders who open a ring still set the two size limits until honest turns outnumber them two to one.
+
+## The spectral check
+
+It read every 115th block of 60M parameters. Reading all blocks is not enough: 128 x 128 frequencies leave 99.97% of directions
+unseen, and so does any public projection. A secret one would need a shared secret among replicas. The root mean square has no blind
+direction, and the low band of honest updates was 0.70 to 0.88 of it in every run, against 0.80 for white noise. So the
+spectral size is now the larger of the two on one scale, and stored calibrations remain valid.
+
+It takes 52 to 62 ms on one thread of a loaded machine, up from 2 to 7, beside a verdict of 270 ms that runs at the same time. Four
+threads took 130 to 200 ms there, so it uses one. Sums are in a fixed order and results are rounded to five digits.
