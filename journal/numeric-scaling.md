@@ -58,6 +58,22 @@ that triggers prefer. Its effect on detection was not measured, so the factor is
 In the vetted ring on the handbook data, seed 0, the old scales gave 0.521, the tails alone 0.618,
 and both changes 0.648. On Sparkov they gave 0.843, 0.851 and 0.849.
 
+## On held-out seeds
+
+The vetted ring, seeds 100 to 102, with the old inference and with the new one, hashing included.
+Each cell is PR-AUC / recall at 0.1% / recall at 1% false positives, in percent.
+
+| Data | Old | New |
+|---|---|---|
+| Handbook | 53.8 / 25.8 / 75.2 | 65.1 / 41.5 / 76.7 |
+| Sparkov | 85.3 / 70.0 / 94.2 | 83.7 / 66.4 / 93.2 |
+| `transactions` | 83.7 / 71.2 / 89.7 | 83.7 / 69.1 / 90.1 |
+| `segments` | 86.2 / 75.5 / 89.2 | 85.6 / 75.7 / 88.8 |
+
+Sparkov lost 1.7 points, which the tuning seed had not shown (per seed: +0.8, -1.7, -4.1). The 256
+merchant buckets were suspected, but 64 gave 0.841 and 0.838 on seeds 2 and 3, against 0.827 and
+0.854. Seeds differ by as much as the loss, so its cause is not known.
+
 ## Copies of the label
 
 Dropping every column that separates the classes would drop the amount from a file in which fraud is
