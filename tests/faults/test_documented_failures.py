@@ -80,3 +80,25 @@ def test_bank_that_sends_heartbeats_but_no_steps_is_refused_as_too_slow(tmp_path
 
     assert report.violations == []
     assert report.record_counts["attempt_refused.timeout"] >= 1
+
+
+def test_bank_that_starts_on_a_full_disk_trains_once_there_is_space(tmp_path):
+    async def start_on_a_full_disk(session: FaultSession) -> None:
+        observer, injector, bank = session.observer, session.injector, "bank-001"
+        await observer.wait_for_turns(2)
+        async with injector.hold_fault(FaultKind.DISK_FULL, bank):
+            async with injector.hold_fault(FaultKind.DISK_EMPTY, bank):
+                await observer.wait_for_turns(1)
+            await observer.wait_until(
+                f"connection of {bank}",
+                lambda: any(bank in item.connected_banks for item in observer.statuses.values()),
+            )
+        length = observer.state.length
+        await observer.wait_until(
+            f"turn of {bank}",
+            lambda: max(observer.state.list_lineage_turns(bank), default=0) >= length,
+        )
+
+    spec = create_workload_spec(tmp_path, bank_count=5, replica_count=1, attack_name="no_attack")
+
+    assert run_scenario(tmp_path, spec, start_on_a_full_disk).violations == []
