@@ -117,3 +117,100 @@ The first two weaken a check, so the author of the system reviewed both.
 
 The fault workload keeps 64 checkpoints in the ring state instead of 1,024. That choice found the
 eviction bug within two minutes, and makes every run exercise eviction.
+
+## Results of ringvet 0.1.0
+
+These ran when a rollback still replayed deltas, and before replicas waited for each other after a
+restart. Each benchmark ran alone on a virtual machine with 8 AMD EPYC cores.
+
+### Long runs
+
+`ringvet bench faults --replicas N --seed SEED`, with one bank that poisons every turn. Faults start
+every 1.5 s on average until there have been 1,000; any remaining turns run without faults.
+
+| | 3 replicas, seed 13 | 5 replicas, seed 15 |
+|---|---|---|
+| **Violations** | **0** | **0** |
+| Faults, counting a blackout once per replica | 1,125 | 1,255 |
+| Turns attempted (at least 5,000 kept) | 5,356 | 5,413 |
+| Replays, restores, reviews and releases attempted | 692, 67, 17, 247 | 612, 48, 29, 245 |
+| Duration | 38 min | 39 min |
+| Replica: MiB, threads, descriptors | 291 to 293, 18 to 18, 51 to 52 | 292 to 293, 17 to 17, 56 to 54 |
+| Bank: MiB, threads, descriptors | 314 to 315, 16 to 16, 30 to 31 | 315 to 315, 16 to 16, 32 to 33 |
+| etcd: MiB, threads, descriptors | 55 to 66, 10 to 10, 28 to 28 | 67 to 68, 10 to 10, 40 to 40 |
+
+The 3-replica run used commit d83c90a with a provisional form of fix ad9fcb0, and the 5-replica run
+commit 3775c46. On bb4e876 and 7450809, six shorter runs of `simulate --faults all` (421 faults,
+1,040 turns) had no
+violation. Resources are medians per process, in the second and in the last quarter of the run. Faults restart
+processes often, which can hide a slow leak. These runs do not measure the defence: of the attacker's
+roughly 470 four-step turns, most were accepted. See [defence-results.md](../docs/defence-results.md).
+
+### Separate machines
+
+Three replicas ran on three virtual machines, and the banks on others, in two runs of 3,623 accepted
+checkpoints in all. No entry that any process had seen was lost, and every accepted checkpoint was
+rebuilt exactly from the final disks.
+
+| Fault | Times | Effect |
+|---|---|---|
+| 8 s partitions: of one replica, one way, and of all replicas from each other | 9 | In the second run, no accept for 3.5 s when the leader was cut off, 7 s when it could not send, and 14 s when all were cut off |
+| Power loss on all replicas, dropping unsynced writes, under 1 s after an accept; twice on the banks too | 4 | The ring resumed by itself in 18 to 26 s, most of it process start-up |
+| A replica's machine destroyed, and replaced by an empty one 10 minutes later | 1 | The ring ran on. The new replica was ready 19 s after it started, with 12,153 entries |
+
+## Rollback by retraining: a second review
+
+The checker had passed thousands of rollbacks that ruined the model, because no promise spoke of
+quality. When retraining replaced replay, the author of the new rollback also ported the checker.
+It was then reviewed against the promises by someone who had written neither.
+
+### What the port had lost
+
+| Check | Weakness | Now |
+|---|---|---|
+| Progress is kept | It ran once, at the end. Any later attempt of the turn, even an interrupted one, or any one skip of its bank, excused a lost turn. It did not see a release that came too early. | Each rolled-back turn is tracked until it is accepted, refused for its content or missed as often as the rules allow. The count is due at each release. |
+| No turn commits twice | It counted unflagged turns only, so a later flag hid a double commit | Checked at each accept |
+| Retired objects | One index per object. A release that was served again lost the interval in which it was retired. | The served set at each ledger length. A download must fit a length during its call. |
+| The next bank has voted | Any concluded review switched it off for a turn | Only a confirmed one |
+| `release_check_failed` | Valid on any release, without evidence | Needs signed verdicts from most of the panel |
+| A flag on a restore | The model flagged the restore, and the fold the turn that made its weights | The same turn |
+| `certificate_renewed` | Unknown, so every later signature would have failed | Modelled, and the certificate must come from the authority |
+
+A skip record names no lap, so skips are pooled per bank. The check is exact for one rolled-back
+turn of a bank and somewhat lenient for several.
+
+### Measuring release quality
+
+| Choice | Options |
+|---|---|
+| Figures | The panel's figures in the ledger are the system's own claim, from about 200 held-out rows a bank. The checker scores 11,000 rows with 1,000 frauds instead. |
+| End layers | The banks' disks lose versions to disk faults, so the recorder keeps a copy of each. |
+| Limit | Honest losses between consecutive releases were at most 0.065 (seed 102, 20 releases) and 0.022 (seed 103, 17 releases), and the panel's own limit on this workload is 0.05 to 0.10 of its index. The replay bug lost 0.22 or more. The limit of 0.12 lies between, and was set before the runs in the docs. Those then had losses of 0.106 (seed 104: 0.57 to 0.46), 0.054 and 0.085 (seed 108), so the margin is thin: on 200 held-out rows a bank, the panel lets a loss of a fifth through. |
+
+The first planted bug proved nothing. It subtracted every turn from the release, and PR-AUC went
+from 0.19 to 0.11 on `transactions` and from 0.74 to 0.76 on `narrow`: with the tiny model, trained
+end layers around the initial backbone are about as good as the trained model. Subtracting every
+turn 16 times gives 0.76 to 0.02. The quality scenarios use `narrow`, where there is more to lose.
+
+### Flags of any age among the random faults
+
+A flag comes about every 30 s. If each could undo the whole run, no run would end. A flag of an old
+turn or of a bank therefore waits until the lineage is four times as long as at the last one, which
+adds at most 4/3 of the run. The stall detector counts the turns that such a flag undid as progress
+already made; it still demands net progress across flags of recent turns.
+
+### Bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Reading, then the checker on a ledger in memory | A second, earlier flag dropped the queued retraining turns of a later lap, and a release overtook them | The last lap to wait for includes the queued retraining turns |
+| Reading, then a test | The pause message advised a flag, but a flag ends no pause, and `simulate --flag-bank` then hung without a word | `simulate` resumes the ring, and the message names the command |
+| Reading | After `simulate --flag-bank`, that bank's export of the flagged release stayed in the run directory | Exports of flagged releases are deleted |
+| The checker on a ledger in memory | A bank that was suspended and resumed within a lap had two turns in it, although a flag identifies a turn by lap and bank | A resumed bank gets no turn that it has had |
+| `simulate --faults all` | A bank that started on a full disk exited for good, because it could not store its data profile | The profile is stored before the next turn instead |
+
+The runs in the docs (seeds 104 and 105) had the first and the last fix, and preceded the other three
+and one change to the release check. After all five, seed 108 (3 replicas, 135 faults, 430 turns) had
+no violation. Nor had seeds 102 and 103 before any fix (378 faults, 1,446 turns), or
+`simulate --faults all` on 3 and 5 replicas (115 faults, 189 turns). Random faults found only the last
+bug: the others need two particular commands in a row.
