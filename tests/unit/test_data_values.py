@@ -42,6 +42,11 @@ def read_columns(tmp_path):
         [" $ -   ", " $ 1,234.50 ", "NA", " $ (20.00)"],
         ["US$0", "US$1,234.50", "NA", "(US$20)"],
         ["0,00 €", "1.234,50\N{NO-BREAK SPACE}€", "NA", "-20,00 €"],
+        ["BDT 0", "BDT 1,234.50", "NA", "BDT -20"],
+        ["RM0", "RM1,234.50", "NA", "-RM20"],
+        ["R 0", "R 1 234,50", "NA", "-R 20"],
+        ["0円", "1,234.5円", "NA", "-20円"],
+        ["0 руб.", "1 234,50 руб.", "NA", "-20 руб."],  # noqa: RUF001
         ["R$ 0,00", "R$ 1.234,50", "NA", "-R$ 20,00"],
         ["CHF 0.00", "CHF 1'234.50", "NA", "CHF -20"],
         ["0 kr.", "1 234,50 kr.", "NA", "20- kr."],
@@ -121,9 +126,10 @@ def test_named_total_row_is_refused_at_any_position(read_columns, word, note):
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])
 @pytest.mark.parametrize("amounts", [[0.1, 0.2, 5.25, 5.55], [*range(1, 12), 66]])
-def test_last_row_that_is_the_sum_is_refused(read_columns, suffix, amounts):
-    with pytest.raises(DataError, match="is the sum of the rows above it"):
-        read_columns({"amount": amounts}, suffix=suffix)
+@pytest.mark.parametrize("step", [1, -1], ids=["last", "first"])
+def test_outer_row_that_is_the_sum_is_refused(read_columns, suffix, amounts, step):
+    with pytest.raises(DataError, match=f'"{amounts[-1]}" is the sum of the other rows'):
+        read_columns({"amount": amounts[::step]}, suffix=suffix)
 
 
 @pytest.mark.parametrize("amounts", [[1, 2, 3, 6], [5.5, -5.5, 9.99, 9.99]])

@@ -1,16 +1,15 @@
 """Amounts that are all written with the same currency symbol or code."""
 
 import polars as pl
+import pycountry
 
 from ringvet.data.errors import quote_text
 from ringvet.data.tables.base import RawBatch
 
-_CODES = (
-    "aed|ars|aud|bgn|brl|cad|chf|clp|cny|cop|czk|dkk|egp|eur|gbp|hkd|huf|idr|ils|inr|isk|jpy|kes|"
-    "krw|mxn|myr|ngn|nok|nzd|php|pkr|pln|qar|ron|rub|sar|sek|sgd|thb|try|twd|uah|usd|vnd|zar"
-)
+_CODES = "|".join(currency.alpha_3 for currency in pycountry.currencies)
+_LOCAL_SYMBOLS = r"(?:kr|fr|rs|rp|руб|грн|лв)\.?|zł|kč|ft|lei|tl|rm|ksh|\br |円|元|원"  # noqa: RUF001
 # The cent sign is a unit, not a currency.
-CURRENCY_SYMBOL_PATTERN = rf"(?i:[a-z]{{0,3}}[\p{{Sc}}--¢]|{_CODES}|(?:kr|fr|rs)\.?|zł|kč)"
+CURRENCY_SYMBOL_PATTERN = rf"(?i:[a-z]{{0,3}}[\p{{Sc}}--¢]|{_CODES}|{_LOCAL_SYMBOLS})"
 _CURRENCY_PATTERN = (
     rf"^[\s(+\-\u2212]*({CURRENCY_SYMBOL_PATTERN})[^\p{{L}}]"
     rf"|[0-9)\-]\s*({CURRENCY_SYMBOL_PATTERN})[\s)\-]*$"
