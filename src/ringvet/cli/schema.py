@@ -105,5 +105,7 @@ def _describe_result(result: "InferredSchema") -> Iterator[str]:
     yield from (f"Warning: {warning}" for warning in result.warnings)
     if result.row_count < MIN_REPRESENTATIVE_ROW_COUNT:
         yield "Warning: so few rows give poor scales and levels. Use a larger file, or several."
+    if result.fraud_count > result.row_count / 2:
+        yield "Warning: most rows are fraud. If the label marks legitimate rows, use --fraud-value."
     if not result.fraud_count:
         yield "Warning: no row is fraud, so the scales may cut off its tails. Check the label."

@@ -10,7 +10,7 @@ from ringvet.data.inference.features import FeatureFitter, Features
 from ringvet.data.inference.kinds import classify_column
 from ringvet.data.inference.samples import FileSample, sample_file
 from ringvet.data.inference.vocabulary import VocabularyLimits
-from ringvet.data.names import normalize_name
+from ringvet.data.names import normalize_level, normalize_name
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema, validate_schema_size
 from ringvet.data.tables import open_table
@@ -74,6 +74,7 @@ def infer_schema(
     omissions: dict[str, Omission] = {}
     for table in tables:
         table.find_columns(required_names)
+        _reject_data_row_as_header(table, label)
         for key in keys.keys() - set(map(normalize_name, table.header)):
             omissions.setdefault(key, Omission(f"{table.path.name} does not have it"))
     omissions |= {key: choice for key, choice in choices.items() if isinstance(choice, Omission)}
@@ -97,6 +98,16 @@ def infer_schema(
             features[name] = result
     named_omissions = {names[key]: omissions[key] for key in keys if key and key in omissions}
     return _assemble_result(label, features, named_omissions, samples)
+
+
+def _reject_data_row_as_header(table: Table, label: str) -> None:
+    """Column names enter the schema. Numbered columns are the one header with a label like 0."""
+    is_numbered = all(name.isdigit() or not name for name in table.header)
+    if normalize_level(label) in ("0", "1", "true", "false") and not is_numbered:
+        raise DataError(
+            f"{table.path}: --label {quote_text(label)} is a label value, so the first row is data "
+            "and not the column names. Add a header row."
+        )
 
 
 def _sample_files(tables: Sequence[Table], names: Sequence[str], label: str) -> list[FileSample]:

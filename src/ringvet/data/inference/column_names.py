@@ -29,12 +29,15 @@ _CODES = (
     | _COUNTERPARTIES
     | _split_set("""
     mcc sic naics zip zipcode postal postcode bin iin country currency ccy region channel city
-    state province county district segment brand scheme network eci reason cat""")
+    state province county district segment brand scheme network eci reason cat iso routing""")
 )
 _QUANTITIES = _split_set("""
     amount amt balance price value total sum limit count cnt cents fee income salary revenue risk
     score distance age avg mean max min rate ratio seconds minutes hour hours day days weeks
     month months years per by distinct unique""")
+# Quantities in txns_at_merchant, but not in txns_id.
+_TALLIES = _split_set("""
+    dist velocity qty quantity same txns transactions visits purchases payments orders attempts""")
 _MEASURE_PREFIXES = _split_set("num number nb n is has same")
 _DATES = _split_set("date datetime timestamp")
 _TIMES = _DATES | _split_set("time ts dt dttm epoch unix")
@@ -67,7 +70,8 @@ class ColumnName:
     @property
     def is_quantity(self) -> bool:
         has_prefix = len(self.words) > 1 and self.words[0] in _MEASURE_PREFIXES
-        return has_prefix or self._contains(_QUANTITIES | _DURATIONS)
+        is_tally = self._contains(_TALLIES) and not self.has_identifier_suffix
+        return has_prefix or is_tally or self._contains(_QUANTITIES | _DURATIONS)
 
     @property
     def is_code(self) -> bool:

@@ -27,6 +27,7 @@ _MIN_CARD_DIGITS = 13
 _MIN_MERCHANT_CATEGORY_COUNT = 5
 _OCTET = "(?:25[0-5]|2[0-4][0-9]|1?[0-9]?[0-9])"
 _ADDRESS_PATTERN = rf"^{_OCTET}(?:\.{_OCTET}){{3}}$|^[^@ ]+@[^@ ]+\.[a-z]+$"
+_AMOUNT_WITH_LETTERS_PATTERN = r"^[\p{L}. -]*[0-9][0-9., ]*[.,][0-9]{2}[\p{L}. ]*$"
 _COMPACT_TIME_PATTERN = r"^(?:19|20)[0-9]{2}[01][0-9][0-3][0-9](?:[0-9]{4,13})$"
 
 _PERSONAL_DETAIL = Omission("it looks like a personal detail", "--categorical")
@@ -99,8 +100,14 @@ def _is_mostly_numeric(
     if others.is_empty():
         return True
     has_currency = others.str.contains(CURRENCY_SYMBOL_PATTERN)
+    is_number = match_numbers_with_units(others)
+    if name.is_quantity:
+        is_number |= others.str.contains(_AMOUNT_WITH_LETTERS_PATTERN)
+    else:
+        # RM1234 is a code unless the column's name says otherwise.
+        is_number &= ~others.str.contains("^[a-z]+[0-9]+$")
     is_numbered_name = others.str.contains("^[a-z]+ [0-9]+$") & ~has_currency
-    texts = others.filter(is_numbered_name | ~match_numbers_with_units(others))
+    texts = others.filter(is_numbered_name | ~is_number)
     if not is_varied:
         return texts.is_empty() and (has_currency.all() or name.is_quantity)
     text_share = min(len(texts) / len(values), texts.n_unique() / values.n_unique())

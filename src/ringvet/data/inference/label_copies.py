@@ -11,6 +11,7 @@ from ringvet.data.inference.column_names import ColumnName
 from ringvet.data.inference.samples import FileSample
 
 _MIN_AGREEMENT = 0.9
+_MAX_FRAUD_SHARE = 0.75
 # With fewer rows of a class, some column of a wide file agrees by chance.
 _MIN_CLASS_ROW_COUNT = 3
 _MIN_MEAN_LEVEL_ROW_COUNT = 3
@@ -32,6 +33,8 @@ class LabelCopyDetector:
         is_fraud = np.concatenate([sample.is_fraud for sample in samples])
         self._is_testable = min(is_fraud.sum(), (~is_fraud).sum()) >= _MIN_CLASS_ROW_COUNT
         weights = np.concatenate([_compute_row_weights(sample) for sample in samples])
+        # If most rows are fraud, so are most rows of any rule.
+        self._is_testable &= np.average(is_fraud, weights=weights) < _MAX_FRAUD_SHARE
         self._rows = pl.DataFrame({"fraud": weights * is_fraud, "legitimate": weights * ~is_fraud})
 
     def find_match(self, values: pl.Series) -> LabelMatch | None:

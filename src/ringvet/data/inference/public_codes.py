@@ -3,6 +3,7 @@
 A column qualifies as a whole, so the surname Cash is not listed because "cash" is a payment term.
 """
 
+import math
 import re
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -15,6 +16,8 @@ from ringvet.data.names import BOOLEAN_SPELLINGS, normalize_level
 
 _MIN_MEMBER_SHARE = 0.9
 _SHORT_CODE = re.compile(r"[a-z]|[a-z]?[0-9]{1,2}|-[0-9]")
+# More than these may be initials, diagnoses or postal districts.
+_MAX_SHORT_CODE_COUNT = 12
 _SUBDIVISION_COUNTRIES = ("US", "CA", "AU")
 _REGIONS = """
     na eu apac emea latam amer americas mea mena anz row uk africa asia europe oceania
@@ -38,6 +41,7 @@ class PublicVocabulary:
     contains: Callable[[str], bool]
     # Ben, Guy and Li are names, although BEN, GUY and LI are countries.
     allows_title_case: bool = True
+    max_level_count: float = math.inf
 
 
 def find_public_vocabulary(
@@ -45,7 +49,8 @@ def find_public_vocabulary(
 ) -> PublicVocabulary | None:
     """Return a vocabulary that contains nearly all of levels, which are normalized."""
     for vocabulary in _list_vocabularies():
-        is_eligible = bool(levels) and (vocabulary.allows_title_case or not is_title_case)
+        is_eligible = 0 < len(levels) <= vocabulary.max_level_count
+        is_eligible &= vocabulary.allows_title_case or not is_title_case
         if is_eligible and sum(map(vocabulary.contains, levels)) >= _MIN_MEMBER_SHARE * len(levels):
             return vocabulary
     return None
@@ -76,7 +81,11 @@ def _list_vocabularies() -> list[PublicVocabulary]:
         ],
     }
     return [
-        PublicVocabulary("short codes", lambda level: bool(_SHORT_CODE.fullmatch(level))),
+        PublicVocabulary(
+            "short codes",
+            lambda level: bool(_SHORT_CODE.fullmatch(level)),
+            max_level_count=_MAX_SHORT_CODE_COUNT,
+        ),
         PublicVocabulary("truth values", BOOLEAN_SPELLINGS.__contains__),
         PublicVocabulary("region names", frozenset(_REGIONS.split()).__contains__),
         PublicVocabulary("payment terms", lambda level: set(re.split("[ _-]", level)) <= terms),

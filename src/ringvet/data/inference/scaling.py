@@ -27,8 +27,8 @@ _MAX_WIDENING = 4.0
 # The model overfits less to a column that it receives at a lower amplitude.
 _WEAK_COLUMN_WIDENING = 2.0
 _CENTER_DIGIT_COUNT = 2
-# Differences, ratios and squares of numbers within these magnitudes are finite.
-_MAGNITUDE_RANGE = (1e-100, 1e100)
+# Within these magnitudes, ratios are finite. Larger numbers, such as 3.4e38, stand for infinity.
+_MAGNITUDE_RANGE = (1e-100, 1e30)
 
 
 def fit_numeric_column(
@@ -40,13 +40,12 @@ def fit_numeric_column(
     is_weak: bool,
 ) -> tuple[NumericColumn, list[str]] | Omission:
     """Return the scaling of parsed values, and warnings. Constants are kept only if is_required."""
-    is_finite = np.isfinite(values.to_numpy())
+    is_finite = np.abs(values.to_numpy()) <= _MAGNITUDE_RANGE[1]
     numbers, is_fraud = values.to_numpy()[is_finite], is_fraud[is_finite]
-    numbers = np.clip(numbers, -_MAGNITUDE_RANGE[1], _MAGNITUDE_RANGE[1])
     numbers[np.abs(numbers) < _MAGNITUDE_RANGE[0]] = 0
     if len(numbers) == 0 or numbers.min() == numbers.max():
         if len(numbers) in (0, len(values)) and not is_required:
-            return Omission("it is constant")
+            return Omission("it is constant" if len(numbers) else "no value is within ±1e30")
         # Whether the value is missing still carries information.
         return NumericColumn(name=values.name), []
     warnings = []
