@@ -247,3 +247,21 @@ def test_sample_is_bounded_uniform_and_independent_of_the_batches():
     assert samples[0].equals(samples[1])
     assert len(samples[0]) == 20_000
     assert samples[0].mean() == pytest.approx(50_000, rel=0.02)
+
+
+def test_other_members_of_the_same_public_code_list_are_not_refused():
+    rows = create_rows(500).with_columns(
+        pl.col("country").replace(["DE", "GB", "US"], ["FR", "IT", "ES"])
+    )
+    assert list_findings(rows) == [("country", "codes", False)]
+
+
+@pytest.mark.parametrize("profile", [PROFILE, None])
+def test_one_time_of_day_on_many_dates_is_reported(profile):
+    """Local midnight in UTC is 22:00 or 23:00, depending on the season."""
+    index = pl.int_range(pl.len())
+    start = pl.datetime(2026, 1, 5, 22, time_unit="ms") + pl.duration(hours=index // 40)
+    rows = create_rows(60)
+    assert list_findings(rows.with_columns(time=start), profile) == []
+    rows = rows.with_columns(time=start + pl.duration(days=index))
+    assert list_findings(rows, profile) == [("time", "time", False)]

@@ -25,7 +25,7 @@ from ringvet.data.checks.statistics import (
     TimeStatistics,
 )
 from ringvet.data.checks.swaps import find_swapped_columns
-from ringvet.data.checks.times import compare_times
+from ringvet.data.checks.times import check_times_of_day, compare_times
 
 _MIN_MISSING_EXCESS = 0.15
 
@@ -68,7 +68,7 @@ def _check_against_schema(name: str, batch: BatchStatistics) -> Finding | None:
         return check_numbers_against_schema(statistics)
     if isinstance(statistics, CodeStatistics):
         return check_codes_against_schema(statistics)
-    return None
+    return check_times_of_day(name, statistics)
 
 
 def _compare_missing_share(

@@ -12,6 +12,7 @@ from ringvet.data.checks.findings import (
 from ringvet.data.checks.profile import CodeProfile, describe_format
 from ringvet.data.checks.statistics import CodeStatistics
 from ringvet.data.errors import quote_text
+from ringvet.data.inference.public_codes import find_public_vocabulary
 from ringvet.data.names import normalize_level
 
 _MIN_NEW_SHARE = 0.1
@@ -49,6 +50,7 @@ def compare_codes(codes: CodeStatistics, profile: CodeProfile) -> Finding | None
     is_recoded = new_format_share >= _MIN_GROSS_NEW_FORMAT_SHARE or (
         new_share >= _MIN_GROSS_NEW_SHARE
         and codes.estimate_diversity() <= _MAX_RECODED_DIVERSITY_RATIO * profile.diversity
+        and not _is_one_iso_list(codes)
     )
     candidates = new_counts or codes.unlisted_counts
     example = min(candidates, key=lambda code: (-candidates[code], code))
@@ -90,6 +92,12 @@ def check_codes_against_schema(codes: CodeStatistics) -> Finding | None:
         affected_share=share,
         is_gross=has_new_format,
     )
+
+
+def _is_one_iso_list(codes: CodeStatistics) -> bool:
+    """Other countries, states or currencies than the schema's are new customers, not new codes."""
+    vocabulary = find_public_vocabulary({*codes.column.levels, *codes.unlisted_counts})
+    return vocabulary is not None and vocabulary.name.startswith("ISO")
 
 
 def _compute_new_format_share(codes: CodeStatistics, formats: Iterable[str]) -> float:

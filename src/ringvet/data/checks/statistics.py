@@ -73,6 +73,8 @@ class TimeStatistics:
     value_count: int
     midnight_share: float
     hour_shares: NDArray[np.float64]
+    date_count: int
+    time_of_day_count: int
 
 
 ColumnStatistics = NumberStatistics | CodeStatistics | TimeStatistics
@@ -141,4 +143,6 @@ def _summarize_times(values: pl.Series, has_hour_feature: bool) -> TimeStatistic
         value_count=len(values),
         midnight_share=float((values.dt.time().to_physical() == 0).sum()) / divisor,
         hour_shares=np.bincount(values.dt.hour().to_numpy(), minlength=24) / divisor,
+        date_count=values.dt.date().n_unique(),
+        time_of_day_count=values.dt.time().n_unique(),
     )

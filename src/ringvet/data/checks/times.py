@@ -12,10 +12,21 @@ from ringvet.data.checks.profile import TimeProfile
 from ringvet.data.checks.statistics import TimeStatistics
 
 _MIN_MIDNIGHT_EXCESS = 0.15
+_MIN_FIXED_TIME_DATE_COUNT = 5
 _MIN_SHIFT_ROW_COUNT = 1000
 _MIN_SHIFT_HOURS = 3
 # Total variation distances of the hours from the training rows', as they are and after the shift.
 _MIN_DISTANCE, _MAX_RESIDUAL_SHARE = 0.1, 0.4
+
+
+def check_times_of_day(name: str, times: TimeStatistics) -> Finding | None:
+    """Report dates that were given a fixed time, which daylight saving may turn into two."""
+    if not times.has_hour_feature or times.time_of_day_count > 2:
+        return None
+    if times.date_count < _MIN_FIXED_TIME_DATE_COUNT or times.value_count < MIN_GROSS_ROW_COUNT:
+        return None
+    detail = f"the rows of {times.date_count:,} dates have a fixed time; export the time of day"
+    return Finding(cause="time", column=name, detail=detail, affected_share=1)
 
 
 def compare_times(name: str, times: TimeStatistics, profile: TimeProfile) -> Finding | None:
@@ -29,6 +40,8 @@ def compare_times(name: str, times: TimeStatistics, profile: TimeProfile) -> Fin
         return Finding(
             cause="time", column=name, detail=detail, affected_share=share, is_gross=is_gross
         )
+    if finding := check_times_of_day(name, times):
+        return finding
     shifted_shares = np.array([np.roll(times.hour_shares, -hours) for hours in range(24)])
     differences = shifted_shares[:, None] - np.array(profile.hour_shares)
     # Averaging over three hours removes most of the noise of a small class.
