@@ -63,6 +63,11 @@ all texts match, and the share of new values is corrected for that rate. A bank'
 banks' are also mostly new in a regional column. The effective number of values tells the two apart:
 recoding keeps it, and more regions multiply it.
 
+That fails for one other bank's rows, which have as few states as this bank's. Codes that share an
+ISO list with the schema's levels are therefore only a warning. It costs detection, since the list of
+state codes is dense: refusals of Sparkov's recoded columns fell from 73 to 60 of 80, and the rest
+are warnings.
+
 ## Which profile
 
 The first design wrote a profile after every turn. It is enough to keep one current profile, and to
