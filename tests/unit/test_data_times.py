@@ -99,6 +99,21 @@ def test_other_offsets_are_local_time_without_a_time_zone(read_times, name):
     np.testing.assert_allclose(rows, get_features(INDIAN_TIMES), rtol=1e-6)
 
 
+@pytest.mark.parametrize("pattern", ["%F %T %Z", "%d-%m-%y %T %Z", "%T %Z %F"])
+def test_zone_abbreviation_must_belong_to_the_time_zone(read_times, pattern):
+    times = [*LOCAL_TIMES, datetime(2026, 11, 1, 1, 30, tzinfo=ZoneInfo(ZONE_NAME), fold=1)]
+    values = format_times(times, pattern)
+    for time_zone in (None, ZONE_NAME):
+        rows = read_times(values, time_zone=time_zone, timestamp_format=pattern)
+        np.testing.assert_allclose(rows, get_features(times), rtol=1e-6)
+    with pytest.raises(DataError, match=r"row 2: .*CST.* not .*Europe/Paris.*--unmarked-time-zone"):
+        read_times(values, time_zone="Europe/Paris", timestamp_format=pattern)
+    rows = read_times(
+        values[:-1], time_zone="UTC", unmarked_time_zone=ZONE_NAME, timestamp_format=pattern
+    )
+    np.testing.assert_allclose(rows, get_features(INSTANTS), rtol=1e-6)
+
+
 def test_version_1_schema_reads_unix_times_as_utc_and_reports_it(tmp_path):
     path, schema = tmp_path / "bank.csv", SCHEMA.model_copy(update={"version": 1})
     pl.DataFrame({"time": UTC_COLUMNS["unix_text"][0]}).write_csv(path)
@@ -160,7 +175,9 @@ def test_spark_timestamps_are_in_utc(tmp_path):
     np.testing.assert_allclose(rows, get_features(LOCAL_TIMES), rtol=1e-6)
 
 
-@pytest.mark.parametrize("pattern", ["%y%m%d%H%M", "%d%m%y%H%M", "%Y%m%d%H", "%Y%j%H%M%S"])
+@pytest.mark.parametrize(
+    "pattern", ["%y%m%d%H%M", "%d%m%y%H%M", "%Y%m%d%H", "%Y%j%H%M%S", "1%y%m%d%H%M%S"]
+)
 @pytest.mark.parametrize("convert", [str, int])
 def test_calendar_digits_are_read_only_with_their_format(read_times, pattern, convert):
     times = [time.replace(minute=0) for time in LOCAL_TIMES]

@@ -28,6 +28,7 @@ _CALENDAR_FORMATS = (
     *(f"{date}%H%M" for date in ("%y%m%d", "%d%m%y", "%m%d%y")),
     *(f"{date}{time}" for date in ("%Y%m%d", "%d%m%Y", "%m%d%Y") for time in ("%H", "%H%M%S%y")),
     *("%m%d%H%M%S", "%m%d%H%M%S%3f", "%Y%j%H%M%S", "%Y%m%d%H%M%S%y%3f"),
+    "1%y%m%d%H%M%S",  # IBM i writes the century as one digit.
 )
 # Of Unix times that span a few minutes or more, at most 60% match any one calendar format.
 _MIN_CALENDAR_SHARE = 0.8

@@ -67,7 +67,10 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
         cause = str(error).partition("\n")[0]
         raise DataError(f"timestamp_format {quote_text(timestamp_format)}: {cause}") from error
     has_zone = re.search(r"(?i)z|utc|gmt|\+", pattern)
-    offsets = extract_offsets(text) if has_zone else create_offsets(text, None)
+    has_zone_name = "%Z" in directives and "%#z" not in pattern
+    # With a zone name, the day in "2026-01-05 10:00 CET" would be the only match for an offset.
+    zone_text = text.str.replace_all(r"\b-", "") if has_zone_name else text
+    offsets = extract_offsets(zone_text) if has_zone else create_offsets(text, None)
     if times.dtype != TIME_DTYPE:
         times = times.dt.replace_time_zone(None) + (offsets * 60_000).cast(pl.Duration("ms"))
     # %Y would read the year 26 in 05/01/26.

@@ -73,6 +73,27 @@ def convert_times(
     return _convert_zone(times, unmarked_zone, target_zone).zip_with(is_unmarked, utc_times)
 
 
+def reject_foreign_abbreviations(
+    batch: RawBatch, name: str, times: pl.Series, offsets: pl.Series, options: InputOptions
+) -> None:
+    """An abbreviation such as CST fits several zones, so it can only confirm the stated one."""
+    if (zone := options.unmarked_time_zone or options.time_zone) is None:
+        return
+    # The hour that daylight saving repeats has both abbreviations.
+    instants = pl.concat(
+        times.dt.replace_time_zone(zone, ambiguous=choice, non_existent="null")
+        for choice in ("earliest", "latest")
+    )
+    abbreviations = map(pl.escape_regex, instants.dt.to_string("%Z").unique().drop_nulls())
+    pattern = f"(?i)(?:^|[^a-z])(?:{'|'.join(abbreviations)})(?:$|[^a-z])"
+    batch.reject_values(
+        name,
+        times.is_not_null() & offsets.is_null() & ~batch.frame[name].str.contains(pattern),
+        f"has a zone abbreviation that is not that of {zone}. Name the zone that it stands for "
+        f"with {describe_option('unmarked_time_zone', 'America/Chicago')}, or export UTC offsets.",
+    )
+
+
 def _convert_zone(times: pl.Series, source_zone: str, target_zone: str) -> pl.Series:
     if source_zone == target_zone:
         return times

@@ -28,6 +28,7 @@ from ringvet.data.parsing.time_zones import (
     convert_times,
     create_offsets,
     extract_offsets,
+    reject_foreign_abbreviations,
     split_zoned_times,
 )
 from ringvet.data.tables.base import RawBatch, Table
@@ -115,6 +116,8 @@ class TimestampParser:
             strip_text(values).is_not_null() & times.is_null(),
             f'does not match timestamp_format "{timestamp_format}".',
         )
+        if "%Z" in timestamp_format and self._parts:
+            reject_foreign_abbreviations(batch, self._name, times, offsets, self._table.options)
         # polars fills in the year 1 for a format without one, which gives a wrong weekday.
         has_date = times.dt.year() > 1
         has_time = times.is_not_null() & bool(re.search("%-?[HIklTRrXcs+]", timestamp_format))
