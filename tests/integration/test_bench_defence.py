@@ -1,11 +1,12 @@
 """The defence benchmark: its matrix, its resumption and its arithmetic."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from ringvet.bench.defence import DefenceMatrix, Job, run_jobs, select_shard
-from ringvet.bench.defence_report import format_report, load_summaries, save_plot
+from ringvet.bench.defence_report import format_report, format_row, load_summaries, save_plot
 from ringvet.bench.defence_summary import compute_excess
 from ringvet.errors import RingvetError
 from ringvet.simulation.attacks.catalog import get_attack
@@ -73,7 +74,10 @@ def test_results_are_reported_and_not_recomputed(tmp_path: Path, kind: str) -> N
         "nan_frame": 100,
     }
     assert all(item.kept_turn_share == 100 and item.excess_by_run[0] for item in summaries.values())
-    # Real processes sample with secret seeds, so noise in so small a run can make the row bold.
-    report = format_report(tmp_path)
-    assert "| nan_frame |" in (report.replace("**", "") if kind == "cluster" else report)
+    # The excess of so small a run is noise, so the marker of an effective attack is set by hand.
+    assert "| nan_frame |" in format_report(tmp_path).replace("**", "")
+    cell = next(cell for cell in summaries if cell.attack == "nan_frame")
+    for excess, expected in [(19.9, "nan_frame"), (20.0, "**nan_frame**")]:
+        summary = replace(summaries[cell], excess_by_run=[[excess]])
+        assert format_row({cell: summary}, cell)[0] == expected
     save_plot(summaries, tmp_path / "plot.png")

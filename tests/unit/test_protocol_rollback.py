@@ -3,12 +3,13 @@
 import pytest
 
 from ringvet.protocol import commands, records
+from ringvet.protocol.command_effects import plan_command
 from ringvet.protocol.decisions import find_release_failure, is_release_due
 from ringvet.protocol.ledger import fold_entry, parse_snapshot
 from ringvet.protocol.listing import get_checkpoint_statuses
 from ringvet.protocol.records import AttemptKind, RefusalReason
 from ringvet.protocol.validation import InvalidRecordError
-from tests.ring_driver import RingDriver
+from tests.ring_driver import RUN_ID, RingDriver, get_member
 
 
 def submit_action(ring, action):
@@ -209,3 +210,16 @@ def test_bank_that_returns_within_a_lap_has_no_second_turn_in_it():
         submit_action(ring, commands.SetMemberStatus(name=ring.banks[0], status=status))
     ring.accept_attempts(7)
     assert sorted(list_turns(ring)) == [(lap, bank) for lap in (1, 2) for bank in ring.banks]
+
+
+def test_second_reset_is_a_new_command_once_a_release_has_become_the_reference():
+    ring, action = RingDriver(4), commands.ResetReference()
+    command_id = plan_command(ring.state, action).command_id
+    command = commands.Command.create(
+        get_member("operator"), RUN_ID, command_id=command_id, action=action
+    )
+    ring.append(records.CommandApplied(command=command))
+    ring.accept_attempts(4)
+    assert plan_command(ring.state, action).is_applied
+    ring.accept_attempts(release=True)
+    assert not plan_command(ring.state, action).is_applied
