@@ -46,7 +46,7 @@ def cluster(running_cluster, tmp_path):
     (directory / "log.jsonl").write_text("")
     paths = {"kit_directory": directory / "kit", "state_directory": directory / "state"}
     serve = partial(run_bank, cluster.bank_configs[BANK].model_copy(update=paths))
-    cluster.children[COPY] = Child("bank", COPY, serve, directory / "log.jsonl")
+    cluster.add_child(Child("bank", COPY, serve, directory / "log.jsonl"))
     yield cluster
     cluster.kill(COPY, restart=False)
     cluster.start(BANK)

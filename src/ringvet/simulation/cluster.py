@@ -167,7 +167,7 @@ class LocalCluster(Supervisor):
             config = config.model_copy(update={"etcd_peer_bind_address": bind_address})
         save_config(config, kit.with_name("replica.toml"))
         serve, pid_path = partial(run_replica, config), config.state_directory / "etcd.pid"
-        self.children[name] = Child("replica", name, serve, kit.with_name("log.jsonl"), pid_path)
+        self.add_child(Child("replica", name, serve, kit.with_name("log.jsonl"), pid_path))
         return config
 
     def _add_bank(self, name: str) -> BankConfig:
@@ -183,5 +183,5 @@ class LocalCluster(Supervisor):
         )
         save_config(config, kit.with_name("bank.toml"))
         serve = partial(run_bank, config, spec.create_participant)
-        self.children[name] = Child("bank", name, serve, kit.with_name("log.jsonl"))
+        self.add_child(Child("bank", name, serve, kit.with_name("log.jsonl")))
         return config

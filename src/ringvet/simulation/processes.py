@@ -106,6 +106,11 @@ class Supervisor:
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload(["ringvet.simulation.preload"])
 
+    def add_child(self, child: Child) -> None:
+        """Register child without starting it. Other children may be running."""
+        with self._lock:
+            self.children[child.name] = child
+
     def start(self, name: str) -> None:
         """Start the child unless it runs, and restart it from now on."""
         with self._lock:
