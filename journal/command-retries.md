@@ -22,6 +22,11 @@ the action and the state still shows its effect, nothing is sent. Success theref
 the effect holds. If something has undone it in between, such as a circuit breaker after `resume`,
 the line counts as a new command.
 
+`reset-reference` is the one action whose effect ends by itself, with the next release. Counting the line as
+new from then on looked right, but that release comes seconds after the reset, so an ordinary retry exempted
+a second release from the quality check. The line is now new only after a refusal or a pause. Otherwise it says
+that nothing changed, and another `--reason` makes another action.
+
 The question is a call of its own, `PlanCommand`, because an operator that has locked itself out can
 no longer read the state. It learns only that its action is applied. Rotating the only replica stops
 the ring, so that repetition is answered from the list of replica certificates instead.

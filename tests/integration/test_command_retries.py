@@ -89,6 +89,18 @@ def test_repeated_command_succeeds_and_is_applied_once(cluster, command_line):
     run_with_lost_reply(cluster, *command_line.split())
 
 
+def test_reset_that_is_repeated_after_the_next_release_reports_no_change(cluster):
+    arguments = ("checkpoint", "reset-reference", "--reason", "new files")
+    assert "is not compared" in run_as_operator(cluster, *arguments)
+    wait_for(cluster, "complete")
+    assert train_lap(cluster)
+    expected_count = count_commands(cluster)
+
+    assert "nothing changed" in run_as_operator(cluster, *arguments)
+    assert count_commands(cluster) == expected_count
+    assert get_state(cluster).reference_release is not None
+
+
 def test_repeated_flag_succeeds_and_is_applied_once(cluster):
     wait_for(cluster, "complete")
     run_with_lost_reply(cluster, "checkpoint", "flag", get_state(cluster).list_updates()[-1])

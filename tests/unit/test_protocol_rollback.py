@@ -212,7 +212,7 @@ def test_bank_that_returns_within_a_lap_has_no_second_turn_in_it():
     assert sorted(list_turns(ring)) == [(lap, bank) for lap in (1, 2) for bank in ring.banks]
 
 
-def test_second_reset_is_a_new_command_once_a_release_has_become_the_reference():
+def test_reset_is_recorded_again_only_with_another_reason_or_after_a_failed_audit():
     ring, action = RingDriver(4), commands.ResetReference()
     command_id = plan_command(ring.state, action).command_id
     command = commands.Command.create(
@@ -222,4 +222,8 @@ def test_second_reset_is_a_new_command_once_a_release_has_become_the_reference()
     ring.accept_attempts(4)
     assert plan_command(ring.state, action).is_applied
     ring.accept_attempts(release=True)
+    assert plan_command(ring.state, action).is_applied
+    assert not plan_command(ring.state, commands.ResetReference(reason="new files")).is_applied
+    ring.accept_attempts(4)
+    fail_audit(ring)
     assert not plan_command(ring.state, action).is_applied

@@ -115,5 +115,13 @@ def reset_reference(reason: ReasonOption = "", config: ConfigOption = None) -> N
     """Let the next release be worse than the earlier ones, and resume a paused ring."""
     from ringvet.protocol.commands import ResetReference
 
-    confirmation = "The next release is not compared with earlier ones, and becomes the reference."
-    submit_action(config, confirmation, ResetReference, reason=reason)
+    submit_action(
+        config,
+        "The next release is not compared with earlier ones, and becomes the reference.",
+        ResetReference,
+        repeat_confirmation=(
+            "This reset is already recorded, and no release is being refused, so nothing changed. "
+            "To reset the reference again, give another --reason."
+        ),
+        reason=reason,
+    )

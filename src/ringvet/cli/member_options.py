@@ -34,8 +34,14 @@ def load_member_config(path: Path | None) -> "ClientConfig":
 
 
 def submit_action(
-    config_path: Path | None, confirmation: str, action_type: "type[Action]", **fields: object
+    config_path: Path | None,
+    confirmation: str,
+    action_type: "type[Action]",
+    *,
+    repeat_confirmation: str | None = None,
+    **fields: object,
 ) -> None:
+    """Print confirmation, or any repeat_confirmation if the ledger already held the action."""
     from pydantic import ValidationError
 
     from ringvet.consortium.config import describe_validation_error
@@ -45,8 +51,8 @@ def submit_action(
         action = action_type.model_validate(fields)
     except ValidationError as error:
         raise typer.BadParameter(describe_validation_error(error)) from error
-    submit_command(load_member_config(config_path), action)
-    print(confirmation)
+    is_new = submit_command(load_member_config(config_path), action)
+    print(confirmation if is_new else repeat_confirmation or confirmation)
 
 
 def print_table(headers: list[str], rows: list[list[str]]) -> None:

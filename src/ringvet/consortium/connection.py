@@ -46,6 +46,6 @@ def fetch_state(config: ClientConfig) -> RingState:
 
 def submit_command(
     config: ClientConfig, action: Action, timeout_seconds: float | None = None
-) -> None:
+) -> bool:
     timeout_seconds = timeout_seconds or COMMAND_TIMEOUT_SECONDS
-    call_ring(config, lambda client: client.submit_command(action, timeout_seconds))
+    return call_ring(config, lambda client: client.submit_command(action, timeout_seconds))

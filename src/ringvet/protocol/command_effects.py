@@ -10,7 +10,6 @@ from pydantic import Field
 
 from ringvet.protocol import commands
 from ringvet.protocol.document import Document, compute_digest
-from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import require, validate_certificate
 
@@ -67,9 +66,6 @@ def is_in_effect(state: RingState, action: commands.Action) -> bool:
             )
             return not has_turn and not any(map(state.is_active, action.names))
         case commands.ResetReference():
-            has_release = any(
-                item.kind is AttemptKind.RELEASE and item.id > state.reference_index
-                for item in (*state.archive.values(), *state.checkpoints.values())
-            )
-            return not (has_release or state.pause_reason or state.failed_audit_count)
+            # A release follows a reset at once. A retry must not exempt the next one as well.
+            return state.pause_reason is None and not state.failed_audit_count
     return True  # Nothing undoes the flag of a checkpoint.

@@ -93,20 +93,21 @@ class RingClient(ReplicaPool):
 
     async def submit_command(
         self, action: Action, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
-    ) -> None:
+    ) -> bool:
         """Sign action as an operator and return once it is in the ledger.
 
         However often this is repeated, the ledger gets action once, unless it was undone since.
+        The result is False if action was in the ledger before this call.
         """
         known_certificates = self.credentials.roster.certificates.values()
         if isinstance(action, RotateKey) and action.certificate in known_certificates:
-            return  # The ring may be unable to confirm it until that replica has its new key.
+            return False  # The ring may be unable to confirm it until that replica has its new key.
         try:
             plan = await self._plan_command(action, timeout_seconds)
         except ClusterUnavailableError as error:
             raise ClusterUnavailableError(f"the command was not sent, because {error}") from error
         if plan.is_applied:
-            return
+            return False
         command = Command.create(
             self.credentials, plan.run_id, command_id=plan.command_id, action=action
         )
@@ -126,6 +127,7 @@ class RingClient(ReplicaPool):
                 "the outcome of the command is unknown: it may be in the ledger, or get there "
                 f"later. Run the same command again; it is applied only once. Cause: {error}"
             ) from error
+        return True
 
     async def _plan_command(self, action: Action, timeout_seconds: float) -> CommandPlan:
         request = messages.Json(data=ActionRequest(action=action).to_bytes())
