@@ -1,5 +1,7 @@
 """Drives the fold with arbitrary records, and checks P1 to P4 against a separate model."""
 
+from itertools import product
+
 from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, precondition, rule
@@ -152,23 +154,37 @@ class RingMachine(RuleBasedStateMachine):
         while checkpoint_id in self.restores:
             checkpoint_id = self.parents[checkpoint_id]
         turn = self.turns.get(checkpoint_id)
-        expected_turns = self.list_owed_turns() - {turn}
-        if self.try_append(record):
-            self.flag_descendants(checkpoint_id)
-            for other_id in (item for item, other in self.turns.items() if other == turn):
-                self.flag_descendants(other_id)
-            self.removed_turns.add(turn)
-            assert expected_turns <= self.list_owed_turns(with_unplanned=True)
+        expected_turns = set(self.list_turns()) - {turn}
+        planned_lap = self.ring.state.planned_lap
+        is_removed = turn in self.removed_turns if turn else checkpoint_id in self.flagged
+        if not self.try_append(record):
+            # A turn that was only rolled back can still be flagged.
+            assert is_removed or checkpoint_id == 0 or not by_operator
+            return
+        self.flag_descendants(checkpoint_id)
+        for other_id in (item for item, other in self.turns.items() if other == turn):
+            self.flag_descendants(other_id)
+        self.removed_turns.add(turn)
+        self.check_turns_after_flag(record, expected_turns, planned_lap)
 
-    def list_owed_turns(self, with_unplanned=False):
+    def check_turns_after_flag(self, flag_record, expected_turns, earlier_planned_lap):
+        """No turn is lost or gained, except that a lap which is planned again has every bank."""
+        state, entries = self.ring.state, self.ring.entries
+        flag_index = max(entry.index for entry in entries if entry.record == flag_record)
+        new_laps = [entry.record.lap for entry in entries[flag_index + 1 :]]
+        rewound_lap = state.planned_lap - len(new_laps)
+        kept_laps = [self.turns[item][0] for item in state.lineage if item in self.turns]
+        assert max(kept_laps, default=0) <= rewound_lap <= earlier_planned_lap
+        expected_turns = {turn for turn in expected_turns if turn[0] <= rewound_lap}
+        expected_turns |= set(product(new_laps, filter(state.is_active, self.ring.banks)))
+        assert set(self.list_turns()) == expected_turns - self.removed_turns
+
+    def list_turns(self):
         """Return the active banks' turns that are in the lineage, open or queued."""
         state = self.ring.state
-        turns = {self.turns[item] for item in state.lineage if item in self.turns}
-        turns |= {slot.turn for slot in state.list_pending_slots()}
-        if with_unplanned:
-            laps = range(state.planned_lap + 1, state.highest_lap + 1)
-            turns |= {(lap, bank) for lap in laps for bank in self.ring.banks}
-        return {(lap, bank) for lap, bank in turns if state.is_active(bank)}
+        turns = [self.turns[item] for item in state.lineage if item in self.turns]
+        turns += [slot.turn for slot in state.list_pending_slots()]
+        return [(lap, bank) for lap, bank in turns if state.is_active(bank)]
 
     @rule(index=INDICES, status=st.sampled_from(["active", "suspended", "removed"]))
     def change_membership(self, index, status):
@@ -215,6 +231,7 @@ class RingMachine(RuleBasedStateMachine):
         assert state.releases == sorted(self.releases - self.flagged)[-2:]
         turns = {self.turns[item] for item in state.lineage if item in self.turns}
         assert not self.removed_turns & (turns | {slot.turn for slot in state.slots})
+        assert len(set(self.list_turns())) == len(self.list_turns())
 
     def teardown(self):
         # P2: an observer that starts from the stored bytes, or from a snapshot, agrees.

@@ -1,6 +1,8 @@
-from itertools import product
+from itertools import combinations, product
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from ringvet.replica.recovery.admission import PeerStatus, Start, compute_quorum, decide_start
 from ringvet.replica.recovery.member import identify_members
@@ -16,6 +18,25 @@ STEP_COUNT = 600
 OLD_LOG, COMMITTED_LOG = (1, 2), (1, 2, 3)
 LOGS = {"current": COMMITTED_LOG, "lagging": OLD_LOG, "old": OLD_LOG, "empty": ()}
 """An old or empty disk belongs to a member that had acknowledged COMMITTED_LOG."""
+LOG_ENDS = st.sampled_from([(0, 0), (2, 5), (2, 9), (3, 7)])
+
+
+@given(st.sampled_from([3, 5, 7]).flatmap(lambda n: st.lists(LOG_ENDS, min_size=n, max_size=n)))
+def test_admitted_members_form_a_quorum_and_every_quorum_holds_a_best_log(log_ends):
+    statuses = [
+        PeerStatus(name=str(index), position=LogPosition(*end), is_log_discarded=end == (0, 0))
+        for index, end in enumerate(log_ends)
+    ]
+    names, quorum = [status.name for status in statuses], len(statuses) // 2 + 1
+
+    def is_admitted(own):
+        peers = [status for status in statuses if status != own]
+        return isinstance(decide_start(own, peers, names, NO_OBJECTION), Start)
+
+    admitted_ends = [status.position[:2] for status in filter(is_admitted, statuses)]
+
+    assert len(admitted_ends) >= quorum
+    assert all(max(log_ends) in ends for ends in combinations(admitted_ends, quorum))
 
 
 @pytest.mark.parametrize("replica_count", [2, 3, 4, 5])
