@@ -1,5 +1,7 @@
 """The evidence of recent decisions, in the form that the vetting policy reads."""
 
+import pickle
+import zlib
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import replace
@@ -48,7 +50,9 @@ class EvidenceLog:
     """Every replica keeps one, so that a new leader calibrates exactly as the old one did."""
 
     def __init__(self) -> None:
-        self._updates: deque[VettedUpdate] = deque(maxlen=HISTORY_LENGTH)
+        self._updates: deque[VettedUpdate] = deque()
+        self._compressed_updates: list[bytes] = []
+        """Those before the last HISTORY_LENGTH, oldest first. Only a rollback reads them."""
         self._releases: deque[VettedUpdate] = deque(maxlen=RELEASE_HISTORY_LENGTH)
         self._context = b""
         self._tip_id = 0
@@ -59,9 +63,7 @@ class EvidenceLog:
         if isinstance(record, AttemptOpened):
             self._context = record.context
         if state.last_flag_index == state.length - 1 and state.tip.id != self._tip_id:
-            # Limits that were calibrated on later turns do not suit the model that is restored.
-            while self._updates and self._updates[-1].attempt_id > state.tip.id:
-                self._updates.pop()
+            self._rewind_updates(state.tip.id)
             self._has_policy_flagged = isinstance(record, CheckpointsFlagged)
         self._tip_id = state.tip.id
         if not (attempt and isinstance(record, CheckpointAccepted | AttemptRefused)):
@@ -82,6 +84,16 @@ class EvidenceLog:
         )
         if isinstance(record, CheckpointAccepted) and attempt.opening.kind is AttemptKind.RELEASE:
             self._releases.append(self._updates[-1])
+        if len(self._updates) > HISTORY_LENGTH:
+            self._compressed_updates.append(zlib.compress(pickle.dumps(self._updates.popleft())))
+
+    def _rewind_updates(self, tip_id: int) -> None:
+        """Return to the evidence as of tip_id. Limits from later turns do not suit its weights."""
+        while self._updates and self._updates[-1].attempt_id > tip_id:
+            self._updates.pop()
+            if self._compressed_updates:
+                data = zlib.decompress(self._compressed_updates.pop())
+                self._updates.appendleft(pickle.loads(data))
 
     def build_history(self, state: RingState) -> History:
         lineage = set(state.lineage)

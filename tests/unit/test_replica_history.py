@@ -1,0 +1,36 @@
+"""The evidence that a replica keeps for the vetting policy."""
+
+import pytest
+
+from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.replica.history import HISTORY_LENGTH, EvidenceLog
+from tests.ring_driver import RingDriver
+
+
+class ObservedRing(RingDriver):
+    def __init__(self, bank_count):
+        self.evidence = EvidenceLog()
+        super().__init__(bank_count)
+
+    def append_entry(self, entry):
+        attempt = self.state and self.state.attempt
+        super().append_entry(entry)
+        self.evidence.observe(self.state, entry.record, attempt)
+
+    def list_updates(self):
+        return self.evidence.build_history(self.state).updates
+
+
+@pytest.mark.parametrize(
+    ("kept_count", "undone_count"), [(40, 8), (40, HISTORY_LENGTH + 8), (HISTORY_LENGTH + 8, 40)]
+)
+def test_rollback_of_any_depth_restores_the_evidence_of_the_new_tip(kept_count, undone_count):
+    ring = ObservedRing(bank_count=3)
+    ring.accept_attempts(kept_count)
+    expected_updates = ring.list_updates()
+    flagged_id = ring.accept_attempts(undone_count)[0]
+
+    ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=flagged_id)))
+
+    assert len(expected_updates) == min(kept_count, HISTORY_LENGTH)
+    assert ring.list_updates() == expected_updates
