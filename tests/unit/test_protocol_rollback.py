@@ -117,6 +117,20 @@ def test_bank_flag_removes_turns_beyond_the_horizon_and_suspends_the_bank():
     assert not any(map(ring.state.list_lineage_turns, names))
 
 
+def test_flag_by_an_old_id_removes_the_turn_that_a_resumed_bank_trained_again():
+    ring = RingDriver(4)
+    old_id, bank = ring.accept_attempts(12)[5], ring.banks[1]
+    submit_action(ring, commands.FlagBanks(names=(bank,)))
+    submit_action(ring, commands.SetMemberStatus(name=bank, status="active"))
+    finish_retraining(ring)
+    assert (2, bank) in list_turns(ring)
+
+    flag_checkpoint(ring, old_id)
+    finish_retraining(ring)
+
+    assert (2, bank) not in list_turns(ring)
+
+
 @pytest.mark.parametrize(
     ("names", "message"),
     [(("replica-0",), "is not a bank"), (("bank-00", "bank-01"), "2 active banks must remain")],

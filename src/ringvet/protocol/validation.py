@@ -283,8 +283,9 @@ def validate_flag(state: RingState, checkpoint_id: int) -> None:
     if state.version > 1:
         target = find_flag_target(state, target)
     require(target.id, f"{subject} has the initial weights, which no bank trained")
-    # A turn that was only rolled back can still return to the model.
-    is_out = target.is_removed if target.slot else target.flagged
+    # A turn that was only rolled back, or flagged with its bank, can still return to the model.
+    slot = target.slot
+    is_out = target.is_removed and slot.turn in state.removed_turns if slot else target.flagged
     require(not is_out, f"{subject} is already flagged")
 
 
