@@ -2,6 +2,8 @@
 
 import ast
 import copy
+import json
+from base64 import urlsafe_b64decode, urlsafe_b64encode
 from pathlib import Path
 
 from ringvet.protocol.commands import FlagCheckpoint, PauseRing, ResumeRing
@@ -123,6 +125,21 @@ def forge_command(history):
     find_record(history, "command_applied", 0)["command"]["signature"] = "0" * 128
 
 
+def change_context(record, **fields):
+    context = json.loads(urlsafe_b64decode(record["context"])) | fields
+    record["context"] = urlsafe_b64encode(json.dumps(context).encode()).decode()
+
+
+def raise_audit_limit(history):
+    change_context(find_record(history, "attempt_opened", 20), audit_limit=0.65)
+
+
+def repeat_base_without_spectral_limit(history):
+    first, second = (find_record(history, "attempt_opened", index) for index in (19, 20))
+    second["parent_id"] = first["parent_id"]
+    change_context(second, spectral_limit=None)
+
+
 ALTERATIONS = [
     (lose_newest_entries, "P1", "is lost"),
     (drop_receipts, "P1", "0 valid receipts"),
@@ -145,6 +162,8 @@ ALTERATIONS = [
     (acknowledge_undone_command, "P1", "is not applied"),
     (apply_command_twice, "P2", "1 calls applied"),
     (forge_command, "P2", "no operator signed"),
+    (raise_audit_limit, "P4", "raises audit_limit"),
+    (repeat_base_without_spectral_limit, "P4", "has no spectral_limit"),
 ]
 
 

@@ -6,7 +6,11 @@ from pathlib import Path
 from ringvet.simulation.history import client_checks, event_checks
 from ringvet.simulation.history.events import OBJECT_DIRECTORY, RecordedHistory
 from ringvet.simulation.history.ledger_checks import Violation, check_ledger, expect
-from ringvet.simulation.history.quality_checks import check_release_quality, measure_releases
+from ringvet.simulation.history.quality_checks import (
+    check_release_quality,
+    check_vetting_limits,
+    measure_releases,
+)
 from ringvet.simulation.history.rollback_checks import check_rollbacks
 from ringvet.simulation.history.storage_checks import check_stored_objects, find_intact_objects
 
@@ -36,6 +40,7 @@ def check_history(history: RecordedHistory, run_directory: Path) -> CheckResult:
     violations += check_stored_objects(model, disks)
     pr_aucs = measure_releases(history, model, disks, run_directory / OBJECT_DIRECTORY)
     violations += check_release_quality(model, pr_aucs)
+    violations += check_vetting_limits(model)
     traffic = event_checks.measure_checkpoint_traffic(history, model)
     description = f"banks downloaded {traffic:.1f} checkpoints a turn"
     violations += expect(traffic <= MAX_CHECKPOINTS_PER_TURN, "P8", description)

@@ -97,6 +97,9 @@ class LedgerModel:
         """Return every release that was accepted, flagged or not, oldest first."""
         return [a for a in self.attempts.values() if a.kind == "release" and a.is_accepted]
 
+    def has_reset_between(self, earlier_index: int, later_index: int) -> bool:
+        return any(earlier_index < index < later_index for index in self.reset_indices)
+
     def get_parent_digest(self, attempt: AttemptModel) -> str:
         return str(self.attempts[attempt.opening["parent_id"]].candidate["digest"])
 

@@ -1,6 +1,7 @@
-"""Release quality, measured by the checker itself and not taken from the panel's figures."""
+"""Release quality, measured by the checker and not by the panel, and the vetting limits."""
 
-from bisect import bisect
+import json
+from base64 import urlsafe_b64decode
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
 from pathlib import Path
@@ -18,6 +19,7 @@ from ringvet.model.metrics import compute_pr_auc
 from ringvet.simulation.history.events import EventWriter, RecordedHistory
 from ringvet.simulation.history.ledger_checks import Violations, expect
 from ringvet.simulation.history.ledger_model import LedgerModel
+from ringvet.simulation.history.membership import Json
 from ringvet.simulation.history.storage_checks import rebuild_checkpoints
 
 TEST_ROWS_NAME = "test-rows"
@@ -25,6 +27,8 @@ PREVALENCE = 0.01
 SCORING_BANK_COUNT = 5
 MAX_PR_AUC_LOSS = 0.12
 """Between consecutive releases. journal/fault-testing.md has the losses of honest runs."""
+AUDIT_LIMIT_KEYS = ("audit_limit", "strict_audit_limit")
+CALIBRATED_LIMIT_KEYS = ("clip_size", "spectral_limit")
 
 
 def store_test_rows(writer: EventWriter, rows: Tensor, labels: Tensor) -> None:
@@ -67,9 +71,30 @@ def check_release_quality(model: LedgerModel, pr_aucs: Mapping[int, float]) -> V
     if model.settings["policy"] != "ringvet":
         return  # The comparison policies promise no quality.
     for (earlier_id, earlier), (later_id, later) in pairwise(pr_aucs.items()):
-        is_reset = bisect(model.reset_indices, earlier_id) < bisect(model.reset_indices, later_id)
+        is_reset = model.has_reset_between(earlier_id, later_id)
         description = (
             f"release {later_id} has PR-AUC {later:.3f}, "
             f"after {earlier:.3f} of release {earlier_id}"
         )
         yield from expect(is_reset or earlier - later <= MAX_PR_AUC_LOSS, "quality", description)
+
+
+def check_vetting_limits(model: LedgerModel) -> Violations:
+    """No audit limit rises without a reset, and no rollback switches a calibrated limit off."""
+    if model.settings["policy"] != "ringvet":
+        return
+    attempts = list(model.attempts.values())[1:]
+    contexts = {
+        item.id: json.loads(urlsafe_b64decode(item.opening["context"])) for item in attempts
+    }
+    for (earlier_id, earlier), (later_id, later) in pairwise(contexts.items()):
+        for key in () if model.has_reset_between(earlier_id, later_id) else AUDIT_LIMIT_KEYS:
+            description = f"attempt {later_id} raises {key} from {earlier[key]} to {later[key]}"
+            yield from expect(later[key] <= earlier[key], "P4", description)
+    first_contexts: dict[int, Json] = {}
+    for attempt in attempts:
+        context = contexts[attempt.id]
+        first_context = first_contexts.setdefault(attempt.opening["parent_id"], context)
+        for key in CALIBRATED_LIMIT_KEYS:
+            description = f"attempt {attempt.id} has no {key}, unlike the first on its base"
+            yield from expect(context[key] or not first_context[key], "P4", description)
