@@ -55,6 +55,10 @@ Real Unix times that are refused, of 2,000 random samples each from 2020 to 2029
 
 Those few are really ambiguous, and the stated format removes them.
 
+Seconds from another epoch match no calendar layout. SAS counts from 1960, so its 2026 reads as 2036, one
+weekday off; Apple's reads as 1995. Only the year gives them away, so the clock rule is used as well, for
+a column that lies wholly before 2000 or after next year. SAS times over eight years old still pass.
+
 ## Lost times of day
 
 The check for dates without a time looked at the first batch only, so one timed row disabled it, and

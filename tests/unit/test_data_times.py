@@ -187,6 +187,22 @@ def test_calendar_digits_are_read_only_with_their_format(read_times, pattern, co
     np.testing.assert_allclose(read_times(values, timestamp_format=pattern), get_features(times))
 
 
+@pytest.mark.parametrize(
+    "times",
+    [
+        [datetime.now(UTC) + timedelta(days=3653, hours=67.1 * index) for index in range(50)],
+        [instant.replace(year=1995) for instant in INSTANTS],
+    ],
+    ids=["since_1960", "since_2001"],
+)
+def test_seconds_from_another_epoch_are_not_read_as_unix_time(read_times, times):
+    values = [int(time.timestamp()) for time in times]
+    with pytest.raises(DataError, match=f"in {times[0].year} as Unix time, .* another epoch"):
+        read_times(values, time_zone="UTC")
+    features = read_times(values, time_zone="UTC", timestamp_format="%s")
+    np.testing.assert_allclose(features, get_features(times), atol=0.02)
+
+
 MIDNIGHTS = [time.replace(hour=0, minute=0) for time in LOCAL_TIMES]
 LOST_COLUMNS = {
     "text": ("all 120 rows are at midnight", format_times(MIDNIGHTS, "%F %T")),

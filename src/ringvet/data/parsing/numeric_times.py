@@ -1,5 +1,7 @@
 """Times that are written as one number: Unix time and spreadsheet day numbers."""
 
+from datetime import UTC, datetime
+
 import polars as pl
 
 from ringvet.data.errors import describe_option
@@ -32,6 +34,7 @@ _CALENDAR_FORMATS = (
 )
 # Of Unix times that span a few minutes or more, at most 60% match any one calendar format.
 _MIN_CALENDAR_SHARE = 0.8
+_MIN_TRANSACTION_YEAR = 2000
 
 
 def convert_epoch_times(text: pl.Series) -> pl.Series:
@@ -70,6 +73,20 @@ def reject_calendar_digits(batch: RawBatch, name: str, text: pl.Series) -> None:
                 f"{describe_option('timestamp_format', UNIX_TIME_FORMAT)} for Unix time, or the "
                 'layout, such as "%y%m%d%H%M".',
             )
+
+
+def reject_other_epoch(batch: RawBatch, name: str, times: pl.Series) -> None:
+    """Raise DataError if all times, read as Unix times, are decades old or after next year."""
+    years = times.dt.year()
+    is_implausible = ~years.is_between(_MIN_TRANSACTION_YEAR, datetime.now(UTC).year + 1)
+    if is_implausible.all():
+        raise batch.create_error(
+            name,
+            is_implausible,
+            f"is in {years.drop_nulls()[0]} as Unix time, so it may count from another epoch, "
+            "such as 1960 in SAS. Export the column as ISO 8601 text, or set "
+            f"{describe_option('timestamp_format', UNIX_TIME_FORMAT)} if it is Unix time.",
+        )
 
 
 def reject_rounded_numbers(batch: RawBatch, name: str, text: pl.Series) -> None:

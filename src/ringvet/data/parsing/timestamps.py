@@ -13,6 +13,7 @@ from ringvet.data.parsing.numeric_times import (
     convert_epoch_times,
     convert_serial_dates,
     reject_calendar_digits,
+    reject_other_epoch,
     reject_rounded_numbers,
 )
 from ringvet.data.parsing.text import get_values, strip_text
@@ -130,6 +131,8 @@ class TimestampParser:
             if not self._has_checked_digits:
                 reject_calendar_digits(batch, self._name, text)
                 reject_rounded_numbers(batch, self._name, text)
+                if not self._assumes_utc:
+                    reject_other_epoch(batch, self._name, times)
                 self._has_checked_digits = True
             return _WrittenTimes(times, create_offsets(times, 0), is_unix_time=True)
         if (times := convert_serial_dates(text)).count():
