@@ -14,6 +14,7 @@ from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import TurnSkipped
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.recovery.operations import request_recovery
+from ringvet.simulation.cluster import find_free_address
 from ringvet.storage import etcd_settings
 from ringvet.storage.etcd_binary import ETCD_VARIABLE, find_etcd
 from ringvet.storage.etcd_client import EtcdClient
@@ -88,6 +89,21 @@ async def test_unusable_bind_address_is_named_before_data_is_discarded(tmp_path)
             assert "change etcd_peer_bind_address" in reason
             assert read_position(cluster, "c") == position
         await cluster.check_entries("c")
+
+
+@run_in_event_loop
+async def test_rejoin_names_an_outdated_etcd_client_address_of_a_peer(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 5)
+        await cluster.kill("c")
+        address, (peer, *others) = find_free_address(), cluster.configs["c"].replicas
+        peer = peer.model_copy(update={"etcd_client_address": address})
+        update_config(cluster, "c", replicas=(peer, *others))
+
+        await cluster.start("c")
+
+        reason = await cluster.wait_for_reason("c", "no version from a")
+        assert f"etcd_client_address = {address!r}" in reason
 
 
 @run_in_event_loop

@@ -69,7 +69,10 @@ def check_cluster_version(settings: EtcdSettings, peer_name: str) -> None:
     try:
         version = _fetch_cluster_version(settings, peer_name)
     except (OSError, http.client.HTTPException, ValueError, KeyError) as error:
-        raise LedgerUnavailableError(f"etcd: no version from {peer_name}: {error}") from error
+        raise LedgerUnavailableError(
+            f"etcd: no version from {peer_name} at etcd_client_address = "
+            f"{settings.client_addresses[peer_name]!r}: {error}"
+        ) from error
     if version is None:
         raise LedgerUnavailableError("etcd: the cluster has not decided its version")
     if settings.program.version.release < version.release:
