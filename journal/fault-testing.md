@@ -185,7 +185,7 @@ turn of a bank and somewhat lenient for several.
 |---|---|
 | Figures | The panel's figures in the ledger are the system's own claim, from about 200 held-out rows a bank. The checker scores 11,000 rows with 1,000 frauds instead. |
 | End layers | The banks' disks lose versions to disk faults, so the recorder keeps a copy of each. |
-| Limit | Honest losses between consecutive releases were at most 0.065 (seed 102, 20 releases) and 0.022 (seed 103, 17 releases), and the panel's own limit on this workload is 0.05 to 0.10 of its index. The replay bug lost 0.22 or more. The limit of 0.12 lies between, and was set before the runs in the docs. Those then had losses of 0.106 (seed 104: 0.57 to 0.46), 0.054 and 0.085 (seed 108), so the margin is thin: on 200 held-out rows a bank, the panel lets a loss of a fifth through. |
+| Limit | Honest losses between consecutive releases were at most 0.065 (seed 102, 20 releases) and 0.022 (seed 103, 17 releases), and the panel's own limit on this workload is 0.05 to 0.10 of its index. The replay bug lost 0.22 or more. The limit of 0.12 lies between, and was set before the next runs. Those then had losses of 0.106 (seed 104: 0.57 to 0.46), 0.054 and 0.085 (seed 108), so the margin is thin: on 200 held-out rows a bank, the panel lets a loss of a fifth through. |
 
 The first planted bug proved nothing. It subtracted every turn from the release, and PR-AUC went
 from 0.19 to 0.11 on `transactions` and from 0.74 to 0.76 on `narrow`: with the tiny model, trained
@@ -209,8 +209,62 @@ already made; it still demands net progress across flags of recent turns.
 | The checker on a ledger in memory | A bank that was suspended and resumed within a lap had two turns in it, although a flag identifies a turn by lap and bank | A resumed bank gets no turn that it has had |
 | `simulate --faults all` | A bank that started on a full disk exited for good, because it could not store its data profile | The profile is stored before the next turn instead |
 
-The runs in the docs (seeds 104 and 105) had the first and the last fix, and preceded the other three
+Seeds 104 and 105 (501 and 526 faults, no violation) had the first and the last fix, and preceded the other three
 and one change to the release check. After all five, seed 108 (3 replicas, 135 faults, 430 turns) had
 no violation. Nor had seeds 102 and 103 before any fix (378 faults, 1,446 turns), or
 `simulate --faults all` on 3 and 5 replicas (115 faults, 189 turns). Random faults found only the last
 bug: the others need two particular commands in a row.
+
+## A third review, through the command line
+
+Each scenario was repeated with only `ringvet` commands, signals and file copies, on enrolled processes:
+flag sequences, old and empty disks, forced recovery, expiry, rotation, lost replies, a copied bank,
+etcd's versions and settings, and runs written by 0.1.0. Four random runs (`docs/fault-testing.md`) had
+no violation and found none of these:
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Reading, then a run | A flag more than 512 decisions back emptied the vetting evidence | Older evidence is kept |
+| Reading, then the command line | After `flag --bank` and `member resume`, a turn's old id was "already flagged" while the turn was in the model again | Only a turn that was flagged by itself counts as removed |
+| The test suite, and a proxy that drops replies | The retry of `reset-reference` reset twice | See `command-retries.md` |
+| Moving a replica and changing only its `address` | The ring ran on, but the next replica to restart could not rejoin, and named no setting | The status names `etcd_client_address` |
+
+### Evidence after a deep rollback
+
+"The calibration rewinds too" held only within the 512 decisions that a replica kept. At 240 banks, nearly any
+`flag --bank` after the third lap is deeper. The deepest random flag undid 476 checkpoints, and the rollback
+benchmark's two laps have 480 turns, so neither got there. Sparkov split into 240 banks, in process, with
+turn 101 flagged at turn 620 (seeds 0 and 1):
+
+| The 100 turns from there | First time | Retrained, before the fix | After it |
+|---|---|---|---|
+| Honest turns refused | 0, 0 | 5, 7 | 0, 0 |
+| Turns without a clip or a spectral limit | 0, 0 | 4, 4 | 0, 0 |
+| First effect limit, in logits | 4.0, 4.2 | 2.0, 2.0 | 4.0, 4.2 |
+| Triggers on the first watchlist | 33, 22 | 0, 0 | 33, 22 |
+
+| Option | Cost |
+|---|---|
+| Keep every update as it is | Over 6 kB a turn |
+| Read them from the ledger again | No memory, but a report counts only if its verifier had standing then, so it needs a second fold. Not built. |
+| Keep the older ones compressed | Chosen. 1.4 kB a turn, beside the archive's 2.7 kB |
+
+The checker now follows the limits in each attempt's context. The two earlier histories pass that check too.
+
+### Replaced tests
+
+The flag property had become "no owed turn is missing". It passed with a turn queued twice, and with
+the original "already flagged" bug put back. It now compares the turns exactly and fails on both. The
+admission property on 7 replicas had been dropped, and is back.
+
+### Wrong guesses, and what is left
+
+- A bank without a turn in the release scores with the seed's end layers, without a warning. I expected
+  noise. On Sparkov they gave a PR-AUC of 0.792 and 0.799, against 0.792 and 0.798 with its own.
+- 649 random sequences of flags, suspensions and lap changes, also during open attempts, showed no
+  repeated turn and no difference between a snapshot's fold, the full fold and the checker.
+- An honest ring of 4 banks, with 2 to 21 held-out fraud rows each, refused 13 releases on quality and
+  paused. After a reset its model had a PR-AUC of 0.58 on a test file, against 0.54 for the served one.
+  Every audit of a small ring reads the same rows, so repeating it does not average their noise away.
+- The long runs ended 0.08 and 0.10 below their best release's PR-AUC. On 200 held-out rows a bank, the
+  comparison with the best release does not stop that.
