@@ -79,7 +79,7 @@ The system was still changing, so no single commit has had every run.
 | Long, 3 replicas | 3775c46 | Crashed after 90 s on the member lookup |
 | The same seed again | d83c90a with a provisional fix of that lookup; ad9fcb0 is the one that landed | Complete, no violation |
 | 340 faults and 1,568 turns, 3 replicas, seed 21 | f0bbb73 | Complete, no violation |
-| Failover times | 3775c46 | In `docs/fault-testing.md` |
+| Failover times | 3775c46 | On 8 cores, median and p99: leader killed 0.90 and 1.89 s, frozen 2.33 and 3.52 s |
 | Separate machines | 239343e (the replacement ran 3775c46), then d83c90a with the provisional fix | Nothing lost |
 | `tests/faults` on 2 cores with 2 workers, except the command-line test and `test_documented_failures.py` | 0c0769f | 40 passed |
 
