@@ -45,3 +45,22 @@ worth measuring when turn speed is next worked on.
 Both rings refused the same 4 poisoned turns and kept the same 36 honest ones. The new one gave the
 same PR-AUC to 16 digits in three runs, threaded or not. It differs from the old ring's (0.773 against
 0.790 on this short run) because panels are drawn from other seeds, which changes the watchlist.
+
+## Did the defence change?
+
+The whole matrix was run again on the new ring, with held-out rows and the release check. Most rows moved by a
+point or two. `hidden_signal` was worse in all four rings: its mean went from 4.3, -0.2, 1.0 and 3.5 to 17.0,
+14.1, 1.9 and 14.2. I suspected the held-out tenth, which takes fraud rows from the search. On 12 new seeds and
+both generators at 40 banks (mean excess in points, with its standard error):
+
+| Code | Worst release | Final release |
+|---|---|---|
+| aef1d4a | 12.9 ± 3.4 | -0.9 ± 2.5 |
+| One coordinator (87454f3) | 12.5 ± 3.5 | -3.4 ± 2.0 |
+| With the release check and new limits, no rows held out | 14.3 ± 3.9 | 1.5 ± 3.5 |
+| With a tenth held out | 11.0 ± 2.8 | -2.1 ± 2.2 |
+
+Nothing changed. The old figures were low because the four-column search had been added while looking at those
+three seeds. Holding rows out changes every sample, which made the same seeds a fair draw.
+
+ZORRO's baseline did move, from 6-21% of honest turns kept to 5-11%. I did not find which change caused it.

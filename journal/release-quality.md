@@ -83,6 +83,24 @@ For a slow decline I considered summing the losses on the same rows from release
 the liars' bias adds up in it without bound, in either direction. The best record has a bounded bias. With synthetic figures, liars
 and a loss of 1% a release, the served model stops 5 to 7% down at 3 and 20 banks, and 7 to 11% down at 240.
 
+## Small rings
+
+The independent check saw a ring of 4 banks pause on a model that was better on the test file. To learn how often,
+200 honest rings (4 data sets, 10 seeds, 5 sizes) were run, extended twice, flagged at the first turn, and then,
+with three or more banks, flagged for one bank:
+
+| Banks × mean rows | Stages after the first | With a refusal | Paused | Lost over 10% of test PR-AUC | Of those, released |
+|---|---:|---:|---:|---:|---:|
+| 2 × 20,000 | 120 | 5 | 0 | 5 | 5 |
+| 3 × 2,000 | 160 | 18 | 4 | 28 | 25 |
+| 4 × 6,000 | 160 | 6 | 1 | 16 | 15 |
+| 6 × 3,000 | 160 | 5 | 0 | 9 | 9 |
+| 10 × 6,000 | 160 | 0 | 0 | 0 | 0 |
+
+One of the five pauses was false. The larger error is the other one, and with about ten held-out fraud rows in a
+whole ring, a limit can only trade one for the other. I left the limit. What would help is evidence: a bank's
+newest rows, scored before it trains on them, or a larger held-out share where fraud is scarce.
+
 ## Audit at 0.1% false positives
 
 Median miss rates of honest releases, in percent:

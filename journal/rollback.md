@@ -84,3 +84,13 @@ still had no attack success.
 
 Left as it was: in those runs 0 to 14 of 480 honest turns are refused, nearly all early. The cold-start allowance
 halves every 4 turns, while the padding lasts for 40. The allowance should last as long as the padding.
+
+## Judging "98% of the control"
+
+Two honest runs differ by 1.5% of PR-AUC, so one pair cannot show 98%: 8 of 120 pairs are below it, and 9 are
+as far above. Seeding a retrained turn exactly as in the control would make every in-process ratio 100%, but it
+would measure nothing, and real banks sample with secret seeds. The claim is therefore about means of five seeds.
+
+Those runs have at most 480 turns before the flag, which hid a fault. Replicas kept the evidence of the last 512
+decisions, so a deeper flag that left earlier turns in place had no calibration to return to
+(`fault-testing.md`). A benchmark should be longer than every bounded buffer that it exercises.
