@@ -63,4 +63,5 @@ both generators at 40 banks (mean excess in points, with its standard error):
 Nothing changed. The old figures were low because the four-column search had been added while looking at those
 three seeds. Holding rows out changes every sample, which made the same seeds a fair draw.
 
-ZORRO's baseline did move, from 6-21% of honest turns kept to 5-11%. I did not find which change caused it.
+ZORRO's baseline moved too, from about 20% of honest turns kept at 40 banks to 10 and 11%. aef1d4a gives 10 and 12%,
+so the published figure was older than that release.
