@@ -96,6 +96,7 @@ def create_cluster(
     lap_count: int,
     policy: str = "ringvet",
     model: str = "tiny",
+    vetting_overrides: dict | None = None,
     **options,
 ) -> LocalCluster:
     """Return an unstarted cluster with short turns. directory also gets a test.csv."""
@@ -106,7 +107,10 @@ def create_cluster(
     row_counts = [3000] * bank_count
     settings, rules = choose_default_settings(generator.schema, model, row_counts, lap_count)
     training = settings.training.model_copy(update={"min_step_count": 32, "max_step_count": 32})
-    settings = settings.model_copy(update={"training": training, "policy": policy})
+    vetting = settings.vetting.model_copy(update=vetting_overrides)
+    settings = settings.model_copy(
+        update={"training": training, "vetting": vetting, "policy": policy}
+    )
     bank_files = {name: directory / f"{name}.csv" for name in frames}
     return LocalCluster(directory, ClusterSpec(bank_files, settings, rules, **options))
 

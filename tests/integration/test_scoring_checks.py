@@ -36,7 +36,10 @@ def convert_to_cents(source: Path, destination: Path) -> None:
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("scoring")
-    cluster = create_cluster(directory, 3, 1, replica_count=1)
+    # Each lap must end in a release. On these banks' 23 held-out fraud rows, the default
+    # quality_tolerance pauses about 1 ring in 60; test_release_quality.py covers that check.
+    overrides = {"quality_tolerance": 1.0}
+    cluster = create_cluster(directory, 3, 1, vetting_overrides=overrides, replica_count=1)
     convert_to_cents(directory / f"{CENT_BANK}.csv", directory / f"{CENT_BANK}.csv")
     convert_to_cents(directory / "test.csv", directory / "cents.csv")
     with cluster:
