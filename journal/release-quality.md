@@ -99,7 +99,8 @@ with three or more banks, flagged for one bank:
 
 One of the five pauses was false. The larger error is the other one, and with about ten held-out fraud rows in a
 whole ring, a limit can only trade one for the other. I tried to require that a loss be worth more than three
-fraud rows over the panel. In 60 rings of 3 banks with the tiny model, that cut the rings with a refusal from 10 to 4
+fraud rows over the panel. In 60 rings of 3 banks with the tiny model, one of them with amounts in cents,
+that cut the rings with a refusal from 10 to 4
 and the pauses from 1 to 0. On the 200 rings it would have passed 19 of 23 wrongly refused proposals, but also 61 of 74
 that were over 10% worse. A wrong refusal costs a reset, and a wrong release costs recall, so I left the limit.
 
