@@ -128,8 +128,9 @@ def test_run_killed_in_a_vote_releases_one_turn_per_bank_and_lap(kind, tmp_path)
     report = resume_run(run, lap_count=2)
 
     turns = sorted((turn["bank"], turn["lap"]) for turn in list_released_turns(report))
-    # The stored release trained on the held-out rows, so its successor may be refused on quality.
+    # With few held-out fraud rows, a release may be refused on quality, which adds turns.
     refusal_count = (run / "ledger.jsonl").read_text().count("release_check_failed")
+    assert refusal_count <= 4
     laps = range(1, 3 + refusal_count * AUDIT_RETRY_TURNS // len(BANK_NAMES))
     assert turns == [(bank, lap) for bank in BANK_NAMES for lap in laps]
     assert_new_release(run, report, (run / "expected-ledger.jsonl").read_bytes())
