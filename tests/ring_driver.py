@@ -1,6 +1,7 @@
 """Builds signed ledgers in memory, for tests of the ring state fold."""
 
 import itertools
+import json
 from dataclasses import dataclass
 from functools import cache
 
@@ -83,6 +84,10 @@ class RingDriver:
             self.append_entry(
                 self.build_entry(records.LapPlanned(lap=lap, seed=create_digest(lap)))
             )
+
+    def parse_entries(self):
+        """Return the ledger as the history checker reads it."""
+        return [json.loads(entry.to_bytes()) for entry in self.entries]
 
     def build_opening(self, release=False):
         state = self.state

@@ -21,12 +21,8 @@ from tests.ring_driver import REPLICAS, RUN_ID, RingDriver, get_member
 BANK_COUNT = 4
 
 
-def parse_entries(ring):
-    return [json.loads(entry.to_bytes()) for entry in ring.entries]
-
-
 def describe_violations(ring):
-    return [item.description for item in check_rollbacks(parse_entries(ring))]
+    return [item.description for item in check_rollbacks(ring.parse_entries())]
 
 
 def apply_action(ring, action):
@@ -84,7 +80,7 @@ def test_fold_and_checker_agree_after_any_flags(steps):
             assert step.startswith("flag"), error
     retrain_and_release(ring)
 
-    model, violations = check_ledger(parse_entries(ring))
+    model, violations = check_ledger(ring.parse_entries())
 
     assert violations == []
     assert describe_violations(ring) == []

@@ -127,10 +127,9 @@ def check_vote(model: LedgerModel, attempt: AttemptModel, record: Json) -> Viola
     has_next = not attempt.committee or attempt.committee[0] in verdicts
     yield from expect(has_next, "P1", f"{subject} without the next bank's verdict")
     yield from expect(author not in seats, "P7", f"{subject} with its author among the verifiers")
-    other_count = len(set(model.members.list_active("bank")) - {author})
-    seat_count = min(model.rules["committee_size"], other_count)
+    seat_count = min(model.rules["committee_size"], attempt.eligible_count)
     yield from expect(len(set(seats)) >= seat_count, "P7", f"{subject} by {len(seats)} seats")
-    if other_count > COLLUDER_COUNT:
+    if attempt.eligible_count > COLLUDER_COUNT:
         yield from expect(len(passing) >= COLLUDER_COUNT, "P7", description)
     if attempt.kind == "train":
         completion = attempt.candidate.get("completion")

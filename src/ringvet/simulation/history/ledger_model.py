@@ -26,6 +26,8 @@ class AttemptModel:
     committee: list[str] = field(default_factory=list)
     panel: list[str] = field(default_factory=list)
     unavailable: set[str] = field(default_factory=set)
+    eligible_count: int = 0
+    """The active banks other than the author when the deciding verifiers were selected."""
     decision: Json = field(default_factory=dict)
     """The record that closed the attempt. Empty if it is open or a flag aborted it."""
     closed_index: int | None = None
@@ -114,9 +116,7 @@ class LedgerModel:
             case "candidate_sealed" if attempt:
                 attempt.candidate = record
             case "verifiers_selected" if attempt:
-                seats = attempt.panel if record["panel_seed"] else attempt.committee
-                seats[:] = record["verifiers"]
-                attempt.unavailable.update(record["unavailable"])
+                self._select_verifiers(attempt, record)
             case "checkpoint_accepted" if attempt:
                 self._accept_checkpoint(attempt)
             case "review_concluded" if attempt and record["confirmed"]:
@@ -141,6 +141,14 @@ class LedgerModel:
             is_paused=self.is_paused,
             inactive_members=self.members.inactive_names,
         )
+
+    def _select_verifiers(self, attempt: AttemptModel, record: Json) -> None:
+        verifiers = attempt.panel if record["panel_seed"] else attempt.committee
+        verifiers[:] = record["verifiers"]
+        attempt.unavailable.update(record["unavailable"])
+        if record["panel_seed"] or not attempt.panel:
+            eligible_banks = set(self.members.list_active("bank")) - {attempt.opening["bank"]}
+            attempt.eligible_count = len(eligible_banks)
 
     def _accept_checkpoint(self, attempt: AttemptModel) -> None:
         if attempt.kind == "release":
