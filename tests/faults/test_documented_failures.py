@@ -69,7 +69,7 @@ def test_candidate_is_kept_while_most_banks_are_down(tmp_path):
 
 def test_bank_that_sends_heartbeats_but_no_steps_is_refused_as_too_slow(tmp_path):
     async def train_one_lap(session: FaultSession) -> None:
-        await session.observer.wait_until("lap 2", lambda: session.observer.state.slots[0].lap > 1)
+        await session.observer.wait_for_lap(2)
 
     spec = replace(
         create_workload_spec(tmp_path, replica_count=1, attack_name="no_attack"),

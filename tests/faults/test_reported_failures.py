@@ -229,7 +229,7 @@ def test_bad_frames_and_degenerate_data_get_named_outcomes(tmp_path):
     spec = replace(spec, create_participant=partial(patches.create_faulty_participant, attacks))
 
     async def train_one_lap(session: FaultSession) -> None:
-        await session.observer.wait_until("lap 2", lambda: session.observer.state.slots[0].lap > 1)
+        await session.observer.wait_for_lap(2)
 
     assert run_scenario(tmp_path, spec, train_one_lap).violations == []
 

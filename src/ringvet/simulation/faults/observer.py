@@ -114,6 +114,12 @@ class RingObserver:
             f"lineage of {expected_count} turns", lambda: self.count_turns() >= expected_count
         )
 
+    async def wait_for_lap(self, lap: int) -> None:
+        """Wait until the next turn is in lap or later. A new ring has no slots yet."""
+        await self.wait_until(
+            f"lap {lap}", lambda: self.state.slots and self.state.slots[0].lap >= lap
+        )
+
     async def wait_for_replicas(self, replicas: list[str]) -> None:
         since = time.time()
         await self.wait_until(
