@@ -22,6 +22,7 @@ from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.consortium.local import LocalKits, provision_local_consortium
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
+from ringvet.errors import RingvetError
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.service import run_replica
@@ -30,8 +31,8 @@ from ringvet.storage.etcd_binary import require_etcd
 from ringvet.transport.client import RingClient
 from ringvet.vetting.settings import LearningSettings
 
-# Below the ephemeral range, so that no outgoing connection takes the port of a restarting replica.
-PORT_RANGE = range(10_000, 32_000, 3)
+PORT_RANGE = range(10_000, 65_533, 3)
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 MAX_RESERVATION_COUNT = 128
 
 _reservations: deque[socket.socket] = deque()
@@ -67,14 +68,23 @@ class ClusterSpec:
         return [f"replica-{index}" for index in range(self.replica_count)]
 
 
+def list_candidate_ports() -> list[int]:
+    """Return PORT_RANGE in random order, with the kernel's ephemeral ports last.
+
+    An outgoing connection can take an ephemeral port while its replica starts or restarts.
+    """
+    first, last = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
+    ports = random.Random().sample(PORT_RANGE, len(PORT_RANGE))
+    return sorted(ports, key=lambda port: first - PORT_RANGE.step < port <= last)
+
+
 def find_free_address() -> str:
     """Return a loopback address whose port and the two after it, for etcd, are free.
 
     A TCP port also looks free before its server starts and while it restarts. So this process
     keeps the UDP port of the same number bound, which later calls in any process then skip.
     """
-    while True:
-        port = random.SystemRandom().choice(PORT_RANGE)
+    for port in list_candidate_ports():
         reservation = socket.socket(type=socket.SOCK_DGRAM)
         try:
             reservation.bind(("127.0.0.1", port))
@@ -87,6 +97,7 @@ def find_free_address() -> str:
         if len(_reservations) > MAX_RESERVATION_COUNT:
             _reservations.popleft().close()
         return f"127.0.0.1:{port}"
+    raise RingvetError(f"127.0.0.1 has no three consecutive free ports from {PORT_RANGE.start} up")
 
 
 class LocalCluster(Supervisor):
