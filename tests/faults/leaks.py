@@ -10,6 +10,9 @@ from torch import Tensor
 
 WORD_BYTES = 8
 FRAGMENT_BYTES = 2 * WORD_BYTES
+TEXT_FRAGMENT_BYTES = 3 * WORD_BYTES
+"""16 base64 characters are 12 of a CSV file, which a list of probe indexes can equal by chance."""
+MIN_LEAK_BYTES = 31
 MIN_DISTINCT_BYTE_COUNT = 11
 """A fragment with fewer distinct bytes, such as a run of small integers, occurs by chance."""
 MIN_LABEL_COUNT = 32
@@ -29,6 +32,14 @@ def iterate_text_encodings(secret: bytes) -> Iterator[bytes]:
         yield from (base64.b64encode(secret[offset:]), base64.urlsafe_b64encode(secret[offset:]))
 
 
+def iterate_fragments(secret: bytes) -> Iterator[bytes]:
+    """Yield fragments of which any MIN_LEAK_BYTES of an encoding of secret contain one."""
+    size = TEXT_FRAGMENT_BYTES if secret.isascii() else FRAGMENT_BYTES
+    for data in iterate_text_encodings(secret):
+        for start in range(0, len(data) - size + 1, MIN_LEAK_BYTES + 1 - size):
+            yield data[start : start + size]
+
+
 class LeakDetector:
     """Finds any 31 consecutive bytes of a secret: raw, in hexadecimal or in base64."""
 
@@ -37,11 +48,11 @@ class LeakDetector:
             fragment: name
             for name, values in secrets.items()
             for value in values
-            for data in iterate_text_encodings(value)
-            for start in range(0, len(data) - FRAGMENT_BYTES + 1, FRAGMENT_BYTES)
-            if len(set(fragment := data[start : start + FRAGMENT_BYTES])) >= MIN_DISTINCT_BYTE_COUNT
+            for fragment in iterate_fragments(value)
+            if len(set(fragment)) >= MIN_DISTINCT_BYTE_COUNT
         }
-        self._first_words = numpy.unique(numpy.frombuffer(b"".join(self._names), "<u8")[::2])
+        first_words = b"".join(fragment[:WORD_BYTES] for fragment in self._names)
+        self._first_words = numpy.unique(numpy.frombuffer(first_words, "<u8"))
         self._label_patterns = [
             (
                 re.compile(b"(?:%s|%s){%d,}" % (re.escape(zero), re.escape(one), MIN_LABEL_COUNT)),
@@ -61,8 +72,9 @@ class LeakDetector:
         words = numpy.ndarray((word_count,), "<u8", data, strides=(1,))
         indices = numpy.searchsorted(self._first_words, words) % len(self._first_words)
         for start in numpy.flatnonzero(self._first_words[indices] == words):
-            if name := self._names.get(data[start : start + FRAGMENT_BYTES]):
-                yield name
+            for size in (FRAGMENT_BYTES, TEXT_FRAGMENT_BYTES):
+                if name := self._names.get(data[start : start + size]):
+                    yield name
 
     def _contains_labels(self, data: bytes) -> bool:
         for pattern, one in self._label_patterns:

@@ -1,5 +1,6 @@
 """P5: what crosses the network and what replicas store, in a run with crashes and a rollback."""
 
+from base64 import b64encode
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -83,3 +84,14 @@ def test_detector_finds_one_row_or_one_batch_of_labels(format_index):
     assert detector.find_leaks(padding) == set()
     assert detector.find_leaks(padding + encode_tensor(rows[7])[format_index]) == {"rows"}
     assert detector.find_leaks(padding + encode_tensor(labels)[format_index]) == {"labels"}
+
+
+def test_detector_finds_any_31_bytes_of_a_raw_row_and_not_four_equal_integers():
+    row = b"40,56,224,259.17,2026-03-18 13:59:53,atm,4121,US,debit,pin,en,classic,2395.21,4700,0"
+    detector = LeakDetector({"rows": [row]})
+
+    assert detector.find_leaks(b64encode(b"40,56,224,252,287,306,317,323")) == set()
+    for start in range(len(row) - 30):
+        leak = row[start : start + 31]
+        for data in (leak, b64encode(leak), b64encode(b"x" + leak), b64encode(b"xx" + leak)):
+            assert detector.find_leaks(data) == {"rows"}
