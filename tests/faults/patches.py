@@ -13,8 +13,13 @@ from aetcd import rpc
 
 from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.verifier import Verifier
+from ringvet.model.backbone import Backbone
+from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.delta import encode_delta
 from ringvet.model.sessions import BackboneTrainer, BankSession
 from ringvet.protocol import decisions, transitions
+from ringvet.protocol.records import AttemptKind
+from ringvet.replica.candidates import CandidateBuilder
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import AttackScenario
@@ -109,13 +114,18 @@ def plant_early_promotion(role: str, name: str) -> None:
 
 
 def ruin_releases_on_request(request_path: Path, role: str, name: str) -> None:
-    """Make every release apply all turns in reverse, many times over, while request_path exists."""
+    """Make every release of the tiny model rank rows in reverse while request_path exists."""
 
-    @wrap_attribute(RingvetPolicy, "plan_release")
-    def plan_release(original, policy, history, is_final):
-        if request_path.exists():
-            return {update.attempt_id: RUINING_COEFFICIENT for update in history.list_lineage()}
-        return original(policy, history, is_final)
+    @wrap_attribute(CandidateBuilder, "_apply_delta")
+    async def apply_delta(original, builder, state, attempt, delta):
+        if attempt.opening.kind is AttemptKind.RELEASE and request_path.exists():
+            weights = (await builder._store.cache.get_weights(state.tip.digest)).float()
+            backbone = Backbone(MODEL_PRESETS["tiny"], weights.clone())
+            detectors = backbone.layers[-1].detectors.weight
+            # Unequal detectors would still pool into an outlier score, which catches some fraud.
+            detectors[:] = RUINING_COEFFICIENT * detectors.mean(0)
+            delta = encode_delta(backbone.vector - weights, bit_count=8)
+        return await original(builder, state, attempt, delta)
 
 
 def plant_no_quality_check(request_path: Path, role: str, name: str) -> None:
