@@ -20,6 +20,7 @@ from ringvet.simulation.generators import GENERATORS
 from ringvet.transport.channels import create_channel
 from ringvet.transport.client import RingClient
 from ringvet.transport.credentials import Credentials
+from ringvet.vetting.settings import VettingConfig
 
 TIMEOUT_SECONDS = 240
 
@@ -107,7 +108,7 @@ def create_cluster(
     row_counts = [3000] * bank_count
     settings, rules = choose_default_settings(generator.schema, model, row_counts, lap_count)
     training = settings.training.model_copy(update={"min_step_count": 32, "max_step_count": 32})
-    vetting = settings.vetting.model_copy(update=vetting_overrides)
+    vetting = VettingConfig.model_validate(dict(settings.vetting) | (vetting_overrides or {}))
     settings = settings.model_copy(
         update={"training": training, "vetting": vetting, "policy": policy}
     )
