@@ -5,7 +5,7 @@ import pytest
 from ringvet.protocol.commands import FlagCheckpoint, ResetReference, SetLapCount
 from ringvet.protocol.records import AttemptRefused, CheckpointAccepted, RefusalReason
 from ringvet.simulation.attacks.attacker import create_attacker
-from ringvet.simulation.attacks.experiment import Experiment
+from ringvet.simulation.attacks.experiment import Experiment, create_ring
 from ringvet.simulation.attacks.scenario import Attack
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.vetting.evidence import History
@@ -88,3 +88,29 @@ def test_ruined_release_is_refused_until_an_operator_resets_the_reference(
     ring.run()
 
     assert ring.state.is_complete()
+
+
+def test_panel_of_a_flagged_release_audits_the_next_one_and_no_later_one() -> None:
+    experiment = Experiment(
+        generator="narrow",
+        bank_count=24,
+        lap_count=1,
+        model="tiny",
+        training_overrides={"min_step_count": 8, "max_step_count": 8},
+    )
+    ring, _ = create_ring(experiment, experiment.create_workload())
+
+    def run_to_release() -> set[str]:
+        """Return the banks that audited the final release."""
+        ring.run()
+        assert ring.state.is_complete()
+        return {verdict.signer for verdict in ring.entries[-1].record.verdicts}
+
+    panel = run_to_release()
+    assert len(panel) > ring.state.rules.minimum_panel_size
+
+    ring.submit_action(FlagCheckpoint(checkpoint_id=ring.state.tip.id))
+    assert run_to_release() == panel
+
+    ring.submit_action(SetLapCount(lap_count=2))
+    assert run_to_release() != panel

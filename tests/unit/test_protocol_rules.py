@@ -79,6 +79,17 @@ def test_panel_capture_is_rarer_than_one_in_a_million(bank_count):
     assert compute_capture_probability(bank_count, bank_count // 10, size, size // 2 + 1) < 1e-6
 
 
+@pytest.mark.parametrize(("bank_count", "expected_size"), [(6, 6), (20, 15), (40, 31), (100, 63)])
+def test_only_the_panel_of_a_release_is_enlarged(bank_count, expected_size):
+    ring = RingDriver(bank_count, minimum_audit_panel_size=63)
+    ring.open_vote()
+    turn_panel = ring.build_seating(panel=True).verifiers
+    ring.append(ring.build_acceptance())
+
+    assert len(turn_panel) == compute_panel_size(RingRules(), bank_count - 1)
+    assert len(ring.open_vote(release=True).panel) == expected_size
+
+
 def test_colluders_that_skip_their_turns_gain_no_seats():
     ring = RingDriver(40)
     colluders = ring.banks[:4]

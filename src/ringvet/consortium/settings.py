@@ -11,6 +11,7 @@ from ringvet.model.layer_checks import check_custom_layers
 from ringvet.model.schedule import TrainingConfig, choose_training_config
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
+from ringvet.vetting.panel import choose_audit_panel_size
 from ringvet.vetting.settings import LearningSettings, VettingConfig
 
 DEPLOYED_POLICY = "ringvet"
@@ -59,7 +60,8 @@ def choose_default_settings(
     training, lap_count = choose_training_config(row_counts, lap_count, row_budget=None)
     model = choose_model_config(preset, schema.level_counts)
     settings = LearningSettings(data_schema=schema, model=model, training=training)
-    return settings, RingRules(lap_count=lap_count)
+    panel_size = choose_audit_panel_size(row_counts)
+    return settings, RingRules(lap_count=lap_count, minimum_audit_panel_size=panel_size)
 
 
 def override_settings(

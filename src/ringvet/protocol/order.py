@@ -5,8 +5,9 @@ from itertools import chain, islice
 
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.identity import Role
+from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
-from ringvet.protocol.voting import compute_panel_size
+from ringvet.protocol.voting import compute_audit_panel_size, compute_panel_size
 
 
 def derive_lap_seed(order_seed: int, lap: int) -> str:
@@ -62,6 +63,8 @@ def select_verifiers(
         successors = iterate_successors(state, author, excluded)
         return fill_seats(successors, eligible, state.rules.committee_size, excluded)
     size = compute_panel_size(state.rules, len(eligible))
+    if state.attempt and state.attempt.opening.kind is AttemptKind.RELEASE:
+        size = compute_audit_panel_size(state.rules, len(eligible))
     return fill_seats(shuffle_banks(eligible, panel_seed), eligible, size, excluded)
 
 

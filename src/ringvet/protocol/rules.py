@@ -25,6 +25,8 @@ class RingRules(Document):
     malicious_fraction: Annotated[float, Field(ge=0, lt=0.5)] = 0.1
     panel_capture_probability: Annotated[float, Field(gt=0, lt=1)] = 1e-6
     minimum_panel_size: PositiveInt = 15
+    minimum_audit_panel_size: NonNegativeInt = 0
+    """Enlarges the panel of a release only, for banks that hold out few fraud rows each."""
     max_deferral_count: NonNegativeInt = 3
     """Times that a bank's turn moves back in the queue before the bank misses the lap."""
     release_interval_turns: PositiveInt = 240

@@ -49,6 +49,15 @@ def compute_panel_size(rules: RingRules, eligible_count: int) -> int:
     return eligible_count
 
 
+def compute_audit_panel_size(rules: RingRules, eligible_count: int) -> int:
+    """Return the size of a release's panel.
+
+    An enlarged one is odd, and leaves about a quarter of the banks to replace dead members.
+    """
+    size = min(rules.minimum_audit_panel_size, 3 * eligible_count // 4) | 1
+    return max(size, compute_panel_size(rules, eligible_count))
+
+
 def count_majority_vote(seats: Sequence[str], votes: Mapping[str, bool]) -> Outcome:
     """Count votes against all seats, so that silence is never a vote."""
     cast = [votes[name] for name in seats if name in votes]

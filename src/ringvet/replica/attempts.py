@@ -72,7 +72,8 @@ class AttemptRunner:
     async def _run(self, attempt: Attempt, coefficients: Mapping[int, float]) -> None:
         # A step that a command superseded is repeated, and banks send a leader each verdict once.
         if self.ballot is None or self.ballot.attempt is not attempt:
-            self.ballot = Ballot(self._term, attempt)
+            panel_seed = self._evidence.find_panel_seed(self._term.state, attempt)
+            self.ballot = Ballot(self._term, attempt, panel_seed)
         try:
             # An operator's flag closes the attempt from outside.
             await run_until_first_completes(

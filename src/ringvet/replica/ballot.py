@@ -20,9 +20,9 @@ SILENCE_FACTOR = 5
 class Ballot:
     """Without a quorum it waits, with the candidate kept. It never accepts on silence."""
 
-    def __init__(self, term: Term, attempt: Attempt) -> None:
+    def __init__(self, term: Term, attempt: Attempt, panel_seed: str | None = None) -> None:
         self.attempt = attempt
-        self._term = term
+        self._term, self._panel_seed = term, panel_seed
         self._attestations: dict[str, tuple[Attestation, str]] = {}
         self._passed_over: set[str] = set()
         self._minimum_allowance = 2 * term.timeouts.heartbeat_timeout_seconds
@@ -144,7 +144,9 @@ class Ballot:
         if len(self._passed_over) > limit:
             self._passed_over = set(sorted(dead_banks - voters)[:limit])
         unavailable = tuple(sorted(self._passed_over))
-        panel_seed = self._term.draw_seed() if draw_panel else attempt.panel_seed
+        panel_seed = attempt.panel_seed
+        if draw_panel:
+            panel_seed = self._panel_seed or self._term.draw_seed()
         if not draw_panel and attempt.committee and attempt.committee[0] in self._passed_over:
             # The next bank's verdict is required under a panel too, so its seat is refilled first.
             committee = select_verifiers(state, attempt.opening.bank, unavailable, None)

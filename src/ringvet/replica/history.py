@@ -54,6 +54,7 @@ class EvidenceLog:
         self._compressed_updates: list[bytes] = []
         """Those before the last HISTORY_LENGTH, oldest first. Only a rollback reads them."""
         self._releases: deque[VettedUpdate] = deque(maxlen=RELEASE_HISTORY_LENGTH)
+        self._release_panel_seed: str | None = None
         self._context = b""
         self._tip_id = 0
         self._has_policy_flagged = False
@@ -84,6 +85,7 @@ class EvidenceLog:
         )
         if isinstance(record, CheckpointAccepted) and attempt.opening.kind is AttemptKind.RELEASE:
             self._releases.append(self._updates[-1])
+            self._release_panel_seed = attempt.panel_seed
         if len(self._updates) > HISTORY_LENGTH:
             self._compressed_updates.append(zlib.compress(pickle.dumps(self._updates.popleft())))
 
@@ -94,6 +96,17 @@ class EvidenceLog:
             if self._compressed_updates:
                 data = zlib.decompress(self._compressed_updates.pop())
                 self._updates.appendleft(pickle.loads(data))
+
+    def find_panel_seed(self, state: RingState, attempt: Attempt) -> str | None:
+        """Return the seed of attempt's panel, or None if it is drawn at random.
+
+        A flagged release is not served, so only its own panel can compare it on the same rows.
+        """
+        if attempt.opening.kind is not AttemptKind.RELEASE or not self._releases:
+            return None
+        release = state.get_checkpoint(self._releases[-1].attempt_id)
+        is_baseline = release.flagged and release.id > state.reference_index
+        return self._release_panel_seed if is_baseline else None
 
     def build_history(self, state: RingState) -> History:
         lineage = set(state.lineage)

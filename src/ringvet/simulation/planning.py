@@ -24,6 +24,7 @@ from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.run import RunError
 from ringvet.storage.etcd_binary import find_etcd
 from ringvet.storage.files import write_atomically
+from ringvet.vetting.panel import choose_audit_panel_size
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.settings import LearningSettings
 
@@ -83,6 +84,7 @@ def plan_learning(
         order_seed=seed,
         base_selection="policy" if policy in RANK_POLICIES else "lowest_risk",
         window_size=create_policy(settings).window_size,
+        minimum_audit_panel_size=choose_audit_panel_size(row_counts),
     )
     return settings, rules
 

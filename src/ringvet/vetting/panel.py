@@ -11,6 +11,9 @@ from ringvet.vetting.context import AuditFigures, parse_evidence
 
 CLIP_DEVIATION_COUNT = 1.5
 """A bank's value counts as at most this many of its standard deviations from the median."""
+AUDIT_PANEL_ROW_COUNT = 1_260_000
+"""The rows that a default release panel's banks have together (journal/release-quality.md)."""
+MAX_AUDIT_PANEL_SIZE = 63
 
 
 class EvidenceCarrier(Protocol):
@@ -41,6 +44,12 @@ class Panel:
 class Estimate:
     mean: float
     standard_error: float
+
+
+def choose_audit_panel_size(row_counts: Sequence[int]) -> int:
+    """Return the default minimum_audit_panel_size for banks with row_counts."""
+    size = math.ceil(AUDIT_PANEL_ROW_COUNT / max(1, statistics.median(row_counts)))
+    return min(size, MAX_AUDIT_PANEL_SIZE)
 
 
 @lru_cache(maxsize=2048)

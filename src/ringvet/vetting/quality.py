@@ -125,7 +125,9 @@ def _iterate_comparisons(
             (item, recorded[bank]) for bank, item in qualities.items() if bank in recorded
         ]:
             yield _compare_pairs(name, tolerance, pairs)
-        # The panels of a large ring hardly overlap, so their levels are compared too.
+        if 2 * len(pairs) > len(recorded):
+            continue
+        # Levels are compared only where pairs are few, since liars can shift them further.
         current = _estimate_level(qualities.values(), deviation)
         error = math.hypot(level.standard_error, current.standard_error)
         drops = [level.mean - compute_quality_index(item) for item in qualities.values()]
