@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 RINGVET = Path(sys.executable).with_name("ringvet")
+RELEASE_LIMITS_PATH = Path(__file__).with_name("release_limits.toml")
 
 
 def run_command(*arguments, cwd, expected_exit_code=0, env=None):

@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 
 from ringvet.cli.main import app
 from ringvet.consortium.connection import call_ring, fetch_state
-from ringvet.consortium.settings import choose_default_settings
+from ringvet.consortium.settings import choose_default_settings, override_settings
 from ringvet.logs import read_log_events
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import Record
@@ -20,7 +20,7 @@ from ringvet.simulation.generators import GENERATORS
 from ringvet.transport.channels import create_channel
 from ringvet.transport.client import RingClient
 from ringvet.transport.credentials import Credentials
-from ringvet.vetting.settings import VettingConfig
+from tests.commands import RELEASE_LIMITS_PATH
 
 TIMEOUT_SECONDS = 240
 
@@ -97,7 +97,6 @@ def create_cluster(
     lap_count: int,
     policy: str = "ringvet",
     model: str = "tiny",
-    vetting_overrides: dict | None = None,
     **options,
 ) -> LocalCluster:
     """Return an unstarted cluster with short turns. directory also gets a test.csv."""
@@ -108,10 +107,8 @@ def create_cluster(
     row_counts = [3000] * bank_count
     settings, rules = choose_default_settings(generator.schema, model, row_counts, lap_count)
     training = settings.training.model_copy(update={"min_step_count": 32, "max_step_count": 32})
-    vetting = VettingConfig.model_validate(dict(settings.vetting) | (vetting_overrides or {}))
-    settings = settings.model_copy(
-        update={"training": training, "vetting": vetting, "policy": policy}
-    )
+    settings = settings.model_copy(update={"training": training, "policy": policy})
+    settings, rules = override_settings(settings, rules, RELEASE_LIMITS_PATH)
     bank_files = {name: directory / f"{name}.csv" for name in frames}
     return LocalCluster(directory, ClusterSpec(bank_files, settings, rules, **options))
 

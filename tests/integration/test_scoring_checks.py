@@ -36,10 +36,7 @@ def convert_to_cents(source: Path, destination: Path) -> None:
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("scoring")
-    # Each lap must end in a release. On these banks' 23 held-out fraud rows, the default
-    # quality_tolerance can pause the ring. faults/test_rollback_scenarios.py covers that check.
-    overrides = {"quality_tolerance": 2.0}
-    cluster = create_cluster(directory, 3, 1, vetting_overrides=overrides, replica_count=1)
+    cluster = create_cluster(directory, 3, 1, replica_count=1)
     convert_to_cents(directory / f"{CENT_BANK}.csv", directory / f"{CENT_BANK}.csv")
     convert_to_cents(directory / "test.csv", directory / "cents.csv")
     with cluster:

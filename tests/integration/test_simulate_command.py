@@ -13,7 +13,7 @@ import psutil
 import pytest
 from sklearn.metrics import average_precision_score
 
-from tests.commands import RINGVET, run_command, wait_until
+from tests.commands import RELEASE_LIMITS_PATH, RINGVET, run_command, wait_until
 
 BANK_ROW_COUNTS = {"North Bank.csv": 9000, "süd.parquet": 2000, "east.csv": 3000, "tiny.csv": 300}
 
@@ -128,6 +128,7 @@ def test_without_etcd_one_replica_runs_and_more_laps_extend_the_run(directory):
     assert "etcd-server" in run_command(*arguments, cwd=directory, expected_exit_code=1, env=env)
     for lap_count in (1, 2):
         arguments = get_simulate_arguments("one", "--model", "tiny", "--laps", str(lap_count))
+        arguments += ["--settings", RELEASE_LIMITS_PATH]
         assert "etcd not found" in run_command(*arguments, cwd=directory, env=env)
         report = read_json(directory / "one/report.json")
         assert report["replica_count"] == 1
