@@ -43,7 +43,7 @@ Spark's metadata key, not on Spark's output.
 |---|---|
 | Refuse Unix times in the future | Depends on the clock, and misses `1402261557`, which is in 2014 |
 | Always require `timestamp_format = "%s"` | Refuses every real Unix column |
-| **Refuse if 80% of the first batch matches one calendar layout** | Chosen |
+| **Refuse if 80% of the column matches one calendar layout** | Chosen |
 
 Real Unix times that are refused, of 2,000 random samples each from 2020 to 2029:
 
@@ -57,7 +57,14 @@ Those few are really ambiguous, and the stated format removes them.
 
 Seconds from another epoch match no calendar layout. SAS counts from 1960, so its 2026 reads as 2036, one
 weekday off; Apple's reads as 1995. Only the year gives them away, so the clock rule is used as well, for
-a column that lies wholly before 2000 or after next year. SAS times over eight years old still pass.
+a column that has no time from 2000 to next year, or half of its times after next year. Without the
+second condition, one old row hid a SAS history. Refusing any future time would refuse placeholders.
+SAS times that are mostly over eight years old still pass: nothing in the numbers distinguishes them.
+
+These rules first judged only the first batch, so 400,000 rows from 1995 to 2000 were refused in
+ascending order and accepted in descending order. Now a batch that meets a rule makes the reader count
+the whole column, once. Counting until the end of the pass, as for lost times, was not chosen: the
+error for a missing `time_zone` would come first and hide the cause.
 
 ## Lost times of day
 

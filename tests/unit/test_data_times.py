@@ -203,6 +203,36 @@ def test_seconds_from_another_epoch_are_not_read_as_unix_time(read_times, times)
     np.testing.assert_allclose(features, get_features(times), atol=0.02)
 
 
+def list_unix_times(year, count):
+    return [int(instant.replace(year=year).timestamp()) + 1 for instant in INSTANTS[:count]]
+
+
+@pytest.fixture(params=[(1, 1), (1, -1), (1 << 20, 1)], ids=["lines", "reversed", "one_block"])
+def read_unix_times(request, read_times, monkeypatch):
+    block_character_count, step = request.param
+    monkeypatch.setattr(delimited, "BLOCK_CHARACTER_COUNT", block_character_count)
+    return lambda values, **options: read_times(
+        list(map(str, values[::step])), time_zone="UTC", **options
+    )[::step]
+
+
+@pytest.mark.parametrize(
+    "first_values",
+    [list_unix_times(1999, 12), [4_000_000_099], [1_402_261_557], ["1.7e9"]],
+    ids=["before_2000", "placeholder", "calendar_digits", "round_number"],
+)
+def test_first_unix_times_do_not_decide_for_the_column(read_unix_times, first_values):
+    values = [*first_values, *list_unix_times(2000, 4)]
+    expected = get_features([datetime.fromtimestamp(float(value), UTC) for value in values])
+    np.testing.assert_allclose(read_unix_times(values), expected, atol=0.02)
+
+
+def test_unix_times_mostly_after_next_year_are_refused(read_unix_times):
+    year = datetime.now(UTC).year + 5
+    with pytest.raises(DataError, match=f"in {year} as Unix time, .* another epoch"):
+        read_unix_times([*list_unix_times(2025, 3), *list_unix_times(year, 5)])
+
+
 MIDNIGHTS = [time.replace(hour=0, minute=0) for time in LOCAL_TIMES]
 LOST_COLUMNS = {
     "text": ("all 120 rows are at midnight", format_times(MIDNIGHTS, "%F %T")),

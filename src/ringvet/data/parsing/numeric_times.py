@@ -1,12 +1,15 @@
 """Times that are written as one number: Unix time and spreadsheet day numbers."""
 
+from collections.abc import Callable
 from datetime import UTC, datetime
+from functools import partial
 
 import polars as pl
 
 from ringvet.data.errors import describe_option
+from ringvet.data.parsing.text import get_values, strip_text
 from ringvet.data.parsing.time_zones import TIME_DTYPE
-from ringvet.data.tables.base import RawBatch
+from ringvet.data.tables.base import RawBatch, Table
 
 UNIX_TIME_FORMAT = "%s"
 
@@ -35,6 +38,8 @@ _CALENDAR_FORMATS = (
 # Of Unix times that span a few minutes or more, at most 60% match any one calendar format.
 _MIN_CALENDAR_SHARE = 0.8
 _MIN_TRANSACTION_YEAR = 2000
+# Placeholders and scheduled payments put a minority of real Unix times after next year.
+_MIN_FUTURE_SHARE = 0.5
 
 
 def convert_epoch_times(text: pl.Series) -> pl.Series:
@@ -56,42 +61,95 @@ def convert_serial_dates(text: pl.Series) -> pl.Series:
     )
 
 
-def reject_calendar_digits(batch: RawBatch, name: str, text: pl.Series) -> None:
-    """Raise DataError if the numbers in text, valid as Unix times, are calendar digits too."""
+class UnixTimeValidator:
+    """Rejects a column of numbers that are valid Unix times but probably mean something else.
+
+    Each rule is a share of the whole column. A column reaches a share only if one of its batches
+    does, so the table is read ahead only then, and row order and batch size do not matter.
+    """
+
+    def __init__(self, table: Table, name: str) -> None:
+        self._table = table
+        self._name = name
+        self._passed_rules: set[str] = set()
+
+    def reject_calendar_digits(self, batch: RawBatch, text: pl.Series) -> None:
+        """Raise DataError if the numbers are calendar digits too."""
+        if _match_calendar_digits(_CALENDAR_FORMATS, text).sum() < (
+            _MIN_CALENDAR_SHARE * text.count()
+        ):
+            return
+        for calendar_format in _CALENDAR_FORMATS:
+            match_values = partial(_match_calendar_digits, (calendar_format,))
+            if self._reaches_share(calendar_format, match_values, _MIN_CALENDAR_SHARE, text):
+                raise batch.create_error(
+                    self._name,
+                    match_values(text),
+                    "is ambiguous: it is valid as Unix time and as the digits of a date. Set "
+                    f"{describe_option('timestamp_format', UNIX_TIME_FORMAT)} for Unix time, or "
+                    'the layout, such as "%y%m%d%H%M".',
+                )
+
+    def reject_other_epoch(self, batch: RawBatch, text: pl.Series) -> None:
+        """Raise DataError if half of the times are after next year, or none is from 2000 to it."""
+        for rule, match_values, min_share in (
+            ("future", _match_future_times, _MIN_FUTURE_SHARE),
+            ("implausible", _match_implausible_times, 1),
+        ):
+            if self._reaches_share(rule, match_values, min_share, text):
+                is_match = match_values(text)
+                raise batch.create_error(
+                    self._name,
+                    is_match,
+                    f"is in {convert_epoch_times(text.filter(is_match))[0].year} as Unix time, so "
+                    "it may count from another epoch, such as 1960 in SAS. Export the column as "
+                    "ISO 8601 text, or set "
+                    f"{describe_option('timestamp_format', UNIX_TIME_FORMAT)} if it is Unix time.",
+                )
+
+    def reject_rounded_numbers(self, batch: RawBatch, text: pl.Series) -> None:
+        """Raise DataError for text such as 1.76764E+09, whose hour a spreadsheet rounded off."""
+        is_text = batch.frame[self._name].dtype == pl.String
+        if is_text and self._reaches_share("rounded", _match_rounded_numbers, 1, text):
+            cause = "has lost the digits that give the time of day. Export the number in full."
+            batch.reject_values(self._name, _match_rounded_numbers(text), cause)
+
+    def _reaches_share(
+        self,
+        rule: str,
+        match_values: Callable[[pl.Series], pl.Series],
+        min_share: float,
+        text: pl.Series,
+    ) -> bool:
+        """Return whether min_share of the values match, both in text and in the whole column."""
+        if rule in self._passed_rules or match_values(text).sum() < min_share * text.count():
+            return False
+        match_count = value_count = 0
+        for batch in self._table.iterate_batches([self._name]):
+            values = strip_text(get_values(batch, self._name, self._table.options))
+            match_count += int(match_values(values).sum())
+            value_count += values.count()
+        if match_count < min_share * value_count:
+            self._passed_rules.add(rule)
+        return rule not in self._passed_rules
+
+
+def _match_calendar_digits(calendar_formats: tuple[str, ...], text: pl.Series) -> pl.Series:
+    pattern = "|".join(calendar_formats)
+    for directive, field_pattern in _FIELD_PATTERNS.items():
+        pattern = pattern.replace(directive, field_pattern)
     # A numeric column has lost a leading zero.
-    digits = text.str.replace(r"\.0+$", "").str.zfill(10)
-    for calendar_format in _CALENDAR_FORMATS:
-        pattern = calendar_format
-        for directive, field_pattern in _FIELD_PATTERNS.items():
-            pattern = pattern.replace(directive, field_pattern)
-        is_match = digits.str.contains(f"^{pattern}$")
-        if is_match.sum() >= _MIN_CALENDAR_SHARE * digits.count():
-            raise batch.create_error(
-                name,
-                is_match,
-                "is ambiguous: it is valid as Unix time and as the digits of a date. Set "
-                f"{describe_option('timestamp_format', UNIX_TIME_FORMAT)} for Unix time, or the "
-                'layout, such as "%y%m%d%H%M".',
-            )
+    return text.str.replace(r"\.0+$", "").str.zfill(10).str.contains(f"^(?:{pattern})$")
 
 
-def reject_other_epoch(batch: RawBatch, name: str, times: pl.Series) -> None:
-    """Raise DataError if all times, read as Unix times, are decades old or after next year."""
-    years = times.dt.year()
-    is_implausible = ~years.is_between(_MIN_TRANSACTION_YEAR, datetime.now(UTC).year + 1)
-    if is_implausible.all():
-        raise batch.create_error(
-            name,
-            is_implausible,
-            f"is in {years.drop_nulls()[0]} as Unix time, so it may count from another epoch, "
-            "such as 1960 in SAS. Export the column as ISO 8601 text, or set "
-            f"{describe_option('timestamp_format', UNIX_TIME_FORMAT)} if it is Unix time.",
-        )
+def _match_future_times(text: pl.Series) -> pl.Series:
+    return convert_epoch_times(text) >= datetime(datetime.now(UTC).year + 2, 1, 1)
 
 
-def reject_rounded_numbers(batch: RawBatch, name: str, text: pl.Series) -> None:
-    """Raise DataError for text such as 1.76764E+09, in which a spreadsheet rounded the hour off."""
-    is_rounded = text.str.contains(r"^[0-9](?:\.[0-9]{0,5})?e")
-    if batch.frame[name].dtype == pl.String and is_rounded.all():
-        cause = "has lost the digits that give the time of day. Export the number in full."
-        batch.reject_values(name, is_rounded, cause)
+def _match_implausible_times(text: pl.Series) -> pl.Series:
+    years = convert_epoch_times(text).dt.year()
+    return ~years.is_between(_MIN_TRANSACTION_YEAR, datetime.now(UTC).year + 1)
+
+
+def _match_rounded_numbers(text: pl.Series) -> pl.Series:
+    return text.str.contains(r"^[0-9](?:\.[0-9]{0,5})?e")

@@ -10,11 +10,9 @@ from ringvet.data.errors import describe_option
 from ringvet.data.parsing.lost_times import LostTimeDetector
 from ringvet.data.parsing.numeric_times import (
     UNIX_TIME_FORMAT,
+    UnixTimeValidator,
     convert_epoch_times,
     convert_serial_dates,
-    reject_calendar_digits,
-    reject_other_epoch,
-    reject_rounded_numbers,
 )
 from ringvet.data.parsing.text import get_values, strip_text
 from ringvet.data.parsing.time_text import (
@@ -62,12 +60,13 @@ class TimestampParser:
         self._name = name
         self._parts = parts
         self._date_order: str | None = None
-        self._has_matched_format = self._has_checked_digits = False
+        self._has_matched_format = False
         options = table.options
         has_zone = options.time_zone or options.unmarked_time_zone or options.utc_columns
         self._assumes_utc = allow_utc_unix_time and not has_zone
         self.has_assumed_utc = False
         self._lost_times = LostTimeDetector(name)
+        self._unix_times = UnixTimeValidator(table, name)
 
     def parse_column(self, batch: RawBatch) -> pl.Series:
         """Return the column as Datetime; raise DataError for an invalid or ambiguous value."""
@@ -128,12 +127,10 @@ class TimestampParser:
 
     def _parse_numbers(self, batch: RawBatch, text: pl.Series) -> _WrittenTimes | None:
         if (times := convert_epoch_times(text)).count():
-            if not self._has_checked_digits:
-                reject_calendar_digits(batch, self._name, text)
-                reject_rounded_numbers(batch, self._name, text)
-                if not self._assumes_utc:
-                    reject_other_epoch(batch, self._name, times)
-                self._has_checked_digits = True
+            self._unix_times.reject_calendar_digits(batch, text)
+            self._unix_times.reject_rounded_numbers(batch, text)
+            if not self._assumes_utc:
+                self._unix_times.reject_other_epoch(batch, text)
             return _WrittenTimes(times, create_offsets(times, 0), is_unix_time=True)
         if (times := convert_serial_dates(text)).count():
             has_time = times != times.dt.truncate("1d")
