@@ -37,8 +37,20 @@ A word list alone misses other languages and rows without a word, and Total is a
 sum alone misses subtotals. Both are used, each with a guard against real transactions: the word
 counts only in a row that is a third empty and otherwise numeric, and the sum must exceed every
 term and have 3 fractional or 10 integer terms. Without the first guard on sums, a charge, its
-refund and two equal charges would be a total. A subtotal without a known word, or in Parquet, is
-not recognised.
+refund and two equal charges would be a total.
+
+The word rule first covered CSV only, and the sum rule only the outer rows. Of 24 files with a total,
+a subtotal or a footer, 19 were scored. Both formats now share the word rule. For subtotals without
+a word:
+
+| Option | Result |
+|---|---|
+| Refuse any mostly empty row | Not built: an identifier alone is a valid transaction |
+| Compare a row with the sum of any run of rows above it | Not built: every start of the run is one more chance of a false match |
+| **Compare it with the sum of all rows above it** | Chosen. The first subtotal is such a sum, and one is enough to refuse the file. It also finds a total that has a footer below it. |
+
+Two of the 24 files are still scored: a trailer `TRL` with the row count in the amount column looks
+exactly like a sparse transaction. So does a subtotal without a word whose first group is too short.
 
 ## Wide files
 

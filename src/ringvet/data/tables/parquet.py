@@ -3,9 +3,10 @@
 import json
 import os
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 from urllib.parse import unquote
 
 import numpy as np
@@ -14,12 +15,15 @@ import polars as pl
 from ringvet.data.errors import DataError, quote_text
 from ringvet.data.options import InputOptions, list_time_zones
 from ringvet.data.tables.base import RawBatch, Table, validate_column_count
+from ringvet.data.tables.captions import CAPTIONS, CERTAIN_CAPTIONS, CaptionValidator
 from ringvet.data.tables.sources import list_source_files
 
 # Without this, polars panics on any file that has a column with a zone such as "+05:30".
 os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
 
 _BATCH_CELL_COUNT = 3_500_000
+# A caption is the first value of its row, so only the first text columns are searched for one.
+_CAPTION_COLUMN_COUNT = 4
 # The years 0 to 10,000, as days since 1970. polars panics when it formats dates far outside them.
 _DAY_RANGE = (-719_528, 2_933_262)
 _SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata"
@@ -29,7 +33,9 @@ _NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 class ParquetTable(Table):
     """Reads one slice at a time; memory is bounded by the largest row group."""
 
-    def __init__(self, path: Path, options: InputOptions) -> None:
+    def __init__(
+        self, path: Path, options: InputOptions, feature_names: Collection[str] | None
+    ) -> None:
         self.path = path
         self.options = options
         self.separator = None
@@ -43,6 +49,8 @@ class ParquetTable(Table):
                     f"{part.relative_to(path)} has the column {quote_text(min(names))}. "
                     "All parts must have the same columns."
                 )
+        self._captions = CaptionValidator(path, self.header, feature_names)
+        self._validated_parts: set[Path] = set()
 
     def count_rows(self) -> int:
         return sum(map(self._count_part_rows, self._scans))
@@ -60,6 +68,10 @@ class ParquetTable(Table):
             dtypes = pl.concat(selections.values(), how="vertical_relaxed").collect_schema()
         batch_row_count, row_count = max(1, _BATCH_CELL_COUNT // len(names)), 0
         for part, selection in selections.items():
+            if part not in self._validated_parts:
+                for index, *fields in self._iterate_captioned_rows(part):
+                    self._captions.reject_total_row(row_count + index + 1, fields)
+                self._validated_parts.add(part)
             for start in range(0, self._count_part_rows(part), batch_row_count):
                 with _translate_errors(part):
                     frame = selection.slice(start, batch_row_count).cast(dtypes).collect()
@@ -67,6 +79,30 @@ class ParquetTable(Table):
                 _reject_impossible_times(batch)
                 yield batch
                 row_count += frame.height
+
+    def _iterate_captioned_rows(self, part: Path) -> Iterator[tuple[Any, ...]]:
+        """Yield the index and the text of each row of part that has a word such as "Total"."""
+        scan = self._scans[part]
+        dtypes = scan.collect_schema()
+        rows = _select_columns(scan, {str(index): name for index, name in enumerate(self.header)})
+        matches = [
+            pl.nth(index).str.contains(
+                f"(?i)(?:^| )(?:{CERTAIN_CAPTIONS if is_feature else CAPTIONS})"
+            )
+            for index, is_feature in enumerate(self._captions.is_feature)
+            if dtypes[self.header[index]] in (pl.String, pl.Categorical, pl.Enum, pl.Binary)
+        ]
+        if not matches:
+            return
+        is_match = pl.any_horizontal(matches[:_CAPTION_COLUMN_COUNT])
+        batch_row_count = max(1, _BATCH_CELL_COUNT // len(self.header))
+        with _translate_errors(part):
+            is_captioned = rows.select(is_match).collect(engine="streaming").to_series()
+            for start in range(0, len(is_captioned), batch_row_count):
+                indexes = is_captioned.slice(start, batch_row_count).arg_true()
+                if len(indexes):
+                    frame = rows.slice(start, batch_row_count).collect()[indexes]
+                    yield from zip(indexes + start, *map(_format_values, frame), strict=True)
 
     def _count_part_rows(self, part: Path) -> int:
         with _translate_errors(part):
@@ -125,6 +161,13 @@ def _simplify_column(column: pl.Expr, dtype: pl.DataType) -> pl.Expr:
     if dtype.is_numeric() or dtype.is_nested() or dtype in (pl.Datetime, pl.Null):
         return column
     return column.cast(pl.String)
+
+
+def _format_values(values: pl.Series) -> pl.Series:
+    """Return values as text. A time or a nested value, whose cast can fail, is its type's name."""
+    if values.dtype == pl.Datetime or values.dtype.is_nested():
+        return pl.select(pl.when(values.is_not_null()).then(pl.lit(str(values.dtype)))).to_series()
+    return values.cast(pl.String)
 
 
 def _reject_impossible_times(batch: RawBatch) -> None:
