@@ -55,6 +55,20 @@ tuning seeds, 2 of 6,480 clean files are still refused. Both are 20 rows of a ne
   median and hides itself. The lower quartile does not.
 - **0.3 of the swap's gain as the limit** still refused 6 of 2,880 files of a new pattern.
 
+## Amounts times 10
+
+Sparkov's `amt` times 10 passed at all 20 banks: the best shift was right, but gained only 0.36 to
+0.46 per value over the mostly-fraud mixture, and 0.7 was required. It left a residual of at most
+0.02, so a shift that keeps the shape (residual up to 0.1, 200 rows) now needs only 0.25.
+
+That alone would warn falsely. If fraud is exactly 10 times a lognormal amount, a fraud-only file
+gains up to 0.57, 0.20 and 0.08 against a profile of 20, 50 and 200 fraud rows (300 trials each), from
+sampling error. The limit is therefore also at least 12 times the smallest fraud bin's share.
+
+On 2,000 rows, warnings rose from 79 to 112 of 140 on Sparkov, including `amt` at every bank, and from
+324 to 339 of 340 on `transactions`. No count for clean files changed on any of the four data sets.
+The thresholds were chosen on Sparkov.
+
 ## Codes without personal values
 
 Hashed columns hide new codes from the schema, so the profile must know the bank's own. Full hashes

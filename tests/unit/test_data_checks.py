@@ -91,6 +91,24 @@ def test_other_banks_customers_are_not_refused(row_count):
     assert set(findings) <= {("city", "codes", False)}
 
 
+def test_tenfold_amounts_are_told_from_tenfold_fraud_by_their_shape():
+    def create_fraud_rows(seed):
+        amounts = np.random.default_rng(seed).lognormal(5.7, 0.4, 500)
+        return create_rows(500, seed, is_fraud=True).with_columns(amount=amounts)
+
+    profile = profile_rows(TRAINING_ROWS, create_fraud_rows(seed=0))
+    rows = create_rows(1000).with_columns(AMOUNT * 10)
+    assert list_findings(rows, profile) == [("amount", "unit", False)]
+    assert list_findings(create_fraud_rows(seed=1), profile) == []
+
+
+def test_fraud_is_not_another_unit_for_a_bank_with_few_fraud_rows():
+    rows = create_rows(1000, seed=100, is_fraud=True)
+    for seed in range(20):
+        profile = profile_rows(TRAINING_ROWS, create_rows(20, seed, is_fraud=True))
+        assert "unit" not in [cause for _, cause, _ in list_findings(rows, profile)]
+
+
 def test_one_new_customer_is_not_refused():
     rows = create_rows(100).with_columns(city=pl.lit("Shelbyville"), population=3e6)
     assert list_findings(rows) == [("city", "codes", False)]

@@ -63,6 +63,10 @@ class Reference:
 
     def __init__(self, class_histograms: Sequence[Histogram]) -> None:
         self.has_fraud_rows = len(class_histograms) > 1
+        self.min_fraud_bin_share = float(
+            class_histograms[-1].min(where=class_histograms[-1] > 0, initial=1)
+        )
+        """At least one over the number of fraud rows, so it bounds their sampling error."""
         self.envelope: Histogram = np.max(class_histograms, axis=0)
         fraud_shares = np.array([[0.03], [0.5], [0.97]])
         mixtures = (1 - fraud_shares) * class_histograms[0] + fraud_shares * class_histograms[-1]

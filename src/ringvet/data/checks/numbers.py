@@ -33,6 +33,7 @@ _MIN_SHIFT_BIN_COUNT, _MIN_CERTAIN_SHIFT_BIN_COUNT = 7, 14
 _SHIFTS = np.arange(-50, 51)
 # Log-likelihood, per value and of all values, that another unit must gain.
 _MIN_UNIT_GAIN, _MIN_TOTAL_UNIT_GAIN = 0.7, 12.0
+_MIN_SAME_SHAPE_GAIN, _MAX_SAME_SHAPE_RESIDUAL = 0.25, 0.1
 _MAX_UNIT_RESIDUAL, _MAX_TOTAL_UNIT_NOISE = 0.2, 4.0
 _MIN_CERTAIN_OUTSIDE_SHARE = 0.5
 _MIN_OUTSIDE_COUNT = 3
@@ -89,11 +90,11 @@ def _compare_zeros(numbers: NumberStatistics, reference: Reference) -> Finding |
 
 
 def _compare_unit(numbers: NumberStatistics, reference: Reference) -> Finding | None:
-    nonzero_share = 1 - numbers.histogram[ZERO_BIN]
-    min_gain = max(_MIN_UNIT_GAIN * nonzero_share, _MIN_TOTAL_UNIT_GAIN / numbers.value_count)
     likelihoods = reference.compute_likelihoods(numbers.histogram, _SHIFTS)
     likelihood, shift = likelihoods[_SHIFTS == 0][0], _SHIFTS[likelihoods.argmax()]
     divergence = compute_own_likelihood(numbers.histogram) - likelihood
+    residual = divergence - (likelihoods.max() - likelihood)
+    min_gain = _compute_min_unit_gain(numbers, reference, residual)
     if (
         abs(shift) < _MIN_SHIFT_BIN_COUNT
         or likelihoods.max() - likelihood < max(min_gain, divergence / 2)
@@ -106,13 +107,25 @@ def _compare_unit(numbers: NumberStatistics, reference: Reference) -> Finding | 
         "check the unit"
     )
     # Another unit keeps the shape. A new fraud pattern, such as brand-new payees, is narrower.
-    residual = divergence - (likelihoods.max() - likelihood)
     is_certain = (
         abs(shift) >= _MIN_CERTAIN_SHIFT_BIN_COUNT
         and residual <= _MAX_UNIT_RESIDUAL + _MAX_TOTAL_UNIT_NOISE / numbers.value_count
     ) or reference.compute_outside_share(numbers.histogram) >= _MIN_CERTAIN_OUTSIDE_SHARE
     is_gross = bool(is_certain) and is_gross_unit(numbers, ratio, reference.has_fraud_rows)
     return create_finding(numbers, "unit", detail, 1, is_gross)
+
+
+def _compute_min_unit_gain(
+    numbers: NumberStatistics, reference: Reference, residual: float
+) -> float:
+    """Return the log-likelihood per value that a shift must gain; residual is what it leaves."""
+    gain = _MIN_UNIT_GAIN * float(1 - numbers.histogram[ZERO_BIN])
+    # Ten times the usual amounts resemble fraud and gain little, but keep the legitimate shape.
+    has_same_shape = residual <= _MAX_SAME_SHAPE_RESIDUAL and numbers.value_count >= LARGE_ROW_COUNT
+    if has_same_shape and reference.has_fraud_rows:
+        fraud_noise = _MIN_TOTAL_UNIT_GAIN * reference.min_fraud_bin_share
+        gain = min(gain, max(_MIN_SAME_SHAPE_GAIN, fraud_noise))
+    return max(gain, _MIN_TOTAL_UNIT_GAIN / numbers.value_count)
 
 
 def _compare_range(numbers: NumberStatistics, reference: Reference) -> Finding | None:
