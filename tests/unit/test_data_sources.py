@@ -17,6 +17,7 @@ from ringvet.data.loading import count_rows
 from ringvet.data.options import InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import NumericColumn, Schema
+from ringvet.data.tables import open_table
 from ringvet.data.tables.base import MAX_COLUMN_COUNT
 from ringvet.data.tables.text_file import MAX_LINE_CHARACTER_COUNT
 
@@ -163,3 +164,11 @@ def test_cache_follows_the_parts_the_options_and_the_reader(directory, tmp_path,
     assert fraud_count == 4
     monkeypatch.setattr(cache, "_READER_DIGEST", b"a later parser")
     assert open_entry(fraud_values=["0"])[1] != content
+
+
+def test_binary_value_that_is_not_utf8_is_read_in_hexadecimal(tmp_path):
+    path = tmp_path / "bank.parquet"
+    FRAME.with_columns(key=pl.Series([b"\xff\x01", b"pos", None])).write_parquet(path)
+    [batch] = open_table(path, InputOptions()).iterate_batches(["key"])
+    assert batch.frame["key"].to_list() == ["ff01", "pos", None]
+    assert read_rows(path) == FRAME.rows()

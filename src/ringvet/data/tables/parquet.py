@@ -147,7 +147,7 @@ def _simplify_column(column: pl.Expr, dtype: pl.DataType) -> pl.Expr:
         text = pl.when(days.is_between(*_DAY_RANGE)).then(column).cast(pl.String)
         return text.fill_null(pl.format("{} days after 1970", days))
     if dtype == pl.Binary:
-        return column.cast(pl.String, strict=False).fill_null(column.bin.encode("hex"))
+        return column.map_batches(_decode_bytes, pl.String, is_elementwise=True)
     if (
         isinstance(dtype, pl.Datetime)
         and (zone := dtype.time_zone)
@@ -161,6 +161,22 @@ def _simplify_column(column: pl.Expr, dtype: pl.DataType) -> pl.Expr:
     if dtype.is_numeric() or dtype.is_nested() or dtype in (pl.Datetime, pl.Null):
         return column
     return column.cast(pl.String)
+
+
+def _decode_bytes(values: pl.Series) -> pl.Series:
+    """Return each value as UTF-8 text or, if it is not valid UTF-8, in hexadecimal."""
+    try:
+        return values.cast(pl.String)
+    except pl.exceptions.ComputeError:
+        # polars raises this for one invalid value, even with strict=False.
+        return values.map_elements(_decode_value, pl.String)
+
+
+def _decode_value(value: bytes) -> str:
+    try:
+        return value.decode()
+    except UnicodeDecodeError:
+        return value.hex()
 
 
 def _format_values(values: pl.Series) -> pl.Series:
