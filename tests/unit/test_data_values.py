@@ -133,6 +133,19 @@ def test_outer_row_that_is_the_sum_is_refused(read_columns, suffix, amounts, ste
         read_columns({"amount": amounts[::step]}, suffix=suffix)
 
 
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_caption_after_the_amount_is_refused(read_columns, suffix):
+    columns = {"id": [1, None], "amount": [1.5, 9], "group": ["a", "Total"], "fee": [1, None]}
+    with pytest.raises(DataError, match='"Total" is a total'):
+        read_columns(columns, suffix=suffix)
+
+
+def test_first_line_of_a_multiline_field_is_not_a_caption(read_columns):
+    assert read_columns(
+        {"receipt": ["Subtotal 4.00\nTax 0.50"], "time": ["10:30"], "amount": [4.5]}
+    )[0] == [4.5]
+
+
 @pytest.mark.parametrize("amounts", [[1, 2, 3, 6], [5.5, -5.5, 9.99, 9.99]])
 def test_merchant_named_total_and_chance_sums_are_transactions(read_columns, amounts):
     merchant = CategoricalColumn(name="merchant", levels=("total",))
@@ -171,6 +184,8 @@ def read_statement(request, read_columns):
     [
         {"id": "Subtotal", "amount": 16.0},
         {"id": "NA", "merchant": "Sub-total", "amount": 16.0},
+        {"id": "17", "merchant": "Subtotal", "amount": 16.0},
+        {"merchant": "Fuel Total", "amount": 16.0},
         {"id": "Total"},
         {"id": "Total", "time": "NA", "merchant": "-", "amount": 16.0, "fee": 1.0},
         {"id": "Total", "merchant": "USD", "amount": 16.0},
@@ -197,6 +212,7 @@ def test_subtotal_or_footer_is_refused_with_its_row_number(read_statement, row):
         {"amount": 16.0},
         {"id": "t2", "merchant": "Total", "amount": 16.0},
         {"id": "Total", "time": "2026-01-05 10:31:00", "amount": 16.0},
+        {"id": "17", "merchant": "Total", "amount": 16.0},
         {"merchant": "Trailer Hire", "amount": 16.0},
         {"time": "2026-01-05 10:31:00", "amount": 15.75},
         {"amount": 16.0, "fee": 0.75},

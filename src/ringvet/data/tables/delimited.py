@@ -102,7 +102,11 @@ class DelimitedTable(Table):
             [fields] = csv.reader(
                 [lines[index]], delimiter=self._layout.separator, skipinitialspace=True
             )
-            self._captions.reject_total_row(batch.row_numbers[index], fields[: len(self.header)])
+            # A shorter line is only the start of a record that spans lines.
+            if len(fields) == self._layout.field_count:
+                self._captions.reject_total_row(
+                    batch.row_numbers[index], fields[: len(self.header)]
+                )
 
     def _parse_regular_lines(
         self, text: str, is_kept: pl.Series, line_count: int, indexes: dict[str, int]

@@ -5,7 +5,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from ringvet.data.names import MISSING_SPELLINGS
-from ringvet.data.tables.captions import CAPTIONS
+from ringvet.data.tables.captions import CAPTIONS, GROUP_CAPTIONS
 from ringvet.data.tables.layout import Layout
 
 END_OF_FILE_MARK = "\x1a"
@@ -21,8 +21,12 @@ class LineClassifier:
         self._quoting_pattern = f"^{field}(?:{escaped}{field})*$"
         self._blank_pattern = f'^(?:[\\s{escaped}{END_OF_FILE_MARK}]|"")*$'
         missing = "|".join(map(pl.escape_regex, sorted(MISSING_SPELLINGS)))
-        start = f'(?i)^(?:[\\s"]*(?:{missing})[\\s"]*{escaped})*[\\s"]*'
-        self._caption_pattern = f"{start}(?:[^{escaped}]* )?(?:{CAPTIONS})"
+        missing_field = f'[\\s"]*(?:{missing})[\\s"]*{escaped}'
+        prefix = f'[\\s"]*(?:[^{escaped}]* )?'
+        self._caption_pattern = (
+            f"(?i)^(?:(?:{missing_field})*{prefix}(?:{CAPTIONS})"
+            f"|(?:{missing_field}|[^a-z:])*{prefix}(?:{GROUP_CAPTIONS}))"
+        )
 
     def match_blanks(self, lines: pl.Series) -> pl.Series:
         return lines.str.contains(self._blank_pattern)
@@ -41,7 +45,7 @@ class LineClassifier:
         return is_record
 
     def match_captions(self, lines: pl.Series) -> pl.Series:
-        """Return whether each line's first value has a word such as "Total"."""
+        """Return whether each line's first text has a word such as "Total"."""
         return lines.str.contains(self._caption_pattern)
 
     def _count_separators(self, text: str) -> NDArray[np.uint32]:

@@ -15,14 +15,14 @@ import polars as pl
 from ringvet.data.errors import DataError, quote_text
 from ringvet.data.options import InputOptions, list_time_zones
 from ringvet.data.tables.base import RawBatch, Table, validate_column_count
-from ringvet.data.tables.captions import CAPTIONS, CERTAIN_CAPTIONS, CaptionValidator
+from ringvet.data.tables.captions import CAPTIONS, GROUP_CAPTIONS, CaptionValidator
 from ringvet.data.tables.sources import list_source_files
 
 # Without this, polars panics on any file that has a column with a zone such as "+05:30".
 os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
 
 _BATCH_CELL_COUNT = 3_500_000
-# A caption is the first value of its row, so only the first text columns are searched for one.
+# A caption is the first text of its row, so only the first text columns are searched for one.
 _CAPTION_COLUMN_COUNT = 4
 # The years 0 to 10,000, as days since 1970. polars panics when it formats dates far outside them.
 _DAY_RANGE = (-719_528, 2_933_262)
@@ -87,7 +87,7 @@ class ParquetTable(Table):
         rows = _select_columns(scan, {str(index): name for index, name in enumerate(self.header)})
         matches = [
             pl.nth(index).str.contains(
-                f"(?i)(?:^| )(?:{CERTAIN_CAPTIONS if is_feature else CAPTIONS})"
+                f"(?i)(?:^| )(?:{GROUP_CAPTIONS if is_feature else CAPTIONS})"
             )
             for index, is_feature in enumerate(self._captions.is_feature)
             if dtypes[self.header[index]] in (pl.String, pl.Categorical, pl.Enum, pl.Binary)
