@@ -51,6 +51,15 @@ a word:
 
 Two of the 24 files are still scored: a trailer `TRL` with the row count in the amount column looks
 exactly like a sparse transaction. So does a subtotal without a word whose first group is too short.
+The new sum rule refused none of 9,000 slices of 30 Handbook or Sparkov rows with 30% of the cells
+removed and no timestamp.
+
+Searching Parquet for captions takes a pass over 143,135 Sparkov rows from about 0.08 s to 0.14 s.
+The first version read every row with the word, all columns at once. With Total as the merchant of a
+third of 300,000 rows of 400 columns, `schema infer` went from 308 MiB and 12 s to 1,195 MiB and 106 s.
+Testing the first field in the search restored 311 MiB and 12 s. One costly case remains: if that
+column is the first and is not a feature, `data validate` takes 96 s and 1,720 MiB instead of 34 s
+and 1,172 MiB.
 
 ## Wide files
 

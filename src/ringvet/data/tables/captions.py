@@ -8,18 +8,18 @@ from ringvet.data.errors import DataError, quote_text
 from ringvet.data.names import MISSING_SPELLINGS, normalize_name
 
 # Unlike "Total", these are never the name of a merchant.
-_CERTAIN_CAPTIONS = "grand total|sub[ -]?total|total général|gesamtergebnis|zwischensumme"
+CERTAIN_CAPTIONS = "grand total|sub[ -]?total|total général|gesamtergebnis|zwischensumme"
 _TOTAL_CAPTIONS = (
-    f"{_CERTAIN_CAPTIONS}|totals?|totaal|totale|sum|summe|gesamt|gesamtsumme|average|count"
+    f"{CERTAIN_CAPTIONS}|totals?|totaal|totale|sum|summe|gesamt|gesamtsumme|average|count"
 )
 CAPTIONS = (
     rf"{_TOTAL_CAPTIONS}|\(?[0-9][0-9,]* (?:row|record|transaction)s?|(?:rows|records): ?[0-9]+"
     "|end of (?:file|report)|trailer"
 )
-GROUP_CAPTIONS = f"{_CERTAIN_CAPTIONS}|total"
+GROUP_CAPTIONS = f"{CERTAIN_CAPTIONS}|total"
 """The captions that also count after a number, or in a feature column of any format."""
 _MIN_MISSING_SHARE, _MIN_GROUP_MISSING_SHARE = 1 / 3, 1 / 2
-_CERTAIN_CAPTION = re.compile(rf"(?i)(?:{_CERTAIN_CAPTIONS})\b")
+_CERTAIN_CAPTION = re.compile(rf"(?i)(?:{CERTAIN_CAPTIONS})\b")
 _GROUP_CAPTION = re.compile(r"(?i)(?:^| )total:?$")
 _TOTAL_CAPTION = re.compile(rf"(?i)(?:^| )(?:{_TOTAL_CAPTIONS})\b")
 _CAPTION = re.compile(rf"(?i)(?:^| )(?:{CAPTIONS})\b")

@@ -13,9 +13,15 @@ import numpy as np
 import polars as pl
 
 from ringvet.data.errors import DataError, quote_text
+from ringvet.data.names import MISSING_SPELLINGS
 from ringvet.data.options import InputOptions, list_time_zones
 from ringvet.data.tables.base import RawBatch, Table, validate_column_count
-from ringvet.data.tables.captions import CAPTIONS, GROUP_CAPTIONS, CaptionValidator
+from ringvet.data.tables.captions import (
+    CAPTIONS,
+    CERTAIN_CAPTIONS,
+    GROUP_CAPTIONS,
+    CaptionValidator,
+)
 from ringvet.data.tables.sources import list_source_files
 
 # Without this, polars panics on any file that has a column with a zone such as "+05:30".
@@ -24,6 +30,8 @@ os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
 _BATCH_CELL_COUNT = 3_500_000
 # A caption is the first text of its row, so only the first text columns are searched for one.
 _CAPTION_COLUMN_COUNT = 4
+# Reading a column loads its whole row group, so whole rows are read a few columns at a time.
+_PASS_COLUMN_COUNT = 32
 # The years 0 to 10,000, as days since 1970. polars panics when it formats dates far outside them.
 _DAY_RANGE = (-719_528, 2_933_262)
 _SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata"
@@ -85,24 +93,45 @@ class ParquetTable(Table):
         scan = self._scans[part]
         dtypes = scan.collect_schema()
         rows = _select_columns(scan, {str(index): name for index, name in enumerate(self.header)})
-        matches = [
-            pl.nth(index).str.contains(
-                f"(?i)(?:^| )(?:{GROUP_CAPTIONS if is_feature else CAPTIONS})"
-            )
-            for index, is_feature in enumerate(self._captions.is_feature)
-            if dtypes[self.header[index]] in (pl.String, pl.Categorical, pl.Enum, pl.Binary)
-        ]
-        if not matches:
+        text_indexes = [
+            index
+            for index, name in enumerate(self.header)
+            if dtypes[name] in (pl.String, pl.Categorical, pl.Enum, pl.Binary)
+        ][:_CAPTION_COLUMN_COUNT]
+        if not text_indexes:
             return
-        is_match = pl.any_horizontal(matches[:_CAPTION_COLUMN_COUNT])
-        batch_row_count = max(1, _BATCH_CELL_COUNT // len(self.header))
+        batch_row_count = max(1, _BATCH_CELL_COUNT // _PASS_COLUMN_COUNT)
+        names = rows.collect_schema().names()
+        groups = [
+            names[start : start + _PASS_COLUMN_COUNT]
+            for start in range(0, len(names), _PASS_COLUMN_COUNT)
+        ]
         with _translate_errors(part):
-            is_captioned = rows.select(is_match).collect(engine="streaming").to_series()
-            for start in range(0, len(is_captioned), batch_row_count):
-                indexes = is_captioned.slice(start, batch_row_count).arg_true()
-                if len(indexes):
-                    frame = rows.slice(start, batch_row_count).collect()[indexes]
-                    yield from zip(indexes + start, *map(_format_values, frame), strict=True)
+            is_match = rows.select(self._match_captions(text_indexes)).collect(engine="streaming")
+            for start in range(0, is_match.height, batch_row_count):
+                indexes = is_match.to_series().slice(start, batch_row_count).arg_true()
+                if indexes.is_empty():
+                    continue
+                batch = rows.slice(start, batch_row_count)
+                columns = [
+                    item for group in groups for item in batch.select(group).collect()[indexes]
+                ]
+                yield from zip(indexes + start, *map(_format_values, columns), strict=True)
+
+    def _match_captions(self, text_indexes: Sequence[int]) -> pl.Expr:
+        """Return a superset of the rows that CaptionValidator rejects for these columns."""
+        lacks_first_field = pl.nth(0).is_null()
+        if text_indexes[0] == 0:
+            first_text = pl.nth(0).str.strip_chars().str.to_lowercase()
+            lacks_first_field |= first_text.is_in(list(MISSING_SPELLINGS))
+        matches = []
+        for index in text_indexes:
+            is_feature = self._captions.is_feature[index]
+            pattern = f"(?i)(?:^| )(?:{GROUP_CAPTIONS if is_feature else CAPTIONS})"
+            is_first_value = lacks_first_field | (index == 0 and not is_feature)
+            matches.append(pl.nth(index).str.contains(pattern) & is_first_value)
+            matches.append(pl.nth(index).str.contains(f"(?i)^ *(?:{CERTAIN_CAPTIONS})"))
+        return pl.any_horizontal(matches)
 
     def _count_part_rows(self, part: Path) -> int:
         with _translate_errors(part):
