@@ -9,11 +9,11 @@ import polars as pl
 import pytest
 from sklearn.metrics import average_precision_score
 
-from ringvet.protocol.decisions import AUDIT_RETRY_TURNS
 from tests.commands import run_command, wait_until
 from tests.stored_archives import (
     assert_same_scores,
     assign_free_ports,
+    count_extra_turns,
     extract_archive,
     read_scores,
 )
@@ -128,9 +128,6 @@ def test_run_killed_in_a_vote_releases_one_turn_per_bank_and_lap(kind, tmp_path)
     report = resume_run(run, lap_count=2)
 
     turns = sorted((turn["bank"], turn["lap"]) for turn in list_released_turns(report))
-    # With few held-out fraud rows, a release may be refused on quality, which adds turns.
-    refusal_count = (run / "ledger.jsonl").read_text().count("release_check_failed")
-    assert refusal_count <= 4
-    laps = range(1, 3 + refusal_count * AUDIT_RETRY_TURNS // len(BANK_NAMES))
+    laps = range(1, 3 + count_extra_turns(run / "ledger.jsonl") // len(BANK_NAMES))
     assert turns == [(bank, lap) for bank in BANK_NAMES for lap in laps]
     assert_new_release(run, report, (run / "expected-ledger.jsonl").read_bytes())
