@@ -13,6 +13,7 @@ from ringvet.protocol.records import AttemptKind, RefusalReason
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.attempts import AttemptRunner
+from ringvet.replica.history import EvidenceLog
 from ringvet.replica.term import Term
 from ringvet.replica.training import MAX_UNREAD_FRAME_COUNT, TrainingStream
 from ringvet.transport import ring_pb2 as messages
@@ -43,7 +44,7 @@ def create_runner(ring, verdict_timeout_seconds):
     )
     sessions = SimpleNamespace(is_alive=lambda _: True, list_dead_banks=list)
     term = Term(MemoryLog(ring), None, sessions, timeouts, epoch=0)
-    return AttemptRunner(term, AsyncMock(), None, None, None), term
+    return AttemptRunner(term, AsyncMock(), None, None, EvidenceLog()), term
 
 
 async def decide_attempt(ring, runner, votes, get_delay_seconds=lambda _: None):

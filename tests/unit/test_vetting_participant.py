@@ -267,6 +267,9 @@ def test_audit_reports_the_quality_of_the_release_and_of_the_reference() -> None
     assert figures.quality and figures.reference_quality
     assert figures.quality.pr_auc + 0.3 < figures.reference_quality.pr_auc
     assert figures.quality.fraud_count == participant.held_out.fraud_count
+    assert figures.training_quality and figures.reference_training_quality
+    assert figures.training_quality.pr_auc + 0.3 < figures.reference_training_quality.pr_auc
+    assert figures.training_quality.fraud_count == participant.dataset.fraud_count
     assert (later.quality, later.reference_quality) == (figures.reference_quality, None)
 
 
@@ -283,11 +286,13 @@ def test_quality_is_measured_on_a_bounded_number_of_rows() -> None:
     setting = get_setting(MIXED_LEVEL_COUNTS)
     dataset = setting.create_dataset(20, 12_000, 100_000)
 
-    quality = Participant("auditor", setting.settings, dataset, 0).measure_quality(
+    figures = Participant("auditor", setting.settings, dataset, 0).measure_quality(
         setting.create_end_layers(), setting.base
     )
 
+    quality = figures.quality
     assert quality and (quality.fraud_count, quality.legitimate_count) == (1024, 8192)
+    assert figures.training_quality is None
 
 
 def test_training_repair_and_rehearsal_read_no_held_out_row() -> None:

@@ -37,6 +37,11 @@ def create_report(**figures: Any) -> Report:
     return Report(True, 0, Evidence(findings=FINDINGS, audit=AuditFigures(**figures)).to_bytes())
 
 
+def create_quality(value: float, fraud_count: int) -> Quality:
+    metrics = dict.fromkeys(METRIC_NAMES, min(1, max(0, value)))
+    return Quality(**metrics, fraud_count=fraud_count, legitimate_count=8192)
+
+
 @dataclass
 class Consortium:
     """Banks whose figures differ from a model's true quality by a lasting offset and by noise."""
@@ -57,8 +62,7 @@ class Consortium:
 
     def measure_model(self, bank: int, quality: float) -> Quality:
         value = quality + self.offsets[bank] + self.random.gauss(0, 0.1 / self.fraud_count**0.5)
-        metrics = dict.fromkeys(METRIC_NAMES, min(1, max(0, value)))
-        return Quality(**metrics, fraud_count=self.fraud_count, legitimate_count=8192)
+        return create_quality(value, self.fraud_count)
 
     def create_report(self, bank: int, quality: float, miss_rates: tuple[float, float]) -> Report:
         if bank in self.without_fraud:
@@ -154,6 +158,52 @@ def test_five_percent_loss_is_refused_on_the_same_rows() -> None:
     consortium.propose_release(GOOD)
 
     assert "on the same rows" in (consortium.propose_release(0.95 * GOOD) or "")
+
+
+@pytest.mark.parametrize("is_flagged", [False, True])
+@pytest.mark.parametrize(
+    ("held_out_count", "held_out_loss", "training_loss", "expected"),
+    [
+        (3, 0.03, 0.09, "training rows"),
+        (3, 0.03, 0.02, None),
+        (150, 0.0, 0.09, None),
+        (3, 0.2, -0.1, "held-out rows"),
+    ],
+)
+def test_training_rows_only_refuse_and_only_where_held_out_rows_allow_a_loss(
+    held_out_count, held_out_loss, training_loss, expected, is_flagged
+) -> None:
+    consortium, banks = Consortium(6), [f"bank-{index}" for index in range(6)]
+    held_out, training = (create_quality(GOOD, factor * held_out_count) for factor in (1, 9))
+    consortium.record_audit(
+        dict.fromkeys(banks, create_report(quality=held_out, training_quality=training))
+    )
+    report = create_report(
+        quality=create_quality(GOOD - held_out_loss, held_out.fraud_count),
+        training_quality=create_quality(GOOD - training_loss, training.fraud_count),
+        reference_quality=None if is_flagged else held_out,
+        reference_training_quality=None if is_flagged else training,
+    )
+
+    fault = consortium.record_audit(dict.fromkeys(banks, report))
+
+    assert expected in fault if expected else fault is None
+
+
+def test_liars_that_inflated_a_record_do_not_block_an_equal_model_of_small_banks() -> None:
+    consortium = Consortium(240)
+    reports = {
+        f"bank-{index}": create_report(quality=create_quality(0.3 + index / 80, fraud_count=2))
+        for index in range(54)
+    }
+    liars = [f"liar-{index}" for index in range(9)]
+
+    faults = [
+        consortium.record_audit(reports | dict.fromkeys(liars, invent_audit(passed)))
+        for passed in (True, False)
+    ]
+
+    assert faults == [None, None]
 
 
 def test_retries_rarely_pass_a_model_that_half_of_first_audits_pass() -> None:

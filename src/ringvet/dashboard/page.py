@@ -12,8 +12,8 @@ from ringvet.dashboard import charts
 from ringvet.protocol.listing import get_checkpoint_statuses
 from ringvet.protocol.summary import LedgerSummary, summarize_phases
 from ringvet.storage.files import write_atomically
+from ringvet.vetting.bank_quality import PREVALENCE
 from ringvet.vetting.context import Quality
-from ringvet.vetting.held_out import PREVALENCE
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.policy import Policy
 from ringvet.vetting.quality import summarize_quality

@@ -65,7 +65,7 @@ class Finding(Document):
 
 
 class Quality(Document):
-    """A model's figures on held-out rows. Each recall is at that rate of false positives."""
+    """A model's figures on a bank's rows. Each recall is at that rate of false positives."""
 
     pr_auc: Share
     recall_at_1_percent: Share
@@ -84,6 +84,9 @@ class AuditFigures(Document):
     """None if the bank's held-out rows lack a class."""
     reference_quality: Quality | None = None
     """The figures of the newest unflagged release on the same rows, if there is one."""
+    training_quality: Quality | None = None
+    """Like quality, on rows that the bank trains on. None if it holds out enough fraud."""
+    reference_training_quality: Quality | None = None
 
 
 class Evidence(Document):

@@ -11,7 +11,7 @@ from ringvet.vetting.context import AuditFigures, parse_evidence
 
 CLIP_DEVIATION_COUNT = 1.5
 """A bank's value counts as at most this many of its standard deviations from the median."""
-AUDIT_PANEL_ROW_COUNT = 1_260_000
+AUDIT_PANEL_ROW_COUNT = 4_200_000
 """The rows that a default release panel's banks have together (journal/release-quality.md)."""
 MAX_AUDIT_PANEL_SIZE = 63
 
@@ -38,6 +38,16 @@ class Panel:
         # A tenth of the banks lie. More than a quarter of a large ring's panel rarely does.
         max_liar_count = min(bank_count // 10, len(reports) // 4)
         return cls({name: item for name, item in parsed.items() if item}, max_liar_count)
+
+    def select_training_figures(self) -> "Panel":
+        """Return the panel with the quality on training rows in place of that on held-out rows."""
+        figures = {
+            name: AuditFigures(
+                quality=item.training_quality, reference_quality=item.reference_training_quality
+            )
+            for name, item in self.figures.items()
+        }
+        return Panel(figures, self.max_liar_count)
 
 
 @dataclass(frozen=True)

@@ -18,9 +18,9 @@ from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
 from ringvet.model.weights import Weights
 from ringvet.protocol.document import compute_digest
-from ringvet.vetting.context import AuditFigures, Quality, parse_context
+from ringvet.vetting.bank_quality import measure_quality
+from ringvet.vetting.context import AuditFigures, parse_context
 from ringvet.vetting.evidence import Report
-from ringvet.vetting.held_out import measure_quality
 from ringvet.vetting.probes import Trigger, get_probe_grid
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.repair import RepairBatchSource
@@ -32,6 +32,7 @@ SEARCH_ROW_COUNTS = (4, 16)
 """The range of fraud rows on which a search tests each trigger."""
 FORWARD_PASSES_PER_SEARCH_ROW = 196
 """What verify costs for each such row, a backward pass counted as one forward pass."""
+SUFFICIENT_HELD_OUT_FRAUD_COUNT = 200
 
 
 @dataclass(frozen=True)
@@ -76,7 +77,7 @@ class Participant:
         self.device = device
         self._profile: BankProfile | None = None
         self._parent: _PreparedParent | None = None
-        self._reference_quality: Quality | None = None
+        self._reference = AuditFigures()
 
     def create_generator(self, *purpose: str | int) -> torch.Generator:
         """Return a generator that depends on the seed, the bank's name and purpose alone."""
@@ -137,15 +138,17 @@ class Participant:
 
     def prepare_audit(self, reference: tuple[EndLayers, Weights] | None) -> None:
         """Measure the release that the next audit compares with. None means that there is none."""
-        self._reference_quality = self.measure_quality(*reference) if reference else None
+        self._reference = self.measure_quality(*reference) if reference else AuditFigures()
 
     def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
         """Return this bank's verdict on a proposed release, with its quality in the evidence."""
         if not self._has_checks(context):
             return Report.from_score(0.0)
-        figures = AuditFigures(
-            quality=self.measure_quality(end_layers, weights),
-            reference_quality=self._reference_quality,
+        figures = self.measure_quality(end_layers, weights).model_copy(
+            update={
+                "reference_quality": self._reference.quality,
+                "reference_training_quality": self._reference.training_quality,
+            }
         )
         backbone = load_backbone(self.settings.model, weights, self.device)
         return audit_release(
@@ -155,11 +158,15 @@ class Participant:
             figures,
         )
 
-    def measure_quality(self, end_layers: EndLayers, weights: Weights) -> Quality | None:
-        """Return the figures of a model on this bank's held-out rows, if they have both classes."""
-        backbone = load_backbone(self.settings.model, weights, self.device)
+    def measure_quality(self, end_layers: EndLayers, weights: Weights) -> AuditFigures:
+        """Measure a model on the held-out rows and, if they have little fraud, on training rows."""
+        model = partial(end_layers, load_backbone(self.settings.model, weights, self.device))
         row_count = self.settings.vetting.audit_row_count
-        return measure_quality(self.held_out, partial(end_layers, backbone), row_count)
+        is_scarce = self.held_out.fraud_count < SUFFICIENT_HELD_OUT_FRAUD_COUNT
+        return AuditFigures(
+            quality=measure_quality(self.held_out, model, row_count),
+            training_quality=measure_quality(self.dataset, model, row_count) if is_scarce else None,
+        )
 
     def release_memory(self) -> None:
         """Drop cached models. Call it when the bank leaves the committee."""

@@ -46,7 +46,7 @@ def find_quality_loss(
 
     releases has the audits of the earlier releases by attempt id, oldest first.
     """
-    for comparison in _iterate_comparisons(config, panel, releases):
+    for row_kind, comparison in _select_comparisons(config, panel, releases):
         limit = (paired_limit_factor if comparison.is_paired else 1) * math.hypot(
             comparison.tolerance * comparison.baseline,
             config.quality_standard_error_count * comparison.drop.standard_error,
@@ -57,7 +57,7 @@ def find_quality_loss(
         if comparison.drop.mean > limit and is_supported:
             return (
                 f"quality index is {comparison.drop.mean:.3f} below the {comparison.baseline:.3f} "
-                f"of {comparison.baseline_name}, by {len(comparison.bank_drops)} banks' held-out "
+                f"of {comparison.baseline_name}, by {len(comparison.bank_drops)} banks' {row_kind} "
                 f"rows; the limit is {limit:.3f}"
             )
     return None
@@ -89,8 +89,30 @@ def compute_quality_index(quality: Quality) -> float:
     return statistics.fmean(getattr(quality, name) for name in METRIC_NAMES)
 
 
-def _iterate_comparisons(
+def _select_comparisons(
     config: VettingConfig, panel: Panel, releases: Mapping[int, Panel]
+) -> Iterator[tuple[str, Comparison]]:
+    """Compare on held-out rows, then on training rows unless the former rule out a loss.
+
+    Training rows can only refuse a release: a model that memorises them looks good on them.
+    """
+    tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
+    comparisons = list(_iterate_comparisons(panel, releases, config.quality_tolerance, tolerance))
+    yield from (("held-out", item) for item in comparisons)
+    error_count = config.quality_standard_error_count
+    if comparisons and all(
+        item.drop.mean + error_count * item.drop.standard_error < tolerance * item.baseline
+        for item in comparisons
+    ):
+        return
+    newest = {key: releases[key].select_training_figures() for key in list(releases)[-1:]}
+    for item in _iterate_comparisons(panel.select_training_figures(), newest, tolerance, tolerance):
+        if item.is_paired:
+            yield "training", item
+
+
+def _iterate_comparisons(
+    panel: Panel, releases: Mapping[int, Panel], served_tolerance: float, tolerance: float
 ) -> Iterator[Comparison]:
     """Compare on the same rows, then with the records of the newest and of the best release."""
     pairs = [
@@ -99,7 +121,7 @@ def _iterate_comparisons(
         if item.quality and item.reference_quality
     ]
     if pairs:
-        yield _compare_pairs("the served release on the same rows", config.quality_tolerance, pairs)
+        yield _compare_pairs("the served release on the same rows", served_tolerance, pairs)
     qualities = _get_qualities(panel)
     records = {
         release_id: recorded
@@ -117,7 +139,6 @@ def _iterate_comparisons(
         best = levels[best_id]
         excess = math.sqrt(math.log(len(records))) * best.standard_error
         levels[best_id] = replace(best, mean=best.mean - excess)
-    tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
     for release_id in dict.fromkeys((max(records), best_id)):
         recorded, level = records[release_id], levels[release_id]
         name = f"release {release_id} as recorded"

@@ -95,7 +95,11 @@ def invent_audit(passed: bool) -> Report:
     evidence = Evidence(
         findings=(Finding(probes=(), effect=miss_rate),) * FINDING_COUNT,
         audit=AuditFigures(
-            miss_rates=(miss_rate, miss_rate), quality=quality, reference_quality=reference_quality
+            miss_rates=(miss_rate, miss_rate),
+            quality=quality,
+            reference_quality=reference_quality,
+            training_quality=quality,
+            reference_training_quality=reference_quality,
         ),
     )
     return Report.from_score(0.0 if passed else FAILING_SCORE, evidence.to_bytes())

@@ -1,4 +1,4 @@
-"""A bank's measurement of a model's quality, on the rows that it holds out of training."""
+"""A bank's measurement of a model's quality, on rows of its own."""
 
 from collections.abc import Callable
 
@@ -17,12 +17,12 @@ SCORING_ROW_COUNT = 2048
 
 @torch.no_grad()
 def measure_quality(
-    held_out: Dataset, compute_logits: Callable[[Tensor], Tensor], max_row_count: int
+    dataset: Dataset, compute_logits: Callable[[Tensor], Tensor], max_row_count: int
 ) -> Quality | None:
     """Return the figures on at most max_row_count legitimate rows, or None if a class is absent."""
-    if not (held_out.fraud_count and held_out.legitimate_count):
+    if not (dataset.fraud_count and dataset.legitimate_count):
         return None
-    rows, labels = held_out.get_first_rows(
+    rows, labels = dataset.get_first_rows(
         max_row_count // LEGITIMATE_ROWS_PER_FRAUD_ROW, max_row_count
     )
     logits = torch.cat([compute_logits(batch) for batch in torch.split(rows, SCORING_ROW_COUNT)])
