@@ -268,3 +268,21 @@ admission property on 7 replicas had been dropped, and is back.
   Every audit of a small ring reads the same rows, so repeating it does not average their noise away.
 - The long runs ended 0.08 and 0.10 below their best release's PR-AUC. On 200 held-out rows a bank, the
   comparison with the best release does not stop that.
+
+## Intermittent failures
+
+Four full test runs in a row each failed in a different test. Fixing them one at a time found one cause per ten
+minutes. Twenty machines of 8 cores, each running the suite with more workers than it had cores for, found these in
+two rounds:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| "The port is in use" in tests on nearly every machine | The product. Local ports were drawn below 32,000, but those hosts' ephemeral range starts at 16,384, so outgoing connections took them | Read the kernel's range |
+| A release lost 0.18 of PR-AUC | The product: 22 held-out fraud rows | [Training rows](release-quality.md#more-evidence) |
+| "P7: accepted by 4 seats" | The checker counted active banks at the accept. A bank resumed during the vote looked like a missing verifier, and a suspended one would have hidden one | Count at the selection |
+| `slots[0]` raised `IndexError` | The observer read the ledger between its first two entries | `wait_for_lap` |
+| "Raw rows" in a bank's messages, in about 1 run of 10 | 16 base64 characters are 12 bytes. `40,56,224,25` was in a CSV file and in a list of probe indexes | Longer, overlapping fragments for text, with the same guarantee of 31 bytes |
+| A ruined release kept over half of its PR-AUC | Log-sum-exp over large, arbitrary detectors is an outlier score, and fraud is an outlier. Of 120 rings, the worst kept 0.55 | Make the detectors equal: at most 0.20 |
+| Membership tests paused or had extra turns | Their undertrained models swing by up to 0.2 of quality index, and the release check refused them | Those tests set limits that no release can exceed |
+
+I had suspected the compression of old evidence of slowing a restart. It adds 3 to 10% to the fold of a ledger of 1,111 entries.

@@ -100,12 +100,65 @@ with three or more banks, flagged for one bank:
 One of the five pauses was false. The larger error is the other one, and with about ten held-out fraud rows in a
 whole ring, a limit can only trade one for the other. I tried to require that a loss be worth more than three
 fraud rows over the panel. In 60 rings of 3 banks with the tiny model, one of them with amounts in cents,
-that cut the rings with a refusal from 10 to 4
-and the pauses from 1 to 0. On the 200 rings it would have passed 19 of 23 wrongly refused proposals, but also 61 of 74
-that were over 10% worse. A wrong refusal costs a reset, and a wrong release costs recall, so I left the limit.
+that cut the rings with a refusal from 10 to 4 and the pauses from 1 to 0. On the 200 rings it would have passed
+19 of 23 wrongly refused proposals, but also 61 of 74 that were over 10% worse.
+A wrong refusal costs a reset, and a wrong release costs recall, so I left the limit.
 
-What would help is evidence: a bank's
-newest rows, scored before it trains on them, or a larger held-out share where fraud is scarce.
+What helps is more evidence.
+
+## More evidence
+
+The trials above were too kind. Their ruined models had lost at least 20%, some much more. With a loss of exactly 20%,
+and liars who also falsify the baseline's record, 240 small banks refused 4 to 23% of such models after a flag, or none
+on the split Handbook. The same liars blocked 2 to 16% of honest models at all 13 audits.
+
+`transactions`, 240 banks, seed 0, flagged baseline; percent refused 13 times, without / with liars, of 100 or 200 trials
+(30 for all banks). The rows with training figures come from a second pair of runs.
+
+| Design | Honest | 10% worse | 20% worse |
+|---|---|---|---|
+| A fresh panel of 21 | 0 / 2 | 0 / 0 | 47 / 6 |
+| The flagged release's panel, for the first audit only | 0 / 3 | 1 / 0 | 67 / 18 |
+| That panel for every audit | 0 / 4 | 40 / 21 | 100 / 80 |
+| A fresh panel of 63 | 0 / 0 | 12 / 0 | 96 / 47 |
+| All 240 banks | 0 / 0 | 67 / 0 | 100 / 100 |
+| Training rows, fresh panel of 21 | 0 / 2 | 1 / 0 | 68 / 13 |
+| The same panel, of 63 | 0 / 0 | 52 / 11 | 100 / 98 |
+| The same panel of 21, and training rows | 0 / 3 | 97 / 74 | 100 / 95 |
+| **The same panel of 63, and training rows** | 0 / 0 | 96 / 51 | 100 / 100 |
+
+- **The same panel** turns a comparison of levels into one of pairs, and costs nothing: the leader reuses a seed. I
+  expected one such audit to do, but its figures leave the pool after four retries.
+- **The larger panel** is what stops blocking. About 4% of panels of 21 have five or more liars, and that panel is now
+  kept. With synthetic figures, liars blocked 15 of 1,000 panels of 21 at 20 fraud rows a bank, and none with 63 banks
+  of 20 rows, 43 of 35, or 21 of 70. Hence a fixed total of rows. All banks would be simpler, but at 60M parameters they
+  would download 480 MB more a turn. Banks of 200,000 rows and more keep the panel of 21.
+- **Levels are skipped where most banks form pairs.** A liar raises the record and lowers the proposal, each by a clip
+  that is wide because banks differ. On the split Handbook with the same 63 banks, levels blocked 30% of honest
+  models and pairs alone none, at equal detection.
+- **Training rows.** "Training rows are no substitute" was right about levels, and I had wrongly extended it to
+  differences. A fault test on 6 banks released a PR-AUC of 0.63 after 0.81. Its 22 held-out fraud rows showed a
+  loss of 0.036 ± 0.046, less than for the harmless release before it. Its training rows show 0.087 ± 0.014, and at most
+  0.029 for the run's other releases. They are read only where held-out rows leave a loss of 6% open, so that a retrained
+  model that has memorised less is not refused by a ring that knows better.
+
+Seed 100, 20% worse:
+
+| Data | Served, before | After | Flagged, before | After |
+|---|---|---|---|---|
+| `segments`, 40 banks | 100 / 99 | 100 / 100 | 91 / 50 | 100 / 100 |
+| `transactions`, 40 banks | 100 / 99 | 100 / 100 | 88 / 61 | 100 / 100 |
+| `segments`, 240 banks | 100 / 97 | 100 / 100 | 88 / 23 | 100 / 100 |
+| `transactions`, 240 banks | 100 / 94 | 100 / 100 | 78 / 19 | 100 / 100 |
+| Sparkov, split into 240 | 84 / 40 | 100 / 99 | 21 / 4 | 100 / 85 |
+| Handbook, split into 240 | 75 / 15 | 100 / 100 | 16 / 0 | 100 / 100 |
+
+The cost to honest small rings, from 180 runs with and without training rows (both third-party sets at 4 banks, the
+generators at 3 to 6, and the two fault workloads): 10 against 9 refusals among about 925 proposals that were as good,
+and no pause. The gain there was small too. One Sparkov ring refused two bad proposals, and 8 proposals that were over 10%
+worse passed either way. Three banks of 2,000 rows have too little fraud in all their rows.
+
+Not tried: scoring a bank's newest rows before it trains on them, and a larger held-out share.
 
 ## Audit at 0.1% false positives
 
