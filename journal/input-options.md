@@ -37,29 +37,17 @@ A word list alone misses other languages and rows without a word, and Total is a
 sum alone misses subtotals. Both are used, each with a guard against real transactions: the word
 counts only in a row that is a third empty and otherwise numeric, and the sum must exceed every
 term and have 3 fractional or 10 integer terms. Without the first guard on sums, a charge, its
-refund and two equal charges would be a total.
+refund and two equal charges would be a total. A subtotal without a known word, or in Parquet, is
+not recognised.
 
-The word rule first covered CSV only, and the sum rule only the outer rows. Of 24 files with a total,
-a subtotal or a footer, 19 were scored. Both formats now share the word rule. For subtotals without
-a word:
-
-| Option | Result |
-|---|---|
-| Refuse any mostly empty row | Not built: an identifier alone is a valid transaction |
-| Compare a row with the sum of any run of rows above it | Not built: every start of the run is one more chance of a false match |
-| **Compare it with the sum of all rows above it** | Chosen. The first subtotal is such a sum, and one is enough to refuse the file. It also finds a total that has a footer below it. |
-
-Two of the 24 files are still scored: a trailer `TRL` with the row count in the amount column looks
-exactly like a sparse transaction. So does a subtotal without a word whose first group is too short.
-The new sum rule refused none of 9,000 slices of 30 Handbook or Sparkov rows with 30% of the cells
-removed and no timestamp.
-
-Searching Parquet for captions takes a pass over 143,135 Sparkov rows from about 0.08 s to 0.14 s.
-The first version read every row with the word, all columns at once. With Total as the merchant of a
-third of 300,000 rows of 400 columns, `schema infer` went from 308 MiB and 12 s to 1,195 MiB and 106 s.
-Testing the first field in the search restored 311 MiB and 12 s. One costly case remains: if that
-column is the first and is not a feature, `data validate` takes 96 s and 1,720 MiB instead of 34 s
-and 1,172 MiB.
+Wider rules were built and taken out again (the commit "Refuse subtotals and padded footers in CSV and
+Parquet" and its two successors): captions in Parquet, footer words, and any row that is the sum of all
+rows above it. They refused 22 of 24 files with a subtotal or a footer, up from 5, and none of 9,000
+sparse slices of the third-party sets. But a review found four legitimate rows that they refused: the
+merchants "Big Tex Trailer World", "Total Wine & More" and "STATION TOTAL" in sparse rows with Unix
+times, and a card payment that equalled the purchases above it. One such row in two million would lock a
+bank out of training, while a missed subtotal only gets a score of its own. The rules also took about
+200 lines, and a Parquet pass went from 0.08 s to 0.14 s.
 
 ## Wide files
 

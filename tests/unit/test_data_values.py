@@ -7,8 +7,8 @@ import pytest
 from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.reading import FileReader
-from ringvet.data.schema import CategoricalColumn, NumericColumn, Schema, TimeColumn
-from ringvet.data.tables import delimited, parquet
+from ringvet.data.schema import CategoricalColumn, NumericColumn, Schema
+from ringvet.data.tables import delimited
 
 SCHEMA = Schema(label="y", columns=(NumericColumn(name="amount"),))
 
@@ -18,7 +18,6 @@ pytestmark = pytest.mark.usefixtures("block_size")
 @pytest.fixture(params=[1, 1 << 20], ids=["one_line_per_block", "one_block"])
 def block_size(request, monkeypatch):
     monkeypatch.setattr(delimited, "BLOCK_CHARACTER_COUNT", request.param)
-    monkeypatch.setattr(parquet, "_BATCH_CELL_COUNT", request.param)
 
 
 @pytest.fixture
@@ -133,91 +132,8 @@ def test_outer_row_that_is_the_sum_is_refused(read_columns, suffix, amounts, ste
         read_columns({"amount": amounts[::step]}, suffix=suffix)
 
 
-@pytest.mark.parametrize("suffix", ["csv", "parquet"])
-def test_caption_after_the_amount_is_refused(read_columns, suffix):
-    columns = {"id": [1, None], "amount": [1.5, 9], "group": ["a", "Total"], "fee": [1, None]}
-    with pytest.raises(DataError, match='"Total" is a total'):
-        read_columns(columns, suffix=suffix)
-
-
-def test_first_line_of_a_multiline_field_is_not_a_caption(read_columns):
-    assert read_columns(
-        {"receipt": ["Subtotal 4.00\nTax 0.50"], "time": ["10:30"], "amount": [4.5]}
-    )[0] == [4.5]
-
-
 @pytest.mark.parametrize("amounts", [[1, 2, 3, 6], [5.5, -5.5, 9.99, 9.99]])
 def test_merchant_named_total_and_chance_sums_are_transactions(read_columns, amounts):
     merchant = CategoricalColumn(name="merchant", levels=("total",))
     schema = Schema(label="y", columns=(merchant, *SCHEMA.columns))
     assert read_columns({"merchant": ["Total"] * 4, "amount": amounts}, schema)[0] == amounts
-
-
-STATEMENT_SCHEMA = Schema(
-    label="y",
-    columns=(
-        TimeColumn(name="weekday", source="time", part="weekday"),
-        CategoricalColumn(name="merchant", levels=("total",)),
-        NumericColumn(name="amount"),
-        NumericColumn(name="fee"),
-    ),
-)
-
-
-@pytest.fixture(params=["csv", "parquet"])
-def read_statement(request, read_columns):
-    def insert_and_read(row):
-        """Insert row after three transactions whose amounts add up to 15.75 and fees to 0.75."""
-        rows = [
-            {"id": "t1", "time": "2026-01-05 10:30:00", "merchant": "a", "amount": x, "fee": 0.25}
-            for x in (1.5, 9.25, 5.0, 2.0)
-        ]
-        rows.insert(3, row)
-        return read_columns(rows, STATEMENT_SCHEMA, request.param)[0]
-
-    insert_and_read.row_number = 5 if request.param == "csv" else 4
-    return insert_and_read
-
-
-@pytest.mark.parametrize(
-    "row",
-    [
-        {"id": "Subtotal", "amount": 16.0},
-        {"id": "NA", "merchant": "Sub-total", "amount": 16.0},
-        {"id": "17", "merchant": "Subtotal", "amount": 16.0},
-        {"merchant": "Fuel Total", "amount": 16.0},
-        {"id": "Total"},
-        {"id": "Total", "time": "NA", "merchant": "-", "amount": 16.0, "fee": 1.0},
-        {"id": "Total", "merchant": "USD", "amount": 16.0},
-        {"id": "(3 rows)"},
-        {"id": "1,003 records exported"},
-        {"id": "*** End of report ***"},
-        {"amount": 15.75},
-        {"id": "Yhteensä", "merchant": "a", "amount": 15.75, "fee": 0.75},
-        {"time": "2026-01-05", "amount": 15.75},
-    ],
-    ids=str,
-)
-def test_subtotal_or_footer_is_refused_with_its_row_number(read_statement, row):
-    message = f"row {read_statement.row_number}: .* is (a total|the sum)"
-    with pytest.raises(DataError, match=message):
-        read_statement(row)
-
-
-@pytest.mark.parametrize(
-    "row",
-    [
-        {"id": "t2"},
-        {"id": "record 17", "amount": 16.0},
-        {"amount": 16.0},
-        {"id": "t2", "merchant": "Total", "amount": 16.0},
-        {"id": "Total", "time": "2026-01-05 10:31:00", "amount": 16.0},
-        {"id": "17", "merchant": "Total", "amount": 16.0},
-        {"merchant": "Trailer Hire", "amount": 16.0},
-        {"time": "2026-01-05 10:31:00", "amount": 15.75},
-        {"amount": 16.0, "fee": 0.75},
-    ],
-    ids=str,
-)
-def test_sparse_transaction_is_not_a_total(read_statement, row):
-    assert read_statement(row) == [1.5, 9.25, 5, row.get("amount"), 2]

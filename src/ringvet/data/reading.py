@@ -23,8 +23,7 @@ class FileReader:
     """Reads one file with one schema. Every method raises DataError for invalid content."""
 
     def __init__(self, path: Path, schema: Schema, options: InputOptions) -> None:
-        names = schema.source_names
-        self.table = open_table(Path(path), options, [*names, schema.label], feature_names=names)
+        self.table = open_table(Path(path), options, [*schema.source_names, schema.label])
         self._schema = schema
         self.assumed_utc_columns: list[str] = []
         """After a pass: the columns of Unix times that were read as UTC for lack of time_zone."""

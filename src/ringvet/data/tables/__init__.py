@@ -10,16 +10,8 @@ from ringvet.data.tables.parquet import ParquetTable
 from ringvet.data.tables.sources import is_parquet_file
 
 
-def open_table(
-    path: Path,
-    options: InputOptions,
-    expected_names: Collection[str] = (),
-    feature_names: Collection[str] | None = None,
-) -> Table:
-    """Read the header of the data at path.
-
-    expected_names tell a header from title rows, and feature_names a total from a category.
-    """
+def open_table(path: Path, options: InputOptions, expected_names: Collection[str] = ()) -> Table:
+    """Read the header of the data at path; expected_names tell a header from title rows."""
     if path.is_file() and not is_parquet_file(path):
-        return DelimitedTable(path, options, expected_names, feature_names)
-    return ParquetTable(path, options, feature_names)
+        return DelimitedTable(path, options, expected_names)
+    return ParquetTable(path, options)

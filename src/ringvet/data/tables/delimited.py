@@ -15,7 +15,6 @@ import polars as pl
 from ringvet.data.errors import DataError, describe_option, quote_text
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch, Table, validate_column_count
-from ringvet.data.tables.captions import CaptionValidator
 from ringvet.data.tables.layout import SEPARATORS, detect_layout
 from ringvet.data.tables.lines import END_OF_FILE_MARK, LineClassifier
 from ringvet.data.tables.text_file import (
@@ -34,13 +33,7 @@ csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_CHARACTER_COUNT))
 class DelimitedTable(Table):
     """Reads one block of text at a time. Every column is text."""
 
-    def __init__(
-        self,
-        path: Path,
-        options: InputOptions,
-        expected_names: Collection[str],
-        feature_names: Collection[str] | None,
-    ) -> None:
+    def __init__(self, path: Path, options: InputOptions, expected_names: Collection[str]) -> None:
         self.path = path
         self.options = options
         with open_text(path, options.encoding) as file:
@@ -59,7 +52,6 @@ class DelimitedTable(Table):
         self.header = layout.header
         self.separator = layout.separator
         self._classifier = LineClassifier(layout)
-        self._captions = CaptionValidator(path, self.header, feature_names)
 
     def count_rows(self) -> int:
         return sum(
@@ -98,15 +90,11 @@ class DelimitedTable(Table):
                     yield batch
 
     def _reject_total_row(self, lines: pl.Series, batch: RawBatch) -> None:
-        for index in self._classifier.match_captions(lines).arg_true():
-            [fields] = csv.reader(
-                [lines[index]], delimiter=self._layout.separator, skipinitialspace=True
+        if (index := self._classifier.find_total_row(lines)) is not None:
+            raise DataError(
+                f"{self.path}: row {batch.row_numbers[index]:,}: {quote_text(lines[index])} is a "
+                "total, not a transaction. Remove the total row."
             )
-            # A shorter line is only the start of a record that spans lines.
-            if len(fields) == self._layout.field_count:
-                self._captions.reject_total_row(
-                    batch.row_numbers[index], fields[: len(self.header)]
-                )
 
     def _parse_regular_lines(
         self, text: str, is_kept: pl.Series, line_count: int, indexes: dict[str, int]

@@ -4,11 +4,14 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from ringvet.data.names import MISSING_SPELLINGS
-from ringvet.data.tables.captions import CAPTIONS, GROUP_CAPTIONS
 from ringvet.data.tables.layout import Layout
 
 END_OF_FILE_MARK = "\x1a"
+
+_TOTAL_WORDS = "totals?|totaal|totale|sum|summe|gesamt|gesamtsumme|average|count"
+# Unlike "Total", these are never the name of a merchant.
+_CERTAIN_TOTAL_WORDS = "grand total|sub-?total|total général|gesamtergebnis|zwischensumme"
+_MIN_EMPTY_SHARE_OF_TOTAL_ROW = 1 / 3
 
 
 class LineClassifier:
@@ -20,13 +23,6 @@ class LineClassifier:
         field = f'(?:"(?:[^"]|"")*"|[^"{escaped}]*)'
         self._quoting_pattern = f"^{field}(?:{escaped}{field})*$"
         self._blank_pattern = f'^(?:[\\s{escaped}{END_OF_FILE_MARK}]|"")*$'
-        missing = "|".join(map(pl.escape_regex, sorted(MISSING_SPELLINGS)))
-        missing_field = f'[\\s"]*(?:{missing})[\\s"]*{escaped}'
-        prefix = f'[\\s"]*(?:[^{escaped}]* )?'
-        self._caption_pattern = (
-            f"(?i)^(?:(?:{missing_field})*{prefix}(?:{CAPTIONS})"
-            f"|(?:{missing_field}|[^a-z:])*{prefix}(?:{GROUP_CAPTIONS}))"
-        )
 
     def match_blanks(self, lines: pl.Series) -> pl.Series:
         return lines.str.contains(self._blank_pattern)
@@ -44,9 +40,18 @@ class LineClassifier:
             is_record &= lines.str.ends_with(padding)
         return is_record
 
-    def match_captions(self, lines: pl.Series) -> pl.Series:
-        """Return whether each line's first text has a word such as "Total"."""
-        return lines.str.contains(self._caption_pattern)
+    def find_total_row(self, lines: pl.Series) -> int | None:
+        """Return the index of a line that has a word such as "Total" and otherwise only numbers."""
+        separator = self._separator
+        start, end = f'(?i)^[\\s"{separator}]*', f"(?:{separator}[^\\p{{L}}:]*)$"
+        words = f"(?:[^{separator}]* )?(?:{_TOTAL_WORDS}|{_CERTAIN_TOTAL_WORDS})\\b[^{separator}]*"
+        indexes = lines.str.contains(start + words + end).arg_true()
+        candidates = lines.gather(indexes)
+        fields = candidates.str.replace_all(r'[" ]', "").str.split(self._layout.separator)
+        empty_counts = fields.list.head(len(self._layout.header)).list.count_matches("")
+        is_total = empty_counts >= _MIN_EMPTY_SHARE_OF_TOTAL_ROW * len(self._layout.header)
+        is_total |= candidates.str.contains(f"{start}(?:{_CERTAIN_TOTAL_WORDS})")
+        return int(indexes.filter(is_total)[0]) if is_total.any() else None
 
     def _count_separators(self, text: str) -> NDArray[np.uint32]:
         """Return the number of separators outside quotes in each line of text."""

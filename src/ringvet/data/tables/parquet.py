@@ -3,35 +3,23 @@
 import json
 import os
 import re
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 from urllib.parse import unquote
 
 import numpy as np
 import polars as pl
 
 from ringvet.data.errors import DataError, quote_text
-from ringvet.data.names import MISSING_SPELLINGS
 from ringvet.data.options import InputOptions, list_time_zones
 from ringvet.data.tables.base import RawBatch, Table, validate_column_count
-from ringvet.data.tables.captions import (
-    CAPTIONS,
-    CERTAIN_CAPTIONS,
-    GROUP_CAPTIONS,
-    CaptionValidator,
-)
 from ringvet.data.tables.sources import list_source_files
 
 # Without this, polars panics on any file that has a column with a zone such as "+05:30".
 os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
 
 _BATCH_CELL_COUNT = 3_500_000
-# A caption is the first text of its row, so only the first text columns are searched for one.
-_CAPTION_COLUMN_COUNT = 4
-# Reading a column loads its whole row group, so whole rows are read a few columns at a time.
-_PASS_COLUMN_COUNT = 32
 # The years 0 to 10,000, as days since 1970. polars panics when it formats dates far outside them.
 _DAY_RANGE = (-719_528, 2_933_262)
 _SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata"
@@ -41,9 +29,7 @@ _NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 class ParquetTable(Table):
     """Reads one slice at a time; memory is bounded by the largest row group."""
 
-    def __init__(
-        self, path: Path, options: InputOptions, feature_names: Collection[str] | None
-    ) -> None:
+    def __init__(self, path: Path, options: InputOptions) -> None:
         self.path = path
         self.options = options
         self.separator = None
@@ -57,8 +43,6 @@ class ParquetTable(Table):
                     f"{part.relative_to(path)} has the column {quote_text(min(names))}. "
                     "All parts must have the same columns."
                 )
-        self._captions = CaptionValidator(path, self.header, feature_names)
-        self._validated_parts: set[Path] = set()
 
     def count_rows(self) -> int:
         return sum(map(self._count_part_rows, self._scans))
@@ -76,10 +60,6 @@ class ParquetTable(Table):
             dtypes = pl.concat(selections.values(), how="vertical_relaxed").collect_schema()
         batch_row_count, row_count = max(1, _BATCH_CELL_COUNT // len(names)), 0
         for part, selection in selections.items():
-            if part not in self._validated_parts:
-                for index, *fields in self._iterate_captioned_rows(part):
-                    self._captions.reject_total_row(row_count + index + 1, fields)
-                self._validated_parts.add(part)
             for start in range(0, self._count_part_rows(part), batch_row_count):
                 with _translate_errors(part):
                     frame = selection.slice(start, batch_row_count).cast(dtypes).collect()
@@ -87,51 +67,6 @@ class ParquetTable(Table):
                 _reject_impossible_times(batch)
                 yield batch
                 row_count += frame.height
-
-    def _iterate_captioned_rows(self, part: Path) -> Iterator[tuple[Any, ...]]:
-        """Yield the index and the text of each row of part that has a word such as "Total"."""
-        scan = self._scans[part]
-        dtypes = scan.collect_schema()
-        rows = _select_columns(scan, {str(index): name for index, name in enumerate(self.header)})
-        text_indexes = [
-            index
-            for index, name in enumerate(self.header)
-            if dtypes[name] in (pl.String, pl.Categorical, pl.Enum, pl.Binary)
-        ][:_CAPTION_COLUMN_COUNT]
-        if not text_indexes:
-            return
-        batch_row_count = max(1, _BATCH_CELL_COUNT // _PASS_COLUMN_COUNT)
-        names = rows.collect_schema().names()
-        groups = [
-            names[start : start + _PASS_COLUMN_COUNT]
-            for start in range(0, len(names), _PASS_COLUMN_COUNT)
-        ]
-        with _translate_errors(part):
-            is_match = rows.select(self._match_captions(text_indexes)).collect(engine="streaming")
-            for start in range(0, is_match.height, batch_row_count):
-                indexes = is_match.to_series().slice(start, batch_row_count).arg_true()
-                if indexes.is_empty():
-                    continue
-                batch = rows.slice(start, batch_row_count)
-                columns = [
-                    item for group in groups for item in batch.select(group).collect()[indexes]
-                ]
-                yield from zip(indexes + start, *map(_format_values, columns), strict=True)
-
-    def _match_captions(self, text_indexes: Sequence[int]) -> pl.Expr:
-        """Return a superset of the rows that CaptionValidator rejects for these columns."""
-        lacks_first_field = pl.nth(0).is_null()
-        if text_indexes[0] == 0:
-            first_text = pl.nth(0).str.strip_chars().str.to_lowercase()
-            lacks_first_field |= first_text.is_in(list(MISSING_SPELLINGS))
-        matches = []
-        for index in text_indexes:
-            is_feature = self._captions.is_feature[index]
-            pattern = f"(?i)(?:^| )(?:{GROUP_CAPTIONS if is_feature else CAPTIONS})"
-            is_first_value = lacks_first_field | (index == 0 and not is_feature)
-            matches.append(pl.nth(index).str.contains(pattern) & is_first_value)
-            matches.append(pl.nth(index).str.contains(f"(?i)^ *(?:{CERTAIN_CAPTIONS})"))
-        return pl.any_horizontal(matches)
 
     def _count_part_rows(self, part: Path) -> int:
         with _translate_errors(part):
@@ -206,13 +141,6 @@ def _decode_value(value: bytes) -> str:
         return value.decode()
     except UnicodeDecodeError:
         return value.hex()
-
-
-def _format_values(values: pl.Series) -> pl.Series:
-    """Return values as text. A time or a nested value, whose cast can fail, is its type's name."""
-    if values.dtype == pl.Datetime or values.dtype.is_nested():
-        return pl.select(pl.when(values.is_not_null()).then(pl.lit(str(values.dtype)))).to_series()
-    return values.cast(pl.String)
 
 
 def _reject_impossible_times(batch: RawBatch) -> None:
