@@ -1,6 +1,5 @@
 """Extracts the directories that version 1 wrote. See tests/stored/README.md."""
 
-import json
 import re
 import tarfile
 from pathlib import Path
@@ -8,7 +7,6 @@ from pathlib import Path
 import polars as pl
 import pytest
 
-from ringvet.protocol.decisions import AUDIT_RETRY_TURNS
 from ringvet.simulation.cluster import find_free_address
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored" / "version-1" / "archives"
@@ -34,16 +32,6 @@ def assign_free_ports(directory):
     for path in directory.rglob("*.toml"):
         pattern = r"(?<=127\.0\.0\.1:)\d+"
         path.write_text(re.sub(pattern, lambda port: str(int(port[0]) + offset), path.read_text()))
-
-
-def count_extra_turns(ledger_path):
-    """Return the turns that failed audits add. These banks are so small that some audits fail."""
-    records = [json.loads(line)["record"] for line in ledger_path.read_text().splitlines()]
-    return AUDIT_RETRY_TURNS * sum(
-        records[record["attempt_id"]]["kind"] == "release"
-        for record in records
-        if record.get("reason") in ("panel_vote_failed", "release_check_failed")
-    )
 
 
 def read_scores(path):

@@ -25,6 +25,7 @@ from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import AttackScenario
 from ringvet.simulation.history.recorder import wrap_attribute
 from ringvet.storage.etcd_client import EtcdClient
+from ringvet.storage.etcd_ledger import EtcdLeadership
 from ringvet.storage.objects import ObjectStore, hash_object
 from ringvet.vetting.participant import Participant
 from ringvet.vetting.ringvet_policy import RingvetPolicy
@@ -47,6 +48,19 @@ def plant_accept_before_fsync(role: str, name: str) -> None:
 
 def plant_no_fencing(role: str, name: str) -> None:
     """Drop the conditions of the transaction that appends an entry."""
+    append_lock = asyncio.Lock()
+
+    @wrap_attribute(EtcdLeadership, "append")
+    async def append(original, *arguments):
+        async with append_lock:
+            return await original(*arguments)
+
+    @wrap_attribute(EtcdClient, "read_head")
+    async def read_head(original, *arguments):
+        """Keep a resumed leader from learning of its successor before its append is sent."""
+        head = await original(*arguments)
+        async with append_lock:
+            return head
 
     @wrap_attribute(EtcdClient, "append_entries")
     async def append_entries(original, client, *arguments):
