@@ -9,11 +9,11 @@ import polars as pl
 import pytest
 from sklearn.metrics import average_precision_score
 
+from ringvet.protocol.decisions import AUDIT_RETRY_TURNS
 from tests.commands import run_command, wait_until
 from tests.stored_archives import (
     assert_same_scores,
     assign_free_ports,
-    count_extra_turns,
     extract_archive,
     read_scores,
 )
@@ -54,6 +54,17 @@ def resume_run(run, lap_count):
 
 def list_released_turns(report):
     return [turn for turn in report["turns"] if turn["in_final_model"]]
+
+
+def count_failed_audits(run):
+    """These banks have so few fraud rows that an audit may fail, which adds turns."""
+    lines = (run / "ledger.jsonl").read_text().splitlines()
+    records = [json.loads(line)["record"] for line in lines]
+    return sum(
+        records[record["attempt_id"]]["kind"] == "release"
+        for record in records
+        if record.get("reason") in ("panel_vote_failed", "release_check_failed")
+    )
 
 
 def write_scores(run):
@@ -128,6 +139,8 @@ def test_run_killed_in_a_vote_releases_one_turn_per_bank_and_lap(kind, tmp_path)
     report = resume_run(run, lap_count=2)
 
     turns = sorted((turn["bank"], turn["lap"]) for turn in list_released_turns(report))
-    laps = range(1, 3 + count_extra_turns(run / "ledger.jsonl") // len(BANK_NAMES))
+    failed_audit_count = count_failed_audits(run)
+    assert failed_audit_count <= 4
+    laps = range(1, 3 + failed_audit_count * AUDIT_RETRY_TURNS // len(BANK_NAMES))
     assert turns == [(bank, lap) for bank in BANK_NAMES for lap in laps]
     assert_new_release(run, report, (run / "expected-ledger.jsonl").read_bytes())
