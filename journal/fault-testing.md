@@ -273,7 +273,7 @@ admission property on 7 replicas had been dropped, and is back.
 
 Four full test runs in a row each failed in a different test. Fixing them one at a time found one cause per ten
 minutes. Twenty machines of 8 cores, each running the suite with more workers than it had cores for, found these in
-two rounds:
+three rounds:
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -283,6 +283,7 @@ two rounds:
 | `slots[0]` raised `IndexError` | The observer read the ledger between its first two entries | `wait_for_lap` |
 | "Raw rows" in a bank's messages, in about 1 run of 10 | 16 base64 characters are 12 bytes. `40,56,224,25` was in a CSV file and in a list of probe indexes | Longer, overlapping fragments for text, with the same guarantee of 31 bytes |
 | A ruined release kept over half of its PR-AUC | Log-sum-exp over large, arbitrary detectors is an outlier score, and fraud is an outlier. Of 120 rings, the worst kept 0.55 | Make the detectors equal: at most 0.20 |
+| The planted "no fencing" bug caused no fork | The resumed leader learned of its successor before its append was sent | The planted bug holds that read back |
 | Membership tests paused or had extra turns | Their undertrained models swing by up to 0.2 of quality index, and the release check refused them | Those tests set limits that no release can exceed |
 
 I had suspected the compression of old evidence of slowing a restart. It adds 3 to 10% to the fold of a ledger of 1,111 entries.

@@ -1,6 +1,6 @@
 # A release must earn its place
 
-Tuning used seeds 0 and 1; `docs/releases.md` has seeds 100 and 101. Figures are from in-process runs of the
+Tuning used seeds 0 and 1; `docs/releases.md` has seed 101. Figures are from in-process runs of the
 small model. Panels were then drawn offline from every bank's figures, 60 to 100 times a model.
 
 ## The problem
@@ -142,7 +142,18 @@ on the split Handbook. The same liars blocked 2 to 16% of honest models at all 1
   0.029 for the run's other releases. They are read only where held-out rows leave a loss of 6% open, so that a retrained
   model that has memorised less is not refused by a ring that knows better.
 
-Seed 100, 20% worse:
+An independent review then found three ways in which liars alone made up a comparison (synthetic figures):
+
+| Hole | Effect | Fix |
+|---|---|---|
+| With no served release, only liars report figures for one | Five of them blocked 35 of 1,500 honest releases; 14 before panels were kept | Most banks with figures must report them: 0 |
+| In a ring of large banks, only liars report training figures | 6 of 1,500 blocked | The same: 0 |
+| Levels were skipped when half of a panel formed pairs, of which half can be liars | A model of 0.20 passed after 0.84 | Three quarters, or 21 pairs |
+
+Three quarters alone was wrong: four pooled panels never overlap the record that much, and levels then blocked 42% on the
+split Handbook. I saw that on seed 100, so the documented figures are from seed 101.
+
+Seed 100, 20% worse, before these three fixes:
 
 | Data | Served, before | After | Flagged, before | After |
 |---|---|---|---|---|

@@ -41,7 +41,10 @@ def iterate_fragments(secret: bytes) -> Iterator[bytes]:
 
 
 class LeakDetector:
-    """Finds any 31 consecutive bytes of a secret: raw, in hexadecimal or in base64."""
+    """Finds any 31 consecutive bytes of a secret: raw, in hexadecimal or in base64.
+
+    Fragments with fewer than MIN_DISTINCT_BYTE_COUNT distinct bytes are exempt.
+    """
 
     def __init__(self, secrets: Mapping[str, list[bytes]]) -> None:
         self._names = {

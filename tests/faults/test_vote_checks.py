@@ -6,14 +6,14 @@ from ringvet.protocol import commands
 from ringvet.simulation.history.ledger_checks import check_ledger
 from tests.ring_driver import RingDriver
 
-RELEASE_AND_TURN = pytest.mark.parametrize("release", [False, True])
+parametrize_release = pytest.mark.parametrize("release", [False, True])
 
 
 def set_last_bank_status(ring, status):
     ring.append(ring.build_command(commands.SetMemberStatus(name=ring.banks[-1], status=status)))
 
 
-@RELEASE_AND_TURN
+@parametrize_release
 def test_bank_resumed_during_a_vote_is_not_a_missing_verifier(release):
     ring = RingDriver(6)
     ring.accept_attempts()
@@ -25,7 +25,7 @@ def test_bank_resumed_during_a_vote_is_not_a_missing_verifier(release):
     assert check_ledger(ring.parse_entries())[1] == []
 
 
-@RELEASE_AND_TURN
+@parametrize_release
 def test_bank_suspended_during_a_vote_does_not_excuse_a_missing_verifier(release):
     ring = RingDriver(6)
     ring.accept_attempts()

@@ -206,6 +206,26 @@ def test_liars_that_inflated_a_record_do_not_block_an_equal_model_of_small_banks
     assert faults == [None, None]
 
 
+def test_liars_alone_supply_neither_a_served_release_nor_training_figures() -> None:
+    consortium = Consortium(240)
+    banks = [f"bank-{index}" for index in range(19)]
+    consortium.record_audit(dict.fromkeys(banks, create_report(quality=create_quality(GOOD, 200))))
+    report = create_report(quality=create_quality(0.95 * GOOD, 200), miss_rates=(0.1, 0.2))
+    reports = dict.fromkeys(banks, report)
+
+    assert consortium.record_audit(reports | dict.fromkeys(banks[:5], invent_audit(False))) is None
+
+
+def test_liars_that_are_half_of_the_overlap_of_two_panels_force_nothing() -> None:
+    def create_reports(indexes: range, value: float) -> dict[str, Report]:
+        return {f"bank-{i}": create_report(quality=create_quality(value, 200)) for i in indexes}
+
+    consortium, liars = Consortium(40), range(4)
+    consortium.record_audit(create_reports(liars, 0.3) | create_reports(range(4, 15), GOOD))
+
+    assert consortium.record_audit(create_reports(liars, 1) | create_reports(range(11, 22), 0.2))
+
+
 def test_retries_rarely_pass_a_model_that_half_of_first_audits_pass() -> None:
     late_pass_count = refusal_count = 0
     for seed in range(20):

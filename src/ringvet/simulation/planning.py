@@ -84,7 +84,7 @@ def plan_learning(
         order_seed=seed,
         base_selection="policy" if policy in RANK_POLICIES else "lowest_risk",
         window_size=create_policy(settings).window_size,
-        minimum_audit_panel_size=choose_audit_panel_size(row_counts),
+        minimum_audit_panel_size=choose_audit_panel_size(row_counts, model),
     )
     return settings, rules
 

@@ -85,7 +85,7 @@ class AuditFigures(Document):
     reference_quality: Quality | None = None
     """The figures of the newest unflagged release on the same rows, if there is one."""
     training_quality: Quality | None = None
-    """Like quality, on rows that the bank trains on. None if it holds out enough fraud."""
+    """Like quality, on training rows. None from SUFFICIENT_HELD_OUT_FRAUD_COUNT held-out frauds."""
     reference_training_quality: Quality | None = None
 
 

@@ -56,8 +56,10 @@ class Estimate:
     standard_error: float
 
 
-def choose_audit_panel_size(row_counts: Sequence[int]) -> int:
+def choose_audit_panel_size(row_counts: Sequence[int], preset: str) -> int:
     """Return the default minimum_audit_panel_size for banks with row_counts."""
+    if preset == "full":
+        return 0  # 63 banks would have to download 30 GB within verdict_timeout_seconds.
     size = math.ceil(AUDIT_PANEL_ROW_COUNT / max(1, statistics.median(row_counts)))
     return min(size, MAX_AUDIT_PANEL_SIZE)
 

@@ -162,11 +162,10 @@ class Participant:
         """Measure a model on the held-out rows and, if they have little fraud, on training rows."""
         model = partial(end_layers, load_backbone(self.settings.model, weights, self.device))
         row_count = self.settings.vetting.audit_row_count
-        is_scarce = self.held_out.fraud_count < SUFFICIENT_HELD_OUT_FRAUD_COUNT
-        return AuditFigures(
-            quality=measure_quality(self.held_out, model, row_count),
-            training_quality=measure_quality(self.dataset, model, row_count) if is_scarce else None,
-        )
+        quality, training_quality = measure_quality(self.held_out, model, row_count), None
+        if self.held_out.fraud_count < SUFFICIENT_HELD_OUT_FRAUD_COUNT:
+            training_quality = measure_quality(self.dataset, model, row_count)
+        return AuditFigures(quality=quality, training_quality=training_quality)
 
     def release_memory(self) -> None:
         """Drop cached models. Call it when the bank leaves the committee."""

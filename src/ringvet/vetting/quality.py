@@ -20,6 +20,10 @@ NORMAL_DEVIATIONS_PER_MEDIAN_DEVIATION = 1.48
 LEGITIMATE_ROWS_PER_EFFECTIVE_ROW = 20
 RECORDED_TOLERANCE_FACTOR = 2
 """A recorded release may have been trained by banks that have since left, or on other files."""
+MIN_PAIRED_SHARE = 0.75
+"""Above this overlap of two panels, their levels are not compared."""
+SUFFICIENT_PAIR_COUNT = 21
+"""Liars are a majority of this many random banks less than once in a million draws."""
 
 
 @dataclass(frozen=True)
@@ -94,7 +98,7 @@ def _select_comparisons(
 ) -> Iterator[tuple[str, Comparison]]:
     """Compare on held-out rows, then on training rows unless the former rule out a loss.
 
-    Training rows can only refuse a release: a model that memorises them looks good on them.
+    Training rows can only refuse a release: an overfitted model has high figures on them.
     """
     tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
     comparisons = list(_iterate_comparisons(panel, releases, config.quality_tolerance, tolerance))
@@ -105,8 +109,12 @@ def _select_comparisons(
         for item in comparisons
     ):
         return
-    newest = {key: releases[key].select_training_figures() for key in list(releases)[-1:]}
-    for item in _iterate_comparisons(panel.select_training_figures(), newest, tolerance, tolerance):
+    training_panel = panel.select_training_figures()
+    # Banks with enough held-out fraud omit these figures, so liars may be most of a minority.
+    if 2 * len(_get_qualities(training_panel)) <= len(_get_qualities(panel)):
+        return
+    newest_record = {key: releases[key].select_training_figures() for key in list(releases)[-1:]}
+    for item in _iterate_comparisons(training_panel, newest_record, tolerance, tolerance):
         if item.is_paired:
             yield "training", item
 
@@ -120,9 +128,10 @@ def _iterate_comparisons(
         for item in panel.figures.values()
         if item.quality and item.reference_quality
     ]
-    if pairs:
-        yield _compare_pairs("the served release on the same rows", served_tolerance, pairs)
     qualities = _get_qualities(panel)
+    # Every honest bank measures a served release. If none is served, only liars report one.
+    if 2 * len(pairs) > len(qualities):
+        yield _compare_pairs("the served release on the same rows", served_tolerance, pairs)
     records = {
         release_id: recorded
         for release_id, audit in releases.items()
@@ -146,7 +155,9 @@ def _iterate_comparisons(
             (item, recorded[bank]) for bank, item in qualities.items() if bank in recorded
         ]:
             yield _compare_pairs(name, tolerance, pairs)
-        if 2 * len(pairs) > len(recorded):
+        min_pair_count = MIN_PAIRED_SHARE * max(len(recorded), len(qualities))
+        is_same_panel = len(pairs) > max(min_pair_count, 2 * panel.max_liar_count)
+        if is_same_panel or len(pairs) >= SUFFICIENT_PAIR_COUNT:
             continue
         # Levels are compared only where pairs are few, since liars can shift them further.
         current = _estimate_level(qualities.values(), deviation)
