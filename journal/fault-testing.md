@@ -219,7 +219,7 @@ bug: the others need two particular commands in a row.
 
 Each scenario was repeated with only `ringvet` commands, signals and file copies, on enrolled processes:
 flag sequences, old and empty disks, forced recovery, expiry, rotation, lost replies, a copied bank,
-etcd's versions and settings, and runs written by 0.1.0. Four random runs (`docs/fault-testing.md`) had
+etcd's versions and settings, and runs written by 0.1.0. Four [random runs](#the-four-random-runs) had
 no violation and found none of these:
 
 | Found by | Bug | Fix |
@@ -228,6 +228,26 @@ no violation and found none of these:
 | Reading, then the command line | After `flag --bank` and `member resume`, a turn's old id was "already flagged" while the turn was in the model again | Only a turn that was flagged by itself counts as removed |
 | The test suite, and a proxy that drops replies | The retry of `reset-reference` reset twice | See `command-retries.md` |
 | Moving a replica and changing only its `address` | The ring ran on, but the next replica to restart could not rejoin, and named no setting | The status names `etcd_client_address` |
+
+### The four random runs
+
+`ringvet bench faults`, on 32 cores that other jobs kept busy.
+
+| Replicas, seed | 3, 203 | 5, 205 | 3, 213 | 5, 215 |
+|---|---|---|---|---|
+| Commit | 942df13 | 942df13 | 4bf4134 | 4bf4134 |
+| `--faults`, `--turns` | 400, 1000 | 400, 1000 | 250, 600 | 250, 600 |
+| **Violations** | **0** | **0** | **0** | **0** |
+| Faults, counting a blackout once per replica | 448 | 501 | 282 | 319 |
+| Flags of turns, and of banks | 42, 2 | 35, 2 | 23, 1 | 23, 1 |
+| Checkpoints that the deepest flag undid | 464 | 472 | 333 | 476 |
+| Turns attempted | 1,963 | 2,457 | 1,216 | 1,322 |
+| Reads of the state | 5,476 | 11,597 | 3,760 | 6,678 |
+| Exports, and those refused for lack of a release | 26, 9 | 29, 4 | 20, 2 | 16, 5 |
+| Releases proposed, and accepted | 70, 56 | 87, 68 | 49, 34 | 53, 39 |
+| Largest loss of PR-AUC from one release to the next | 0.040 | 0.087 | 0.035 | 0.040 |
+| PR-AUC of the best release, and of the last | 0.47, 0.39 | 0.47, 0.37 | 0.47, 0.44 | 0.50, 0.46 |
+| Pauses because no release passed | 0 | 0 | 0 | 0 |
 
 ### Evidence after a deep rollback
 
@@ -287,3 +307,33 @@ three rounds:
 | Membership tests paused or had extra turns | Their undertrained models swing by up to 0.2 of quality index, and the release check refused them | Those tests set limits that no release can exceed |
 
 I had suspected the compression of old evidence of slowing a restart. It adds 3 to 10% to the fold of a ledger of 1,111 entries.
+
+## A fourth review: flags through real power losses
+
+Two claims had no measurement. The rule that restarted replicas wait for each other had only met SIGKILL, which keeps
+the page cache. That an audit after a flag uses the flagged release's panel, also under a new leader, had only been
+checked by reading. `docs/fault-testing.md` has the runs at 87ab69e: two random ones and one on seven virtual
+machines. They found no fault in the product.
+
+A second script, which shares no code with ringvet or its checker, derived the flagged set and the newest release
+from the raw ledgers and compared the clients' logs with them. It reported a planted export of a flagged release
+and a planted acknowledgement without a record.
+
+| Run | Audits after a flag of the newest release | With its panel's seed | After a change or restart of the leader |
+|---|---|---|---|
+| 3 replicas, seed 223 | 7 | 7 | 7 |
+| 5 replicas, seed 225 | 2 | 2 | 2 |
+| Separate machines | 9 | 9 | 6 |
+
+With 11 banks a panel is the whole ring, so only the seed shows anything. The separate machines therefore had 30
+banks and panels of 23.
+
+- **A false alarm.** The script first matched flags by content, and reported `flag --bank bank-008` as applied twice
+  with seed 225. The operator had submitted it twice, 156 s apart. Each record now has to fall within its own call,
+  and the counts of records and acknowledgements have to be equal.
+- **A short outage can cost rolled-back turns.** A flag landed while 10 banks were cut off for 45 s. With turns of
+  half a second, six of them used up `max_deferral_count` in that time, and each lost a turn that had been accepted
+  before. The rule counts turns, not seconds, and this is its documented result.
+- **Flags can outrun retraining.** In the random phase the operator flagged the served release or its last turn every
+  22 s. Once retraining outlasted that interval, each flag hit an older release, and the backlog grew past 280 turns.
+  Exports gave the newest unflagged release throughout, and the next release passed after the flags stopped.
