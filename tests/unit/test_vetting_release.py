@@ -37,6 +37,10 @@ def create_report(**figures: Any) -> Report:
     return Report(True, 0, Evidence(findings=FINDINGS, audit=AuditFigures(**figures)).to_bytes())
 
 
+def create_bank_reports(indexes: range, **figures: Any) -> dict[str, Report]:
+    return {f"bank-{index}": create_report(**figures) for index in indexes}
+
+
 def create_quality(value: float, fraud_count: int) -> Quality:
     metrics = dict.fromkeys(METRIC_NAMES, min(1, max(0, value)))
     return Quality(**metrics, fraud_count=fraud_count, legitimate_count=8192)
@@ -224,6 +228,31 @@ def test_liars_that_are_half_of_the_overlap_of_two_panels_force_nothing() -> Non
     consortium.record_audit(create_reports(liars, 0.3) | create_reports(range(4, 15), GOOD))
 
     assert consortium.record_audit(create_reports(liars, 1) | create_reports(range(11, 22), 0.2))
+
+
+def test_held_out_figures_of_liars_alone_do_not_skip_the_training_rows() -> None:
+    consortium, banks = Consortium(20), range(15)
+    consortium.record_audit(create_bank_reports(banks, training_quality=create_quality(GOOD, 2)))
+    reports = create_bank_reports(banks, training_quality=create_quality(RUINED, 2))
+    lies = dict.fromkeys(("bank-0", "bank-1"), invent_audit(passed=True))
+
+    assert "training rows" in (consortium.record_audit(reports | lies) or "")
+
+
+@pytest.mark.parametrize(
+    ("bank_count", "panel_size", "honest_count"), [(20, 15, 3), (20, 15, 4), (240, 63, 30)]
+)
+def test_liars_that_omit_their_figures_do_not_invalidate_a_record(
+    bank_count: int, panel_size: int, honest_count: int
+) -> None:
+    consortium, empty_reports = Consortium(bank_count), create_bank_reports(range(panel_size))
+    baseline, proposal = (
+        empty_reports | create_bank_reports(range(honest_count), quality=create_quality(value, 20))
+        for value in (GOOD, RUINED)
+    )
+    consortium.record_audit(baseline)
+
+    assert "as recorded" in (consortium.record_audit(proposal) or "")
 
 
 def test_retries_rarely_pass_a_model_that_half_of_first_audits_pass() -> None:

@@ -104,7 +104,8 @@ def _select_comparisons(
     comparisons = list(_iterate_comparisons(panel, releases, config.quality_tolerance, tolerance))
     yield from (("held-out", item) for item in comparisons)
     error_count = config.quality_standard_error_count
-    if comparisons and all(
+    has_honest_majority = any(len(i.bank_drops) > 2 * panel.max_liar_count for i in comparisons)
+    if has_honest_majority and all(
         item.drop.mean + error_count * item.drop.standard_error < tolerance * item.baseline
         for item in comparisons
     ):
@@ -137,6 +138,11 @@ def _iterate_comparisons(
         for release_id, audit in releases.items()
         if len(recorded := _get_qualities(audit)) > 2 * audit.max_liar_count
     }
+    # Liars can omit figures until a record has too few for a level. Its pairs are still valid.
+    if releases and (newest_id := max(releases)) not in records:
+        pairs = _pair_qualities(qualities, _get_qualities(releases[newest_id]))
+        if pairs:
+            yield _compare_pairs(f"release {newest_id} as recorded", tolerance, pairs)
     if not (qualities and records):
         return
     # The records give the deviation between banks, or an erratic model would widen its own limit.
@@ -151,9 +157,7 @@ def _iterate_comparisons(
     for release_id in dict.fromkeys((max(records), best_id)):
         recorded, level = records[release_id], levels[release_id]
         name = f"release {release_id} as recorded"
-        if pairs := [
-            (item, recorded[bank]) for bank, item in qualities.items() if bank in recorded
-        ]:
+        if pairs := _pair_qualities(qualities, recorded):
             yield _compare_pairs(name, tolerance, pairs)
         min_pair_count = MIN_PAIRED_SHARE * max(len(recorded), len(qualities))
         is_same_panel = len(pairs) > max(min_pair_count, 2 * panel.max_liar_count)
@@ -166,6 +170,12 @@ def _iterate_comparisons(
         yield Comparison(
             name, level.mean, tolerance, Estimate(level.mean - current.mean, error), drops
         )
+
+
+def _pair_qualities(
+    qualities: Mapping[str, Quality], recorded: Mapping[str, Quality]
+) -> list[tuple[Quality, Quality]]:
+    return [(item, recorded[bank]) for bank, item in qualities.items() if bank in recorded]
 
 
 def _compare_pairs(
