@@ -1,7 +1,8 @@
 # A release must earn its place
 
-Tuning used seeds 0 and 1; `docs/releases.md` has seed 101. Figures are from in-process runs of the
-small model. Panels were then drawn offline from every bank's figures, 60 to 100 times a model.
+Tuning used seeds 0 and 1; two later choices followed a look at seed 100. `docs/releases.md` has seed 101, from
+`benchmarks/release_detection.py`. The scripts of the other figures here were not kept. Figures are from in-process runs
+of the small model. Panels were then drawn offline from every bank's figures, usually 60 to 200 times a model.
 
 ## The problem
 
@@ -170,6 +171,41 @@ and no pause. The gain there was small too. One Sparkov ring refused two bad pro
 worse passed either way. Three banks of 2,000 rows have too little fraud in all their rows.
 
 Not tried: scoring a bank's newest rows before it trains on them, and a larger held-out share.
+
+## Skipped comparisons
+
+A second review asked whether liars can make the check skip a comparison. They could, in four ways (synthetic figures,
+the real check). The last two came with the three fixes above.
+
+| Hole | Effect | Outcome |
+|---|---|---|
+| Liars omit their figures, so that a record has too few and is dropped | After a flag, 0.20 passed after 0.84, although 4 honest banks of 15, or 30 of 63, measured both | Fixed: the newest record's pairs always count |
+| Only liars report held-out figures, which "rule out" a loss | The same, although 13 banks saw it on training rows | Fixed: that takes over twice as many banks as may lie |
+| Two liars omit training figures, which leaves 7 of 15 | A loss of 0.24 on training rows passed, up to a held-out loss of 0.06 | Open. Any threshold has such a margin |
+| Six liars raise 15 pairs to 21. Levels are skipped, but a panel of 63 needs 31 pairs, or 16 that see the loss | 0.20 passed after 0.84. 61 of 100,000 random pairs of panels have such an overlap | Open. Both fixes below cost more |
+
+Equal models that 24 liars of 240 blocked at all 13 audits, of 200, with a served / flagged baseline. Panels have 63 banks
+and no training figures. Banks' indexes are 0.6 with a deviation of 0.05 at 20 rows, and of 0.25 at 2.
+
+| Honest banks with fraud × rows | Before, and with the two fixes | Also levels up to 30 pairs | Also 21 pairs as enough support |
+|---|---|---|---|
+| 48 × 20 | 0 / 0 | 0 / 0 | 17 / 8 |
+| 96 × 20 | 0 / 0 | 46 / 0 | 0 / 0 |
+| 120 × 2 | 55 / 20 | 90 / 20 | 58 / 21 |
+| 180 × 2 | 11 / 4 | 17 / 4 | 12 / 4 |
+
+The first column of results is a fifth hole, and is open: a tenth of the banks is a sixth of those with figures at 120 × 2.
+Without liars none is blocked there, and without the comparison of levels 32 / 20 are. With panels of 21, liars blocked 12 / 3 at
+96 × 20, and the two fixes took 48 × 20 from 0 / 3 to 0 / 4.
+
+## Seed 101
+
+The two fixes were chosen before any result of seed 101 was read, and change none of its cells. The benchmark was written
+anew, so its details may differ from seed 100's script as well as its seed.
+
+Seed 100 had flattered the split Handbook. Noise is scaled to the proposal's own PR-AUC, and that proposal was 4% below
+its baseline; seed 101's is 4.6% above. With liars, a loss of 20% is refused in 54% of sequences beside a served release
+and 69% after a flag, where seed 100 had 100%. The Handbook at 20 banks also fell, from 100% to 87% and 71.5% at a loss of 10%.
 
 ## Audit at 0.1% false positives
 
