@@ -337,3 +337,28 @@ banks and panels of 23.
 - **Flags can outrun retraining.** In the random phase the operator flagged the served release or its last turn every
   22 s. Once retraining outlasted that interval, each flag hit an older release, and the backlog grew past 280 turns.
   Exports gave the newest unflagged release throughout, and the next release passed after the flags stopped.
+
+Two more random runs followed a change to the release check, at 58c0430. Seeds 233 (3 replicas) and 235 (5) had 604 faults,
+44 flags and no violation. Seed 233's best release had a PR-AUC of only 0.39, against 0.47 to 0.52 in other runs; the cause is unknown.
+
+## A cancellation that gRPC dropped
+
+On 2 cores, one of 1,432 tests hung for 900 s while it stopped five replicas. All five had stopped their etcd members,
+and the event loop still woke every 0.2 s, which is the retry interval of the watch on etcd.
+
+In grpcio 1.86, the first `read()` of a bidirectional call awaits an internal task that catches `CancelledError`. If the
+call has just failed, the reader gets that failure in place of its cancellation. The watch loop retried it for ever, and
+its task group never ended. A replica would ignore SIGTERM in the same way.
+
+I cancelled calls after 0 to 39 iterations of the event loop, 6,000 times each:
+
+| Call | Cancellations of a pending call | Lost |
+|---|---:|---:|
+| Watch, closed port (0 to 24 iterations) | 2,317 | 0 |
+| Watch, server that aborts before its metadata | 4,044 | 148 |
+| The same, awaiting `initial_metadata()` before the first read | 3,582 | 0 |
+| Unary and server-streaming calls, that server | 7,860 | 0 |
+
+My first guess was `write()`, but its source re-raises. A bank's two bidirectional calls each run in a task that ends at
+the first error, so they cannot loop. The hang itself was seen once and not reproduced; `test_etcd_watch.py` failed 5 of 5
+runs before the change.

@@ -156,6 +156,8 @@ class EtcdClient:
             await call.write(
                 rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=LENGTH_KEY))
             )
+            # A read that waits for the metadata itself loses its cancellation if the call fails.
+            await call.initial_metadata()
             while (response := await call.read()) is not grpc.aio.EOF and not response.canceled:
                 if response.events:
                     yield int(response.events[-1].kv.value)
