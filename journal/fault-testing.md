@@ -312,8 +312,23 @@ I had suspected the compression of old evidence of slowing a restart. It adds 3 
 
 Two claims had no measurement. The rule that restarted replicas wait for each other had only met SIGKILL, which keeps
 the page cache. That an audit after a flag uses the flagged release's panel, also under a new leader, had only been
-checked by reading. `docs/fault-testing.md` has the runs at 87ab69e: two random ones and one on seven virtual
-machines. They found no fault in the product.
+checked by reading. Three runs at 87ab69e found no fault in the product. `docs/fault-testing.md` has the one on
+seven virtual machines. The other two were `ringvet bench faults --faults 250 --turns 600`, on 32 cores that other
+jobs kept busy:
+
+| Replicas, seed | 3, 223 | 5, 225 |
+|---|---|---|
+| **Violations** | **0** | **0** |
+| Faults, counting a blackout once per replica | 283 | 320 |
+| Flags of turns, and of banks | 24, 1 | 23, 2 |
+| Checkpoints of the lineage that the deepest flag undid | 342 | 110 |
+| Turns attempted | 1,205 | 937 |
+| Reads of the state | 5,294 | 7,751 |
+| Exports, and further ones refused for lack of a release | 13, 10 | 13, 8 |
+| Releases proposed, and accepted | 37, 35 | 31, 23 |
+| Largest loss of PR-AUC from one release to the next | 0.043 | 0.041 |
+| PR-AUC of the best release, and of the last | 0.523, 0.507 | 0.524, 0.448 |
+| Pauses because no release passed | 0 | 0 |
 
 A second script, which shares no code with ringvet or its checker, derived the flagged set and the newest release
 from the raw ledgers and compared the clients' logs with them. It reported a planted export of a flagged release
@@ -339,7 +354,11 @@ banks and panels of 23.
   Exports gave the newest unflagged release throughout, and the next release passed after the flags stopped.
 
 Two more random runs followed a change to the release check, at 58c0430. Seeds 233 (3 replicas) and 235 (5) had 604 faults,
-44 flags and no violation. Seed 233's best release had a PR-AUC of only 0.39, against 0.47 to 0.52 in other runs; the cause is unknown.
+44 flags and no violation. Seed 233's best release had a PR-AUC of only 0.39, against 0.45 to 0.56 in other runs; the cause is unknown.
+
+`docs/fault-testing.md` has seeds 243 and 245, at 0d1f9ac, after the [change to the watch](#a-cancellation-that-grpc-dropped).
+Neither the checker nor the second script found a violation. With seed 245, the release check refused ten releases in a row
+after a flag of a bank. The eleventh passed with a PR-AUC of 0.478, against 0.560 for the release before the flag.
 
 ## A cancellation that gRPC dropped
 
