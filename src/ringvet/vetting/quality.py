@@ -133,35 +133,19 @@ def _iterate_comparisons(
     # Every honest bank measures a served release. If none is served, only liars report one.
     if 2 * len(pairs) > len(qualities):
         yield _compare_pairs("the served release on the same rows", served_tolerance, pairs)
-    records = {
-        release_id: recorded
-        for release_id, audit in releases.items()
-        if len(recorded := _get_qualities(audit)) > 2 * audit.max_liar_count
-    }
-    # Liars can omit figures until a record has too few for a level. Its pairs are still valid.
-    if releases and (newest_id := max(releases)) not in records:
-        pairs = _pair_qualities(qualities, _get_qualities(releases[newest_id]))
-        if pairs:
-            yield _compare_pairs(f"release {newest_id} as recorded", tolerance, pairs)
-    if not (qualities and records):
+    if not (qualities and releases):
         return
-    # The records give the deviation between banks, or an erratic model would widen its own limit.
-    deviation = statistics.median(_estimate_bank_deviation(i.values()) for i in records.values())
-    levels = {key: _estimate_level(item.values(), deviation) for key, item in records.items()}
-    best_id = max(levels, key=lambda item: levels[item].mean - levels[item].standard_error)
-    if best_id != max(records):
-        # The best of many records is partly the luck of its panel.
-        best = levels[best_id]
-        excess = math.sqrt(math.log(len(records))) * best.standard_error
-        levels[best_id] = replace(best, mean=best.mean - excess)
-    for release_id in dict.fromkeys((max(records), best_id)):
-        recorded, level = records[release_id], levels[release_id]
+    levels, deviation = _estimate_baseline_levels(releases)
+    # Liars can omit figures until the newest record has no level. Its pairs are still valid.
+    for release_id in dict.fromkeys((max(releases), *levels)):
+        recorded, level = _get_qualities(releases[release_id]), levels.get(release_id)
         name = f"release {release_id} as recorded"
-        if pairs := _pair_qualities(qualities, recorded):
+        pairs = [(item, recorded[bank]) for bank, item in qualities.items() if bank in recorded]
+        if pairs:
             yield _compare_pairs(name, tolerance, pairs)
         min_pair_count = MIN_PAIRED_SHARE * max(len(recorded), len(qualities))
         is_same_panel = len(pairs) > max(min_pair_count, 2 * panel.max_liar_count)
-        if is_same_panel or len(pairs) >= SUFFICIENT_PAIR_COUNT:
+        if level is None or is_same_panel or len(pairs) >= SUFFICIENT_PAIR_COUNT:
             continue
         # Levels are compared only where pairs are few, since liars can shift them further.
         current = _estimate_level(qualities.values(), deviation)
@@ -172,10 +156,25 @@ def _iterate_comparisons(
         )
 
 
-def _pair_qualities(
-    qualities: Mapping[str, Quality], recorded: Mapping[str, Quality]
-) -> list[tuple[Quality, Quality]]:
-    return [(item, recorded[bank]) for bank, item in qualities.items() if bank in recorded]
+def _estimate_baseline_levels(releases: Mapping[int, Panel]) -> tuple[dict[int, Estimate], float]:
+    """Return the levels of the newest and the best record, and the deviation between banks."""
+    records = {
+        release_id: recorded
+        for release_id, audit in releases.items()
+        if len(recorded := _get_qualities(audit)) > 2 * audit.max_liar_count
+    }
+    if not records:
+        return {}, MIN_BANK_DEVIATION
+    # The records give the deviation between banks, or an erratic model would widen its own limit.
+    deviation = statistics.median(_estimate_bank_deviation(i.values()) for i in records.values())
+    levels = {key: _estimate_level(item.values(), deviation) for key, item in records.items()}
+    best_id = max(levels, key=lambda item: levels[item].mean - levels[item].standard_error)
+    if best_id != max(records):
+        # The best of many records is partly the luck of its panel.
+        best = levels[best_id]
+        excess = math.sqrt(math.log(len(records))) * best.standard_error
+        levels[best_id] = replace(best, mean=best.mean - excess)
+    return {key: levels[key] for key in (max(records), best_id)}, deviation
 
 
 def _compare_pairs(
