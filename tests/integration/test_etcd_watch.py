@@ -15,10 +15,8 @@ async def test_watch_that_is_cancelled_while_it_fails_is_cancelled():
         await context.read()
         await context.abort(grpc.StatusCode.UNAVAILABLE)
 
-    server, handlers = (
-        grpc.aio.server(),
-        {"Watch": grpc.stream_stream_rpc_method_handler(abort_watch)},
-    )
+    handlers = {"Watch": grpc.stream_stream_rpc_method_handler(abort_watch)}
+    server = grpc.aio.server()
     server.add_generic_rpc_handlers(
         [grpc.method_handlers_generic_handler("etcdserverpb.Watch", handlers)]
     )

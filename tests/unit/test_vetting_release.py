@@ -222,7 +222,7 @@ def test_liars_alone_supply_neither_a_served_release_nor_training_figures() -> N
 
 def test_liars_that_are_half_of_the_overlap_of_two_panels_force_nothing() -> None:
     def create_reports(indexes: range, value: float) -> dict[str, Report]:
-        return {f"bank-{i}": create_report(quality=create_quality(value, 200)) for i in indexes}
+        return create_bank_reports(indexes, quality=create_quality(value, 200))
 
     consortium, liars = Consortium(40), range(4)
     consortium.record_audit(create_reports(liars, 0.3) | create_reports(range(4, 15), GOOD))

@@ -93,11 +93,12 @@ def _compare_unit(numbers: NumberStatistics, reference: Reference) -> Finding | 
     likelihoods = reference.compute_likelihoods(numbers.histogram, _SHIFTS)
     likelihood, shift = likelihoods[_SHIFTS == 0][0], _SHIFTS[likelihoods.argmax()]
     divergence = compute_own_likelihood(numbers.histogram) - likelihood
-    residual = divergence - (likelihoods.max() - likelihood)
+    gain = likelihoods.max() - likelihood
+    residual = divergence - gain
     min_gain = _compute_min_unit_gain(numbers, reference, residual)
     if (
         abs(shift) < _MIN_SHIFT_BIN_COUNT
-        or likelihoods.max() - likelihood < max(min_gain, divergence / 2)
+        or gain < max(min_gain, divergence / 2)
         or numbers.distinct_count < 2
     ):
         return None
