@@ -2,7 +2,7 @@
 FROM python:3.11-slim-bookworm
 
 RUN apt-get update \
-    && apt-get install --yes --no-install-recommends etcd-server \
+    && apt-get install --yes --no-install-recommends etcd-server libgomp1 \
     && rm -rf /var/lib/apt/lists/*
 
 # The lock file's PyTorch is the CUDA build, of several GB. For a CPU-only image, pass

@@ -65,8 +65,23 @@ class Dataset:
 
     def get_first_rows(self, fraud_count: int, legitimate_count: int) -> tuple[Tensor, Tensor]:
         """Return at most that many rows of each class, and their boolean labels."""
-        fraud = self._fraud_rows[np.arange(min(fraud_count, self.fraud_count))]
-        legitimate = self._legitimate_rows[np.arange(min(legitimate_count, self.legitimate_count))]
+        return self._get_rows(
+            np.arange(min(fraud_count, self.fraud_count)),
+            np.arange(min(legitimate_count, self.legitimate_count)),
+        )
+
+    def get_spaced_rows(self, fraud_count: int, legitimate_count: int) -> tuple[Tensor, Tensor]:
+        """Like get_first_rows, but evenly spaced over the file, which may be sorted."""
+        return self._get_rows(
+            _space_indexes(fraud_count, self.fraud_count),
+            _space_indexes(legitimate_count, self.legitimate_count),
+        )
+
+    def _get_rows(
+        self, fraud_indexes: NDArray[np.int64], legitimate_indexes: NDArray[np.int64]
+    ) -> tuple[Tensor, Tensor]:
+        fraud = self._fraud_rows[fraud_indexes]
+        legitimate = self._legitimate_rows[legitimate_indexes]
         rows = torch.from_numpy(np.concatenate([fraud, legitimate]))
         return rows, torch.arange(len(rows)) < len(fraud)
 
@@ -91,6 +106,11 @@ def open_dataset(
 ) -> Dataset:
     """Return the labelled rows of the file at path, through an encoded copy in cache_directory."""
     return Dataset(*open_cache(Path(path), schema, Path(cache_directory), options))
+
+
+def _space_indexes(max_index_count: int, row_count: int) -> NDArray[np.int64]:
+    index_count = min(max_index_count, row_count)
+    return np.arange(index_count) * row_count // max(1, index_count)
 
 
 def _split_rows(rows: Rows, held_out_fraction: float) -> tuple[Rows, Rows]:

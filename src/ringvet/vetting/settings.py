@@ -6,6 +6,7 @@ from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, Pos
 
 from ringvet.data.schema import Schema
 from ringvet.model.config import ModelConfig
+from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.schedule import TrainingConfig
 from ringvet.protocol.document import Document
 
@@ -68,3 +69,4 @@ class LearningSettings(Document):
     model: ModelConfig
     training: TrainingConfig = TrainingConfig()
     vetting: VettingConfig = VettingConfig()
+    ensemble: EnsembleConfig = EnsembleConfig()
