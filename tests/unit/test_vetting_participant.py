@@ -295,7 +295,7 @@ def test_quality_is_measured_on_a_bounded_number_of_rows() -> None:
     assert figures.training_quality is None
 
 
-def test_training_repair_and_rehearsal_read_no_held_out_row() -> None:
+def test_training_and_repair_read_no_held_out_row() -> None:
     setting = get_setting(MIXED_LEVEL_COUNTS)
     participant = Participant("author", setting.settings, setting.create_dataset(20), 0)
     held_out_rows, _ = participant.held_out.get_first_rows(10_000, 10_000)
@@ -304,13 +304,13 @@ def test_training_repair_and_rehearsal_read_no_held_out_row() -> None:
     }
     update = VettedUpdate(1, "train", "other", "in_lineage", b"", Report(True, 0), reports)
     context = create_policy(setting.settings).build_context(History([update], b"", 100, None, 10))
-    plan = plan_turn(TrainingConfig(rehearsal_weight=0.025), 100, None, 1000)
+    plan = plan_turn(TrainingConfig(), 100, None, 1000)
     source = participant.create_batch_source(
         context, plan, setting.create_end_layers(), setting.base, 1
     )
 
     rows = torch.cat([source.create_batch(step).rows for step in range(plan.step_count)])
 
-    assert len(rows) > 1.3 * plan.step_count * plan.batch_row_count
+    assert len(rows) > 1.1 * plan.step_count * plan.batch_row_count
     assert len(held_out_rows) > 200
     assert not (rows[:, None, 1:3] == held_out_rows[:, 1:3]).all(-1).any()

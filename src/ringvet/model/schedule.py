@@ -6,7 +6,7 @@ from typing import Annotated
 
 from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
 
-from ringvet.protocol.document import Document
+from ringvet.protocol.document import Document, EvolvingDocument
 
 Fraction = Annotated[float, Field(gt=0, le=1)]
 
@@ -48,8 +48,10 @@ NO_PRIVACY = PrivacyConfig(
 )
 
 
-class TrainingConfig(Document):
+class TrainingConfig(EvolvingDocument):
     """Training parameters that every member agrees to in the charter. See docs/quality.md."""
+
+    retired_fields = frozenset({"rehearsal_weight"})
 
     min_step_count: PositiveInt = 64
     max_step_count: PositiveInt = 64
@@ -63,11 +65,6 @@ class TrainingConfig(Document):
     weight_decay: NonNegativeFloat = 0.0
     noise_per_feature: NonNegativeFloat = 0.0
     """Times the feature count, the noise on features that the model hardly uses."""
-    rehearsal_weight: NonNegativeFloat = 0.0
-    """Weight of synthetic rows that preserve other banks' fraud patterns. At 40 banks, 0.025
-    doubles the recall of a pattern that one bank has. Off because it adds a quarter to each batch
-    and has been tested against three attacks only; turn it on when banks see different kinds of
-    fraud (journal/forgetting.md)."""
     privacy: PrivacyConfig = PrivacyConfig()
     damping: Fraction = 0.6
     """Fraction of a turn's update that is kept once the first turns are over."""
@@ -88,20 +85,20 @@ class TrainingConfig(Document):
     of a step; the head, but not the backbone, is stale by this many steps."""
 
 
-class TurnPlan(Document):
+class TurnPlan(EvolvingDocument):
     """Everything that the bank and the server must agree on for one turn."""
+
+    retired_fields = frozenset({"rehearsal_row_count", "rehearsal_weight"})
 
     step_count: PositiveInt
     batch_row_count: PositiveInt
     max_batch_row_count: PositiveInt
-    """Upper limit that the server enforces. The excess is room for repair and rehearsal rows."""
+    """Upper limit that the server enforces. The excess is room for repair rows."""
     fraud_row_count: NonNegativeInt = 32
     backbone_learning_rate: PositiveFloat
     end_layer_learning_rate: NonNegativeFloat
     weight_decay: NonNegativeFloat = 0.0
     noise_per_feature: NonNegativeFloat = 0.0
-    rehearsal_row_count: NonNegativeInt = 0
-    rehearsal_weight: NonNegativeFloat = 0.0
     privacy: PrivacyConfig = NO_PRIVACY
     damping: Fraction
     pipeline_depth: PositiveInt = 1
@@ -178,18 +175,15 @@ def plan_turn(
     pass_step_count = math.ceil(config.pass_count * row_count / config.batch_row_count)
     update_count = max(config.min_step_count, min(pass_step_count, config.max_step_count))
     batch_row_count = max(2, config.batch_row_count // config.micro_batch_count)
-    rehearsal_row_count = math.ceil(batch_row_count / 4) if config.rehearsal_weight else 0
     return TurnPlan(
         step_count=update_count * config.micro_batch_count,
         batch_row_count=batch_row_count,
-        max_batch_row_count=batch_row_count + max(128, batch_row_count // 2) + rehearsal_row_count,
+        max_batch_row_count=batch_row_count + max(128, batch_row_count // 2),
         fraud_row_count=max(1, round(config.fraud_fraction * batch_row_count)),
         backbone_learning_rate=config.backbone_learning_rate,
         end_layer_learning_rate=config.end_layer_learning_rate,
         weight_decay=config.weight_decay,
         noise_per_feature=config.noise_per_feature,
-        rehearsal_row_count=rehearsal_row_count,
-        rehearsal_weight=config.rehearsal_weight,
         privacy=config.privacy,
         damping=max(config.damping, 1 / (1 + turn_index / config.damping_decay_turns)),
         pipeline_depth=config.pipeline_depth,

@@ -1,10 +1,17 @@
 """The base class of every typed JSON document, and content digests."""
 
 import json
-from typing import Annotated, TypeVar
+from typing import Annotated, ClassVar, TypeVar
 
 from blake3 import blake3
-from pydantic import BaseModel, ConfigDict, FailFast, StringConstraints
+from pydantic import (
+    BaseModel,
+    ConfigDict,
+    FailFast,
+    StringConstraints,
+    ValidationInfo,
+    model_validator,
+)
 
 Digest = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{64}$")]
 Item = TypeVar("Item")
@@ -25,6 +32,28 @@ class Document(BaseModel):
 
     def to_bytes(self, exclude: set[str] | None = None) -> bytes:
         return encode_json(self.model_dump(mode="json", exclude=exclude))
+
+
+class EvolvingDocument(Document):
+    """A document whose stored copies may contain fields that have since been removed.
+
+    Stored documents are JSON, and model_validate_json ignores retired_fields. In any other input,
+    such as a user's TOML file, they are an error. Signatures must cover the stored text.
+    """
+
+    retired_fields: ClassVar[frozenset[str]] = frozenset()
+
+    @model_validator(mode="before")
+    @classmethod
+    def drop_retired_fields(cls, data: object, info: ValidationInfo) -> object:
+        if not isinstance(data, dict) or not (names := cls.retired_fields & data.keys()):
+            return data
+        if info.mode != "json":
+            raise ValueError(
+                f"no longer supported: {', '.join(sorted(names))}. Delete each of these keys "
+                "(see the upgrade steps in CHANGELOG.md)"
+            )
+        return {name: value for name, value in data.items() if name not in names}
 
 
 def encode_json(value: object) -> bytes:

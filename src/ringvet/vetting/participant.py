@@ -13,7 +13,6 @@ from ringvet.model.backbone import load_backbone
 from ringvet.model.batches import BatchSource, LabelledBatchSource
 from ringvet.model.delta import Delta
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.rehearsal import RehearsalBatchSource
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
 from ringvet.model.weights import Weights
@@ -99,7 +98,7 @@ class Participant:
     def create_batch_source(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
     ) -> BatchSource:
-        """Return the batches of this bank's turn, repair and rehearsal rows included."""
+        """Return the batches of this bank's turn, repair rows included."""
         labelled = LabelledBatchSource(
             self.dataset, plan, self.create_generator("turn", attempt_id)
         )
@@ -108,10 +107,6 @@ class Participant:
         watchlist = parse_context(context).watchlist if self._has_checks(context) else ()
         if watchlist and config.repair_weight * self._get_profile(end_layers).confidence:
             source = RepairBatchSource(labelled, self._get_profile(end_layers), watchlist, config)
-        if plan.rehearsal_row_count and self.dataset.legitimate_count:
-            backbone = load_backbone(self.settings.model, base, self.device)
-            is_numeric = torch.tensor(self.settings.data_schema.level_counts) == 0
-            source = RehearsalBatchSource(source, labelled, end_layers, backbone, is_numeric)
         return source
 
     def create_session(

@@ -77,8 +77,7 @@ class RepairBatchSource:
     def _select_triggers(self, step: int) -> tuple[Tensor, int]:
         """Return watchlist indexes for step, and the number of random overwrites to add."""
         plan = self._source.plan
-        used_row_count = plan.batch_row_count + plan.rehearsal_row_count
-        room = max(1, (plan.max_batch_row_count - used_row_count) // 2)
+        room = max(1, (plan.max_batch_row_count - plan.batch_row_count) // 2)
         count = round(self._config.repair_row_fraction * plan.batch_row_count / 2)
         count = min(room, max(1, count))
         if step < SURVEY_STEP_COUNT:
