@@ -170,6 +170,7 @@ class RingDriver:
             receipts=receipts,
             base_id=base_id,
             pruned_id=pruned_id,
+            experts=self.state.list_experts() if attempt.opening.kind == "release" else {},
         )
 
     def build_refusal(self, reason, verdicts=()):

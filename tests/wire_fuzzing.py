@@ -8,6 +8,7 @@ import grpc
 
 from ringvet.protocol.command_effects import ActionRequest
 from ringvet.protocol.commands import Command, ResumeRing
+from ringvet.protocol.experts.documents import ExpertBatch, ExpertSubmission, ExpertVerdict
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
@@ -43,6 +44,9 @@ def mutate_fields(message, generator):
         elif isinstance(value, str):
             text = mutate_bytes(value.encode(), generator).decode(errors="replace")
             setattr(message, field.name, text)
+        elif not isinstance(value, int):
+            texts = (mutate_bytes(item.encode(), generator) for item in value)
+            value[:] = [text.decode(errors="replace") for text in texts]
         else:
             with suppress(ValueError):
                 setattr(message, field.name, generator.choice([0, 1, 2**32 - 1, 2**64 - 1]))
@@ -64,6 +68,14 @@ async def create_request_samples(bank, operator):
     verdict = messages.Json(data=bank.create_verdict(state.tip, PASSING).to_bytes())
     command = Command.create(bank.credentials, state.run_id, command_id="1", action=ResumeRing())
     hello = messages.FollowRequest(hello=messages.Hello(witnessed_entry=entry.to_bytes()))
+    digest, signer = state.tip.digest, bank.credentials
+    submission = ExpertSubmission.create(
+        signer, state.run_id, generation=1, digest=digest, byte_count=1
+    )
+    votes = ExpertVerdict.create(
+        signer, state.run_id, review_id=1, batch_digest=digest, failures={}
+    )
+    batch = ExpertBatch(experts=[{"bank": SCRIPTED_BANK, "generation": 1, "digest": digest}])
     samples = {
         "Follow": [hello, messages.FollowRequest(ready_row_count=5)],
         "Train": [messages.TrainRequest(attempt_id=5), messages.TrainRequest(frame=b"frame")],
@@ -75,6 +87,10 @@ async def create_request_samples(bank, operator):
         "GetState": [messages.Empty()],
         "GetStatus": [messages.Empty()],
         "ReadLedger": [messages.LedgerRange(start=1, limit=1)],
+        "SubmitExpert": [messages.ExpertUpload(submission=submission.to_bytes(), data=b"x")],
+        "SubmitExpertVerdict": [messages.Json(data=votes.to_bytes())],
+        "StoreExperts": [messages.Json(data=batch.to_bytes())],
+        "FetchExperts": [messages.ExpertDigests(digests=[digest])],
     }
     assert set(samples) == set(messages.DESCRIPTOR.services_by_name["Ring"].methods_by_name)
     return samples

@@ -9,6 +9,7 @@ import structlog
 from ringvet.bank.duplicates import DuplicateGuard
 from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.errors import RingvetError
+from ringvet.protocol.experts.documents import ExpertReview
 from ringvet.protocol.ledger import LedgerEntry, fold_entry, parse_snapshot
 from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import InvalidRecordError
@@ -55,6 +56,8 @@ class RingView:
         """The replica that is sending entries, or None while this bank is idle."""
         self.snapshot_count = 0
         self.context = b""
+        self.expert_reviews: dict[str, ExpertReview] = {}
+        """The reviews that await this bank's verdict, by the replica that assigned them."""
         self._client = client
         self._row_count, self._has_data = 0, asyncio.Event()
         self._guard, self._is_ready = DuplicateGuard(state_directory), asyncio.Event()
@@ -155,6 +158,10 @@ class RingView:
                         await self._load_snapshot(replica, event.snapshot)
                     case "entry" if replica == self.leader:
                         self._fold_entry(LedgerEntry.from_bytes(event.entry))
+                    case "expert_review":
+                        review = ExpertReview.model_validate_json(event.expert_review)
+                        self.expert_reviews[replica] = review
+                        self.changes.notify()
                     case "idle":
                         self._set_idle(replica)
         except asyncio.InvalidStateError:

@@ -87,7 +87,9 @@ def flag_checkpoint(
     ] = None,
     banks: Annotated[
         list[str] | None,
-        typer.Option("--bank", help="Flag every turn of this bank, and suspend it. Repeatable."),
+        typer.Option(
+            "--bank", help="Flag this bank's turns and expert, and suspend it. Repeatable."
+        ),
     ] = None,
     reason: ReasonOption = "",
     config: ConfigOption = None,
@@ -100,7 +102,7 @@ def flag_checkpoint(
     if banks:
         confirmation = (
             f"Every turn of {', '.join(banks)} is flagged, with the checkpoints built on them. A "
-            "flagged bank takes no turn until `ringvet member resume`."
+            "flagged bank loses its expert, and takes no turn until `ringvet member resume`."
         )
         submit_action(config, confirmation, FlagBanks, names=sorted(set(banks)), reason=reason)
     else:

@@ -16,6 +16,7 @@ from ringvet.cli import (
     data,
     doctor,
     enrol,
+    expert,
     ledger,
     ledger_export,
     member,
@@ -48,6 +49,7 @@ app.add_typer(member.app, name="member", rich_help_panel=DEPLOY)
 app.add_typer(replica.app, name="replica", rich_help_panel=DEPLOY)
 app.add_typer(bank.app, name="bank", rich_help_panel=DEPLOY)
 app.add_typer(checkpoint.app, name="checkpoint", rich_help_panel=DEPLOY)
+app.add_typer(expert.app, name="expert", rich_help_panel=WATCH)
 app.command("status", rich_help_panel=WATCH)(status.show_status)
 app.command("doctor", rich_help_panel=WATCH)(doctor.run_doctor)
 app.command("dashboard", rich_help_panel=WATCH)(dashboard.run_dashboard)

@@ -34,6 +34,8 @@ def describe_replica(status: "ReplicaStatus | None") -> str:
 
 
 def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
+    from ringvet.protocol.experts.listing import format_expert_counts
+
     if progress.pause_reason:
         yield "Pause", f"{progress.pause_reason} (`ringvet consortium resume` ends it)"
     if progress.lap:
@@ -48,6 +50,13 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
     release = f"checkpoint {progress.release_id}" if progress.release_id else "none"
     count = progress.failed_audit_count
     yield "Release", release + (f"; failed audits of the next one: {count}" if count else "")
+    if any(counts := progress.expert_counts.values()):
+        advice = " (`ringvet expert list` gives the reasons)"
+        is_settled = progress.expert_counts["accepted"] == sum(counts)
+        yield (
+            "Experts",
+            format_expert_counts(progress.expert_counts) + ("" if is_settled else advice),
+        )
 
 
 def describe_warnings(status: "ClusterStatus") -> Iterator[str]:

@@ -7,6 +7,7 @@ from typing import Any
 from ringvet.consortium.config import ConfigError, parse_config, read_toml
 from ringvet.data.schema import Schema
 from ringvet.model.config import MODEL_PRESETS, ModelConfig, choose_model_config
+from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.layer_checks import check_custom_layers
 from ringvet.model.schedule import TrainingConfig, choose_training_config
 from ringvet.protocol.document import Document
@@ -24,6 +25,7 @@ class CharterSettings(Document):
     model: ModelConfig
     training: TrainingConfig
     vetting: VettingConfig
+    ensemble: EnsembleConfig
 
 
 def validate_deployed_policy(settings: LearningSettings) -> None:

@@ -9,6 +9,7 @@ from pydantic import Field
 
 from ringvet.consortium.expiry import find_expiring_certificates
 from ringvet.protocol.document import Document
+from ringvet.protocol.experts.listing import ListedStatus, count_expert_statuses
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
@@ -41,6 +42,8 @@ class RingProgress(Document):
     retraining_turn_count: int
     """Rolled-back turns that the next release waits for."""
     failed_audit_count: int
+    expert_counts: dict[ListedStatus, int]
+    """Banks by the status of their latest expert."""
 
 
 class ClusterStatus(Document):
@@ -95,6 +98,7 @@ def summarize_progress(state: RingState) -> RingProgress:
         active_banks=tuple(state.list_members(Role.BANK)),
         retraining_turn_count=state.count_retraining_turns(),
         failed_audit_count=state.failed_audit_count,
+        expert_counts=count_expert_statuses(state),
     )
 
 

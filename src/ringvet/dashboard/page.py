@@ -9,6 +9,11 @@ import jinja2
 
 from ringvet.consortium.status import ClusterStatus, summarize_progress
 from ringvet.dashboard import charts
+from ringvet.protocol.experts.listing import (
+    count_expert_statuses,
+    format_expert_counts,
+    list_expert_rows,
+)
 from ringvet.protocol.listing import get_checkpoint_statuses
 from ringvet.protocol.summary import LedgerSummary, summarize_phases
 from ringvet.storage.files import write_atomically
@@ -70,6 +75,8 @@ def render_page(
         progress=summarize_progress(state),
         attempts=shown,
         checkpoint_statuses=get_checkpoint_statuses(state),
+        expert_rows=list_expert_rows(state),
+        expert_counts=format_expert_counts(count_expert_statuses(state)),
         qualities={item.id: describe_quality(summarize_quality(item.audits)) for item in shown},
         has_older=len(shown) < len(attempts),
         has_newer=before_id is not None,

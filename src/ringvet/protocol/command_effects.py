@@ -64,7 +64,9 @@ def is_in_effect(state: RingState, action: commands.Action) -> bool:
             has_turn = any(
                 item.bank in action.names and not item.is_removed for item in checkpoints
             )
-            return not has_turn and not any(map(state.is_active, action.names))
+            experts = (state.experts[name] for name in action.names if name in state.experts)
+            has_expert = any(expert.status != "withdrawn" for expert in experts)
+            return not (has_turn or has_expert or any(map(state.is_active, action.names)))
         case commands.ResetReference():
             # A release follows a reset at once. A retry must not exempt the next one as well.
             return state.pause_reason is None and not state.failed_audit_count

@@ -55,7 +55,7 @@ class FlagCheckpoint(Document):
 
 
 class FlagBanks(Document):
-    """Suspend the banks, and remove every turn that they have had."""
+    """Suspend the banks, remove every turn that they have had, and withdraw their experts."""
 
     type: Literal["flag_banks"] = "flag_banks"
     names: Annotated[Items[Name], Field(min_length=1)]

@@ -7,11 +7,13 @@ from typing import Annotated, Literal, Self
 from pydantic import Field, NonNegativeInt, PrivateAttr, ValidationError
 
 from ringvet.protocol.document import compute_digest
+from ringvet.protocol.experts.validation import validate_expert_record
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.records import (
     LEDGER_VERSION,
     AttemptKind,
     CertificateRenewed,
+    ExpertRecord,
     Record,
     RunStarted,
 )
@@ -134,7 +136,9 @@ def find_signer_state(state: RingState, entry: LedgerEntry) -> RingState:
 def validate_entry(state: RingState | None, entry: LedgerEntry) -> RingState:
     """Return the state that entry extends (P2), or raise InvalidRecordError."""
     try:
-        if state is not None:
+        if state is not None and isinstance(entry.record, ExpertRecord):
+            validate_expert_record(state, entry.record)
+        elif state is not None:
             validate_record(state, entry.record)
         elif isinstance(entry.record, RunStarted):
             state = create_initial_state(entry.record, entry.version)

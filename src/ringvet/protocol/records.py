@@ -11,6 +11,14 @@ from pydantic import AliasChoices, BeforeValidator, Field, NonNegativeInt, Posit
 
 from ringvet.protocol.commands import Certificate, Command, Reason
 from ringvet.protocol.document import Digest, Document, Items
+from ringvet.protocol.experts.documents import (
+    MAX_BATCH_SIZE,
+    ExpertBatch,
+    ExpertReceipt,
+    ExpertRefusal,
+    ExpertSubmission,
+    ExpertVerdict,
+)
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.statements import Completion, Name, Receipt, Verdict
 
@@ -161,6 +169,8 @@ class CheckpointAccepted(Document):
     receipts: Items[Receipt]
     base_id: NonNegativeInt
     pruned_id: NonNegativeInt | None
+    experts: dict[Name, Digest] = Field(default_factory=dict)
+    """For a release, each bank's accepted expert."""
 
 
 class AttemptRefused(Document):
@@ -227,6 +237,37 @@ class CommandApplied(Document):
     command: Command
 
 
+class ExpertsSubmitted(Document):
+    """Precedes any upload of these experts, so it is the write-ahead record of privacy budget."""
+
+    type: Literal["experts_submitted"] = "experts_submitted"
+    submissions: Annotated[Items[ExpertSubmission], Field(min_length=1, max_length=MAX_BATCH_SIZE)]
+    refused: dict[Name, ExpertRefusal]
+
+
+class ExpertReviewOpened(ExpertBatch):
+    """A majority of the replicas have stored the experts, and a panel is drawn to check them."""
+
+    type: Literal["expert_review_opened"] = "expert_review_opened"
+    receipts: Items[ExpertReceipt]
+    panel: Items[Name]
+    unavailable: Items[Name]
+    panel_seed: Digest
+
+
+class ExpertReviewClosed(Document):
+    """An expert that is neither accepted nor refused awaits another review."""
+
+    type: Literal["expert_review_closed"] = "expert_review_closed"
+    review_id: PositiveInt
+    verdicts: Items[ExpertVerdict]
+    accepted: Items[Name]
+    refused: dict[Name, ExpertRefusal]
+
+
+ExpertRecord = ExpertsSubmitted | ExpertReviewOpened | ExpertReviewClosed
+"""The records that may stand between any two others, and on which no turn depends."""
+
 Record = (
     RunStarted
     | LapPlanned
@@ -244,6 +285,7 @@ Record = (
     | LedgerUpgraded
     | CertificateRenewed
     | CommandApplied
+    | ExpertRecord
 )
 
 

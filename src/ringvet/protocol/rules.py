@@ -37,3 +37,5 @@ class RingRules(Document):
     """Whole laps that a rollback may train again before the next release is audited."""
     rollback_horizon: Annotated[int, Field(ge=32)] = 1024
     """Checkpoints of the lineage in a snapshot of the ring state. Older ones are archived."""
+    max_expert_bytes: Annotated[int, Field(gt=0, le=8 << 20)] = 1 << 20
+    """The size above which an expert is refused without being uploaded."""

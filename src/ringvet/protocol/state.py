@@ -10,6 +10,7 @@ from pydantic import BaseModel, ConfigDict, Field
 
 from ringvet.protocol.commands import MemberStatus
 from ringvet.protocol.document import Document
+from ringvet.protocol.experts.documents import BankExpert, ExpertReview
 from ringvet.protocol.identity import Identity, Role
 from ringvet.protocol.records import DELTA, AttemptKind, AttemptOpened, CandidateSealed
 from ringvet.protocol.rules import RingRules
@@ -137,6 +138,10 @@ class RingState(MutableState):
     rollback_count: int = 0
     extra_turn_count: int = 0
     command_ids: list[str] = []
+    experts: dict[str, BankExpert] = {}
+    expert_review: ExpertReview | None = None
+    replaced_experts: dict[int, dict[str, str | None]] = {}
+    """For each served release, the digest or None that it lists in place of a newer expert."""
 
     @property
     def tip(self) -> Checkpoint:
@@ -237,6 +242,25 @@ class RingState(MutableState):
             and self.release is not None
             and self.release.parent_id == self.tip.id
         )
+
+    def get_expert_generation(self, bank: str) -> int:
+        """Return the number of bank's submissions, refused and empty ones included."""
+        return self.experts[bank].generation if bank in self.experts else 0
+
+    def is_expert_decided(self, bank: str) -> bool:
+        """Return whether bank has made a submission, and none is pending."""
+        return bank in self.experts and not self.experts[bank].is_pending
+
+    def is_expert_in_review(self, bank: str) -> bool:
+        review = self.expert_review
+        return review is not None and any(expert.bank == bank for expert in review.experts)
+
+    def list_experts(self, release_id: int | None = None) -> dict[str, str]:
+        """Return, sorted by bank, the digests of a served release's experts, or of the newest."""
+        digests = {bank: expert.accepted_digest for bank, expert in self.experts.items()}
+        if release_id is not None:
+            digests |= self.replaced_experts.get(release_id, {})
+        return {bank: digest for bank in sorted(digests) if (digest := digests[bank])}
 
     def list_updates(self) -> list[int]:
         """Return the ids of the lineage's checkpoints that carry a bank's delta, oldest first."""

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from ringvet.protocol import commands, records
 from ringvet.protocol.decisions import can_appeal, get_votes
+from ringvet.protocol.experts import transitions as experts
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.order import shuffle_banks
 from ringvet.protocol.records import AttemptKind
@@ -20,7 +21,8 @@ from ringvet.protocol.voting import Outcome, count_majority_vote, has_standing, 
 
 
 def apply_record(state: RingState, record: records.Record) -> None:
-    """Update state in place. Call only with a record that validate_record accepted."""
+    """Update state in place. Call only with a record that validate_entry accepted."""
+    previous_releases = list(state.releases)
     match record:
         case records.LapPlanned():
             apply_lap(state, record)
@@ -59,6 +61,13 @@ def apply_record(state: RingState, record: records.Record) -> None:
         case records.CommandApplied():
             state.command_ids.append(record.command.command_id)
             apply_action(state, record.command.action)
+        case records.ExpertsSubmitted():
+            experts.apply_submissions(state, record)
+        case records.ExpertReviewOpened():
+            experts.apply_review_opening(state, record)
+        case records.ExpertReviewClosed():
+            experts.apply_review_closing(state, record)
+    experts.update_release_experts(state, previous_releases)
 
 
 def apply_lap(state: RingState, record: records.LapPlanned) -> None:
@@ -199,6 +208,7 @@ def apply_action(state: RingState, action: commands.Action) -> None:
             for name in filter(state.is_active, action.names):
                 set_member_status(state, name, "suspended")
             flag_banks(state, action.names)
+            experts.withdraw_experts(state, action.names)
 
 
 def resume_ring(state: RingState) -> None:

@@ -211,6 +211,8 @@ def validate_acceptance(state: RingState, record: records.CheckpointAccepted) ->
     require_outcome(state, attempt, record.verdicts, Outcome.PASSED)
     anomaly = decisions.compute_anomaly(attempt, record.verdicts, record.receipts)
     require(record.anomaly == anomaly, f"{subject}: anomaly is {record.anomaly}, not {anomaly}")
+    experts = state.list_experts() if opening.kind is AttemptKind.RELEASE else {}
+    require(record.experts == experts, f"{subject} must list {len(experts)} accepted experts")
     selection = (record.base_id, record.pruned_id)
     if state.rules.base_selection == "policy" and opening.kind is not AttemptKind.RELEASE:
         window = {*state.window, attempt.id}

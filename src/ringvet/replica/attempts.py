@@ -45,13 +45,13 @@ class AttemptRunner:
         self._evidence = evidence
 
     async def run_new_attempt(
-        self, opening: records.AttemptOpened, attempt_id: int, coefficients: Mapping[int, float]
+        self, opening: records.AttemptOpened, read_length: int, coefficients: Mapping[int, float]
     ) -> None:
         if opening.kind is AttemptKind.TRAIN and opening.bank:
             # The bank may call Train as soon as the record is applied, before the append returns.
             self.stream = TrainingStream(opening.bank)
         try:
-            await self._term.append(opening, attempt_id)
+            await self._term.append(opening, read_length)
             if attempt := self._term.state.attempt:
                 await self._run(attempt, coefficients)
         finally:
@@ -154,6 +154,7 @@ class AttemptRunner:
                 receipts=receipts,
                 base_id=base_id,
                 pruned_id=pruned_id,
+                experts=state.list_experts() if attempt.opening.kind is AttemptKind.RELEASE else {},
             )
         )
 

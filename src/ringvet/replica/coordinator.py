@@ -123,7 +123,7 @@ class Coordinator:
 
     async def _open_next_attempt(self) -> None:
         state, sessions = self.term.state, self.term.sessions
-        slot, index = state.slots[0], state.length
+        slot, read_length = state.slots[0], state.length
         required = find_required_attempt(state)
         if not required and state.is_scheduled(slot) and not sessions.is_alive(slot.bank):
             await self._skip_turn(slot)  # Before the policy's work, which a skip does not need.
@@ -132,7 +132,7 @@ class Coordinator:
             await self._wait(f"the files of checkpoint {state.tip.id} from another replica")
             return
         # A command may change the state during any await. The next step then starts afresh.
-        if state.length != index:
+        if self.term.log.has_ring_changed(read_length):
             return
         advice = await asyncio.to_thread(
             consult_policy,
@@ -142,19 +142,19 @@ class Coordinator:
             is_release_due=is_release_due(state),
             is_final=not state.is_scheduled(slot),
         )
-        if state.length != index:
+        if self.term.log.has_ring_changed(read_length):
             return
         row_count = sessions.get_row_count(slot.bank) if sessions.is_alive(slot.bank) else None
         record = choose_next_record(
             state, advice, self._settings.training, self.term.timeouts, row_count
         )
         if isinstance(record, records.AttemptOpened):
-            await self.attempts.run_new_attempt(record, index, advice.coefficients or {})
+            await self.attempts.run_new_attempt(record, read_length, advice.coefficients or {})
         elif isinstance(record, records.TurnSkipped):
             await self._skip_turn(slot)
         else:
             logger.warning(record.type, **record.model_dump(exclude={"type"}))
-            await self.term.append(record, index)
+            await self.term.append(record, read_length)
 
     async def _skip_turn(self, slot: Slot) -> None:
         """Skip a dead bank at once, unless that would end the run while it may be restarting."""

@@ -8,9 +8,10 @@ import structlog
 
 from ringvet.concurrency import ChangeNotifier
 from ringvet.protocol.ledger import LedgerEntry, apply_entry, validate_entry
-from ringvet.protocol.records import LEDGER_VERSION, Charter, Record
+from ringvet.protocol.records import LEDGER_VERSION, Charter, ExpertRecord, Record
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Signer
+from ringvet.protocol.validation import require
 from ringvet.storage.ledger import Leadership, Ledger
 
 logger = structlog.get_logger()
@@ -30,6 +31,7 @@ class RingLog:
         self._signer = signer
         self._state: RingState | None = None
         self._append_lock = asyncio.Lock()
+        self._last_ring_index = -1
 
     @property
     def state(self) -> RingState:
@@ -40,6 +42,10 @@ class RingLog:
     @property
     def length(self) -> int:
         return self._state.length if self._state else 0
+
+    def has_ring_changed(self, read_length: int) -> bool:
+        """Return whether an entry from index read_length on is about anything but experts."""
+        return self._last_ring_index >= read_length
 
     async def follow(self, ledger: Ledger, stored_length: int) -> None:
         """Apply every entry. The first stored_length come checksummed from this replica's disk.
@@ -65,19 +71,31 @@ class RingLog:
     async def wait_until_closed(self, attempt: Attempt) -> None:
         await self.changes.wait_until(lambda: self.state.attempt is not attempt)
 
-    async def append(self, leadership: Leadership, record: Record, **entry_fields: object) -> None:
+    async def append(
+        self,
+        leadership: Leadership,
+        record: Record,
+        read_length: int | None = None,
+        **entry_fields: object,
+    ) -> None:
         """Validate record, append it and apply it. Cancellation does not stop the append.
 
-        An index among entry_fields makes the append fail if another entry has taken that index.
+        With a read_length, raise InvalidRecordError if the ring has changed since that length.
         """
-        task = asyncio.create_task(self._append(leadership, record, entry_fields))
+        task = asyncio.create_task(self._append(leadership, record, read_length, entry_fields))
         task.add_done_callback(lambda done: done.cancelled() or done.exception())
         await asyncio.shield(task)
 
     async def _append(
-        self, leadership: Leadership, record: Record, entry_fields: dict[str, object]
+        self,
+        leadership: Leadership,
+        record: Record,
+        read_length: int | None,
+        entry_fields: dict[str, object],
     ) -> None:
         async with self._append_lock:
+            is_stale = read_length is not None and self.has_ring_changed(read_length)
+            require(not is_stale, f"entry {self._last_ring_index} superseded {record.type}")
             entry = LedgerEntry.create(
                 self._signer,
                 self.charter.run_id,
@@ -85,7 +103,8 @@ class RingLog:
                 previous_hash=self._state.head_hash if self._state else "",
                 record=record,
                 unix_seconds=time.time(),
-                **({"index": self.length} | entry_fields),
+                index=self.length,
+                **entry_fields,
             )
             state = validate_entry(self._state, entry)
             await leadership.append(entry.index, entry.to_bytes())
@@ -96,6 +115,8 @@ class RingLog:
         attempt = state.attempt
         apply_entry(state, entry)
         self._state, self.last_entry = state, entry
+        if not isinstance(entry.record, ExpertRecord):
+            self._last_ring_index = entry.index
         logger.info(
             "entry_applied", index=entry.index, type=entry.record.type, hash=state.head_hash
         )

@@ -16,6 +16,7 @@ from prometheus_client.registry import Collector
 
 from ringvet.consortium.config import split_address
 from ringvet.protocol import records
+from ringvet.protocol.experts.listing import count_expert_statuses
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.state import Attempt
@@ -73,6 +74,7 @@ class RingMetrics(Collector):
         return [
             *(GaugeMetricFamily(f"ringvet_{name}", text, value) for name, text, value in gauges),
             self._read_expiries(),
+            self._read_expert_counts(),
             CounterMetricFamily(
                 "ringvet_refused_bank_processes",
                 "Second processes of a bank that this replica refused.",
@@ -84,6 +86,15 @@ class RingMetrics(Collector):
                 self._replica.access.get_download_delay_seconds(),
             ),
         ]
+
+    def _read_expert_counts(self) -> Metric:
+        metric = GaugeMetricFamily(
+            "ringvet_experts", "Banks by the status of their latest expert.", labels=["status"]
+        )
+        counts = count_expert_statuses(self._log.state) if self._log.length else {}
+        for status, count in counts.items():
+            metric.add_metric([status], count)
+        return metric
 
     def _read_expiries(self) -> Metric:
         """The label is the role, because the endpoint is unauthenticated and names no member."""

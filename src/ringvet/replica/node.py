@@ -22,6 +22,9 @@ from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.arbiter import ProcessArbiter
 from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.coordinator import Coordinator
+from ringvet.replica.experts.intake import ExpertIntake
+from ringvet.replica.experts.receipts import ExpertReplicator
+from ringvet.replica.experts.reviews import ExpertReviewer
 from ringvet.replica.history import EvidenceLog
 from ringvet.replica.log import RingLog
 from ringvet.replica.receipts import ReceiptWriter
@@ -65,6 +68,8 @@ class Replica:
         )
         self.renewals = RenewalRecorder(self.log, self.credentials)
         self.coordinator: Coordinator | None = None
+        self.expert_replicator = ExpertReplicator(self.log, self.store, self.peers)
+        self.expert_reviewer: ExpertReviewer | None = None
         self.is_ready = False
         self._founders = {item.name: item for item in map(parse_certificate, charter.certificates)}
         self._evidence = EvidenceLog()
@@ -181,7 +186,7 @@ class Replica:
             except LeadershipLostError as error:
                 logger.warning("leadership_lost", error=str(error))
             finally:
-                self.coordinator = None
+                self.coordinator = self.expert_reviewer = None
                 await leadership.resign()
 
     def _has_current_key(self) -> bool:
@@ -209,6 +214,12 @@ class Replica:
         self.coordinator = Coordinator(
             term, self.settings, self._policy, self._evidence, self.store, self._builder
         )
+        intake = ExpertIntake(term, self.store, self.config.limits)
+        self.expert_reviewer = ExpertReviewer(term, self.sessions, intake, self.expert_replicator)
         await run_until_first_completes(
-            self.coordinator.run(), self.arbiter.run(), self.renewals.record_continuously(term)
+            self.coordinator.run(),
+            self.arbiter.run(),
+            self.renewals.record_continuously(term),
+            intake.record_continuously(),
+            self.expert_reviewer.review_continuously(),
         )

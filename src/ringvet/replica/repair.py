@@ -1,4 +1,4 @@
-"""Keeps a replica's checkpoint files complete and intact."""
+"""Keeps a replica's checkpoint and expert files complete and intact."""
 
 import asyncio
 from contextlib import suppress
@@ -47,7 +47,7 @@ async def scrub_continuously(store: CheckpointStore) -> None:
     """Read every object, newest first, so that corruption is found while the peers have it."""
     while True:
         await asyncio.sleep(SCRUB_PASS_INTERVAL_SECONDS)
-        for digest in list(reversed(store.required)):
+        for digest in [*store.required_experts, *reversed(store.required)]:
             byte_count = 0
             with suppress(ObjectUnavailableError):
                 byte_count = len(await store.read_from_disk(digest))

@@ -1,35 +1,31 @@
 """The gRPC handlers of a replica, and the function that runs one."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import suppress
 from typing import Any
 
-import grpc
 import structlog
-from google.protobuf.message import DecodeError
-from pydantic import ValidationError
 
-from ringvet.consortium.config import ReplicaConfig, describe_validation_error
+from ringvet.consortium.config import ReplicaConfig
 from ringvet.protocol.command_effects import ActionRequest, plan_command
 from ringvet.protocol.commands import Command
-from ringvet.protocol.identity import Identity, Role
+from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied
 from ringvet.protocol.state import RingState
-from ringvet.protocol.statements import MAX_STATEMENT_BYTES, Receipt, Verdict
+from ringvet.protocol.statements import Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.coordinator import Coordinator
 from ringvet.replica.downloads import DownloadServer
+from ringvet.replica.experts.service import ExpertService
 from ringvet.replica.following import run_session
+from ringvet.replica.handlers import limit_size
 from ringvet.replica.metrics import export_metrics
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
-from ringvet.replica.store import STORAGE_ERRORS
-from ringvet.storage.entry_log import EntryLogError
-from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError, LedgerUnavailableError
+from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.access import Context, get_peer_certificate, start_reply_stream
+from ringvet.transport.access import Context, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
 from ringvet.transport.client import LEDGER_PAGE_SIZE
 from ringvet.transport.decoding import DecodingInterceptor
@@ -43,54 +39,22 @@ logger = structlog.get_logger()
 BANK_LEDGER_PAGE_SIZE = 16
 """Small, so that the request rate also limits the bytes that a bank makes a replica send."""
 MAX_WITNESS_BYTES = 2 << 20
-MAX_DETAIL_LENGTH = 500
-"""gRPC replaces a status that does not fit in its metadata."""
-UNAVAILABLE_ERRORS = (LedgerUnavailableError, LeadershipLostError, EntryLogError, *STORAGE_ERRORS)
 
 
-class RingService:
+class RingService(ExpertService):
     """Implements transport/ring.proto."""
 
     # ruff: noqa: N802  (gRPC fixes the method names)
 
     def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
-        self._replica, self._ledger, self._log = replica, ledger, replica.log
+        super().__init__(replica, ledger)
         self._downloads = DownloadServer(replica)
         replica.access.catch_up = self._catch_up
-
-    @asynccontextmanager
-    async def _serve(
-        self, context: Context, *roles: Role, require_membership: bool = True
-    ) -> AsyncIterator[Identity]:
-        """Authorise the caller, and turn errors into "refused" or "try another replica"."""
-        access, renewals = self._replica.access, self._replica.renewals
-        async with access.authorize(
-            context, *roles, require_membership=require_membership
-        ) as identity:
-            if renewals.is_renewal(identity):
-                renewals.add_certificate(identity, get_peer_certificate(context))
-            try:
-                yield identity
-            except ValidationError as error:
-                detail = describe_validation_error(error)[:MAX_DETAIL_LENGTH]
-                await context.abort(grpc.StatusCode.INVALID_ARGUMENT, detail)
-            except (InvalidRecordError, DecodeError) as error:
-                await context.abort(
-                    grpc.StatusCode.INVALID_ARGUMENT, str(error)[:MAX_DETAIL_LENGTH]
-                )
-            except UNAVAILABLE_ERRORS as error:
-                await context.abort(grpc.StatusCode.UNAVAILABLE, str(error))
 
     def _get_coordinator(self) -> Coordinator:
         if self._replica.coordinator is None:
             raise LeadershipLostError("not the leader")
         return self._replica.coordinator
-
-    async def _catch_up(self) -> None:
-        """Make what follows a linearizable read."""
-        if not (self._replica.is_ready and self._log.length):
-            raise LedgerUnavailableError(self._replica.get_status(self._ledger).activity.describe())
-        await self._log.catch_up(self._ledger)
 
     async def Follow(self, _requests: Any, context: Context) -> None:
         async with self._serve(context, Role.BANK) as identity:
@@ -195,14 +159,6 @@ class RingService:
                 reply.entries.append(data)
             await self._replica.access.count_download(identity, reply.ByteSize())
         return reply
-
-
-def limit_size(data: bytes, max_byte_count: int = MAX_STATEMENT_BYTES) -> bytes:
-    if len(data) > max_byte_count:
-        raise InvalidRecordError(
-            f"the statement has {len(data):,} bytes; the limit is {max_byte_count:,}"
-        )
-    return data
 
 
 async def run_replica(config: ReplicaConfig) -> None:

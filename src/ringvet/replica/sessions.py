@@ -77,6 +77,9 @@ class SessionRegistry:
         if not was_alive:
             self._handle_liveness_change()
 
+    def get_session(self, bank: str) -> BankSession | None:
+        return self._sessions.get(bank)
+
     def is_alive(self, bank: str) -> bool:
         session = self._sessions.get(bank)
         return session is not None and session.missed_heartbeat_count < self._missed_limit

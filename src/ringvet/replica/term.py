@@ -1,12 +1,14 @@
 """What the parts of the coordinator share during one replica's leadership."""
 
+import asyncio
 import secrets
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from time import monotonic
 from typing import Protocol
 
-from ringvet.protocol.records import AttemptOpened, Record
+from ringvet.protocol.records import AttemptOpened, ExpertRecord, Record
 from ringvet.protocol.state import RingState
 from ringvet.protocol.status import Activity
 from ringvet.protocol.timeouts import Timeouts
@@ -15,6 +17,7 @@ from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.ledger import Leadership
 
 MAX_TIMED_TURN_COUNT = 1024
+MAX_HANDOFF_WAIT_SECONDS = 1.0
 
 
 class Sessions(Protocol):
@@ -50,21 +53,42 @@ class Term:
     def state(self) -> RingState:
         return self.log.state
 
-    async def append(self, record: Record, index: int | None = None) -> None:
-        """Append record. With an index, raise InvalidRecordError if the ledger has passed it."""
+    async def append(self, record: Record, read_length: int | None = None) -> None:
+        """Append record. See RingLog.append for read_length."""
         phase_seconds = {phase: round(value, 4) for phase, value in self.phase_seconds.items()}
         self.phase_seconds.clear()
         attempt = self.state.attempt if self.log.length else None
         opening = record if isinstance(record, AttemptOpened) else attempt and attempt.opening
         step = f"{record.type}.{opening.kind}" if opening else record.type
         reach_failpoint(f"leader.before_{step}")
-        fields = {} if index is None else {"index": index}
         await self.log.append(
-            self.leadership, record, epoch=self.epoch, phase_seconds=phase_seconds, **fields
+            self.leadership,
+            record,
+            read_length=read_length,
+            epoch=self.epoch,
+            phase_seconds=phase_seconds,
         )
         if self.state.last_flag_index == self.log.length - 1:
             self._waited_seconds.clear()  # A turn that is trained again has its whole timeout.
         reach_failpoint(f"leader.after_{step}")
+
+    async def append_expert_record(self, record: ExpertRecord) -> None:
+        """Append record, leaving the measured phases to the turn's next entry."""
+        reach_failpoint(f"leader.before_{record.type}")
+        await self.log.append(self.leadership, record, epoch=self.epoch)
+        reach_failpoint(f"leader.after_{record.type}")
+
+    async def wait_for_handoff_end(self) -> None:
+        """Wait briefly for a time at which no turn needs the ledger: training, or an idle ring."""
+
+        def is_ledger_idle() -> bool:
+            if attempt := self.state.attempt:
+                return attempt.candidate is None
+            return self.state.pause_reason is not None or self.state.is_complete()
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MAX_HANDOFF_WAIT_SECONDS):
+                await self.log.changes.wait_until(is_ledger_idle)
 
     def get_waited_seconds(self, turn: tuple[int, str]) -> float:
         """Return how long this leader has waited for a bank in the attempts of a (lap, bank)."""

@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 
 from ringvet.protocol.document import encode_json
+from ringvet.protocol.experts.listing import count_expert_statuses, format_expert_counts
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.protocol.validation import InvalidRecordError, require
@@ -53,6 +54,7 @@ def verify_ledger_file(path: Path, root_path: Path | None, known_hash: str | Non
         f"valid: {state.length} entries of run {state.run_id}\n"
         f"turns: {outcomes.count('accepted')} accepted, {outcomes.count('refused')} refused\n"
         f"release: {state.release.id if state.release else 'none'}\n"
+        f"experts: {format_expert_counts(count_expert_statuses(state))}\n"
         f"head hash: {state.head_hash}\n"
         f"root certificate: {trust}"
     )

@@ -36,6 +36,8 @@ class PeerLimits(Document):
     download_bytes_per_second: PositiveFloat = 8e6
     """For each bank, beyond what its work in the ring needs. See replica/downloads.py."""
     burst_download_bytes: PositiveFloat = 1e9
+    expert_submissions_per_hour: PositiveFloat = 1.0
+    burst_expert_submission_count: PositiveInt = 8
 
 
 _DEFAULT_LIMITS = PeerLimits()

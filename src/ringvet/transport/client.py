@@ -18,9 +18,10 @@ from ringvet.protocol.status import ReplicaStatus
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.download import Download
+from ringvet.transport.expert_client import ExpertClient
 from ringvet.transport.pool import (
+    CALL_TIMEOUT_SECONDS,
     ClusterUnavailableError,
-    ReplicaPool,
     RequestRefusedError,
     describe,
 )
@@ -28,11 +29,16 @@ from ringvet.transport.pool import (
 if TYPE_CHECKING:
     from ringvet.transport.ring_pb2_grpc import RingAsyncStub
 
-__all__ = ["ClusterUnavailableError", "OutcomeUnknownError", "RequestRefusedError", "RingClient"]
+__all__ = [
+    "CALL_TIMEOUT_SECONDS",
+    "ClusterUnavailableError",
+    "OutcomeUnknownError",
+    "RequestRefusedError",
+    "RingClient",
+]
 
 logger = structlog.get_logger()
 
-CALL_TIMEOUT_SECONDS = 3.0
 LOAD_TIMEOUT_SECONDS = 120.0
 COMMAND_TIMEOUT_SECONDS = 30.0
 LEDGER_PAGE_SIZE = 256
@@ -43,7 +49,7 @@ class OutcomeUnknownError(ClusterUnavailableError):
     """A command was sent, and no replica said whether it is in the ledger."""
 
 
-class RingClient(ReplicaPool):
+class RingClient(ExpertClient):
     """Calls whichever replica can answer. Every method is safe to retry."""
 
     def __init__(self, addresses: dict[str, str], credentials: Credentials) -> None:

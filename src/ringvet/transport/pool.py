@@ -19,6 +19,7 @@ if TYPE_CHECKING:
 
 Result = TypeVar("Result")
 
+CALL_TIMEOUT_SECONDS = 3.0
 RETRY_INTERVAL_SECONDS = 0.1
 DEMOTION_SECONDS = 30.0
 REFUSAL_CODES = frozenset({grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED})
@@ -61,13 +62,16 @@ class ReplicaPool:
         return self._stubs[replica, bulk]
 
     async def _call(
-        self, invoke: Callable[["RingAsyncStub"], Awaitable[Result]], timeout_seconds: float
+        self,
+        invoke: Callable[["RingAsyncStub"], Awaitable[Result]],
+        timeout_seconds: float,
+        bulk: bool = False,
     ) -> Result:
         deadline, errors = time.monotonic() + timeout_seconds, {}
         while True:
             for replica in self._order_replicas(self.preferred_replica):
                 try:
-                    return await invoke(self.get_stub(replica))
+                    return await invoke(self.get_stub(replica, bulk))
                 except grpc.aio.AioRpcError as error:
                     errors[replica] = self._handle_error(replica, error)
             if time.monotonic() >= deadline:

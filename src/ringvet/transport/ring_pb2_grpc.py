@@ -84,6 +84,26 @@ class RingStub:
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.LedgerRange.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.LedgerEntries.FromString,
                 _registered_method=True)
+        self.SubmitExpert = channel.unary_unary(
+                '/ringvet.v1.Ring/SubmitExpert',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.ExpertUpload.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                _registered_method=True)
+        self.SubmitExpertVerdict = channel.unary_unary(
+                '/ringvet.v1.Ring/SubmitExpertVerdict',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
+                _registered_method=True)
+        self.StoreExperts = channel.unary_unary(
+                '/ringvet.v1.Ring/StoreExperts',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                _registered_method=True)
+        self.FetchExperts = channel.unary_unary(
+                '/ringvet.v1.Ring/FetchExperts',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.ExpertDigests.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.ExpertPage.FromString,
+                _registered_method=True)
 
 
 class RingServicer:
@@ -155,6 +175,33 @@ class RingServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def SubmitExpert(self, request, context):
+        """Repeated by a bank, on the leader, until the answer holds a decision on its expert.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def SubmitExpertVerdict(self, request, context):
+        """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def StoreExperts(self, request, context):
+        """The leader asks a peer to store a batch of experts, and gets its receipt.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def FetchExperts(self, request, context):
+        """Experts that are accepted, listed by a served release, or in review.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_RingServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -207,6 +254,26 @@ def add_RingServicer_to_server(servicer, server):
                     servicer.ReadLedger,
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.LedgerRange.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.LedgerEntries.SerializeToString,
+            ),
+            'SubmitExpert': grpc.unary_unary_rpc_method_handler(
+                    servicer.SubmitExpert,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.ExpertUpload.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ),
+            'SubmitExpertVerdict': grpc.unary_unary_rpc_method_handler(
+                    servicer.SubmitExpertVerdict,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
+            ),
+            'StoreExperts': grpc.unary_unary_rpc_method_handler(
+                    servicer.StoreExperts,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ),
+            'FetchExperts': grpc.unary_unary_rpc_method_handler(
+                    servicer.FetchExperts,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.ExpertDigests.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.ExpertPage.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -479,6 +546,114 @@ class Ring:
             '/ringvet.v1.Ring/ReadLedger',
             ringvet_dot_transport_dot_ring__pb2.LedgerRange.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.LedgerEntries.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def SubmitExpert(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v1.Ring/SubmitExpert',
+            ringvet_dot_transport_dot_ring__pb2.ExpertUpload.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def SubmitExpertVerdict(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v1.Ring/SubmitExpertVerdict',
+            ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def StoreExperts(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v1.Ring/StoreExperts',
+            ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def FetchExperts(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v1.Ring/FetchExperts',
+            ringvet_dot_transport_dot_ring__pb2.ExpertDigests.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.ExpertPage.FromString,
             options,
             channel_credentials,
             insecure,

@@ -50,6 +50,13 @@ class RingStub:
     """The ring state, after a linearizable read of the ledger's length."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Empty, _ring_pb2.Json]
     ReadLedger: _grpc.UnaryUnaryMultiCallable[_ring_pb2.LedgerRange, _ring_pb2.LedgerEntries]
+    SubmitExpert: _grpc.UnaryUnaryMultiCallable[_ring_pb2.ExpertUpload, _ring_pb2.Json]
+    """Repeated by a bank, on the leader, until the answer holds a decision on its expert."""
+    SubmitExpertVerdict: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]
+    StoreExperts: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]
+    """The leader asks a peer to store a batch of experts, and gets its receipt."""
+    FetchExperts: _grpc.UnaryUnaryMultiCallable[_ring_pb2.ExpertDigests, _ring_pb2.ExpertPage]
+    """Experts that are accepted, listed by a served release, or in review."""
 
 @_typing.type_check_only
 class RingAsyncStub(RingStub):
@@ -71,6 +78,13 @@ class RingAsyncStub(RingStub):
     """The ring state, after a linearizable read of the ledger's length."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_ring_pb2.Empty, _ring_pb2.Json]  # type: ignore[assignment]
     ReadLedger: _aio.UnaryUnaryMultiCallable[_ring_pb2.LedgerRange, _ring_pb2.LedgerEntries]  # type: ignore[assignment]
+    SubmitExpert: _aio.UnaryUnaryMultiCallable[_ring_pb2.ExpertUpload, _ring_pb2.Json]  # type: ignore[assignment]
+    """Repeated by a bank, on the leader, until the answer holds a decision on its expert."""
+    SubmitExpertVerdict: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]  # type: ignore[assignment]
+    StoreExperts: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]  # type: ignore[assignment]
+    """The leader asks a peer to store a batch of experts, and gets its receipt."""
+    FetchExperts: _aio.UnaryUnaryMultiCallable[_ring_pb2.ExpertDigests, _ring_pb2.ExpertPage]  # type: ignore[assignment]
+    """Experts that are accepted, listed by a served release, or in review."""
 
 class RingServicer(metaclass=_abc_1.ABCMeta):
     @_abc_1.abstractmethod
@@ -149,5 +163,36 @@ class RingServicer(metaclass=_abc_1.ABCMeta):
         request: _ring_pb2.LedgerRange,
         context: _ServicerContext,
     ) -> _typing.Union[_ring_pb2.LedgerEntries, _abc.Awaitable[_ring_pb2.LedgerEntries]]: ...
+
+    @_abc_1.abstractmethod
+    def SubmitExpert(
+        self,
+        request: _ring_pb2.ExpertUpload,
+        context: _ServicerContext,
+    ) -> _typing.Union[_ring_pb2.Json, _abc.Awaitable[_ring_pb2.Json]]:
+        """Repeated by a bank, on the leader, until the answer holds a decision on its expert."""
+
+    @_abc_1.abstractmethod
+    def SubmitExpertVerdict(
+        self,
+        request: _ring_pb2.Json,
+        context: _ServicerContext,
+    ) -> _typing.Union[_ring_pb2.Empty, _abc.Awaitable[_ring_pb2.Empty]]: ...
+
+    @_abc_1.abstractmethod
+    def StoreExperts(
+        self,
+        request: _ring_pb2.Json,
+        context: _ServicerContext,
+    ) -> _typing.Union[_ring_pb2.Json, _abc.Awaitable[_ring_pb2.Json]]:
+        """The leader asks a peer to store a batch of experts, and gets its receipt."""
+
+    @_abc_1.abstractmethod
+    def FetchExperts(
+        self,
+        request: _ring_pb2.ExpertDigests,
+        context: _ServicerContext,
+    ) -> _typing.Union[_ring_pb2.ExpertPage, _abc.Awaitable[_ring_pb2.ExpertPage]]:
+        """Experts that are accepted, listed by a served release, or in review."""
 
 def add_RingServicer_to_server(servicer: RingServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

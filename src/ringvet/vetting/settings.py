@@ -70,3 +70,8 @@ class LearningSettings(Document):
     training: TrainingConfig = TrainingConfig()
     vetting: VettingConfig = VettingConfig()
     ensemble: EnsembleConfig = EnsembleConfig()
+
+    @property
+    def has_experts(self) -> bool:
+        """False for the undefended control, which scores with the backbone alone."""
+        return self.policy != "none"

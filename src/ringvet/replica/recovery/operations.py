@@ -12,6 +12,7 @@ from ringvet.consortium.config import ReplicaConfig
 from ringvet.consortium.kits import load_charter
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document
+from ringvet.protocol.experts.decisions import list_durable_experts
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.protocol.records import CandidateSealed, CheckpointAccepted, RunStarted, list_objects
 from ringvet.replica.recovery.layout import StateLayout
@@ -56,7 +57,7 @@ def _copy_objects(source: ObjectStore, target: ObjectStore, digests: list[str]) 
             target.put(source.get(digest), digest)
 
 
-def _list_accepted_objects(entries: list[bytes], source: ObjectStore) -> list[str]:
+def _list_accepted_objects(entries: list[bytes], source: ObjectStore) -> set[str]:
     """Return every accepted artifact, and the keyframes that source has."""
     artifacts, checkpoints, candidate = set(), set(), None
     for data in entries:
@@ -68,7 +69,7 @@ def _list_accepted_objects(entries: list[bytes], source: ObjectStore) -> list[st
             case CheckpointAccepted() if candidate and (digests := list_objects(candidate)):
                 artifacts.update(digests)
                 checkpoints.add(candidate.digest)
-    return sorted(artifacts.union(filter(source.contains, checkpoints)))
+    return artifacts.union(filter(source.contains, checkpoints))
 
 
 def _iterate_lines(path: Path) -> Iterator[bytes]:
@@ -77,7 +78,7 @@ def _iterate_lines(path: Path) -> Iterator[bytes]:
 
 
 def create_backup(config: ReplicaConfig, output_directory: Path) -> BackupManifest:
-    """Copy the ledger and the checkpoints of a running or stopped replica.
+    """Copy the ledger, the checkpoints and the experts of a running or stopped replica.
 
     A backup into the directory of an earlier one copies only the new checkpoints.
     """
@@ -93,7 +94,7 @@ def create_backup(config: ReplicaConfig, output_directory: Path) -> BackupManife
                 "Choose another directory."
             )
     source = ObjectStore(layout.objects_directory)
-    digests = _list_accepted_objects(entries, source)
+    digests = sorted(_list_accepted_objects(entries, source) | list_durable_experts(state))
     try:
         _copy_objects(source, ObjectStore(output_directory / "objects"), digests)
     except ObjectUnavailableError as error:

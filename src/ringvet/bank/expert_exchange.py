@@ -1,0 +1,118 @@
+"""A bank publishes its own expert and downloads the others. See docs/experts.md."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import structlog
+
+from ringvet.errors import RingvetError
+from ringvet.protocol.document import compute_digest
+from ringvet.protocol.experts.decisions import list_servable_experts
+from ringvet.protocol.experts.documents import BankExpert, ExpertSubmission
+from ringvet.protocol.state import RingState
+from ringvet.protocol.statements import Signer
+from ringvet.storage.failpoints import reach_failpoint
+from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
+from ringvet.transport.client import ClusterUnavailableError, RingClient
+
+logger = structlog.get_logger()
+
+RETRY_INTERVAL_SECONDS = 0.5
+MAX_DELAY_SECONDS = 60.0
+
+
+class ExpertConflictError(RingvetError):
+    """The ledger holds another expert for the generation, or the generation is not the next."""
+
+
+async def publish_expert(
+    client: RingClient, credentials: Signer, generation: int, data: bytes | None
+) -> BankExpert:
+    """Return the submission once it is accepted, refused, empty (for None) or withdrawn.
+
+    No byte of data leaves before the ledger holds the submission. The call waits through outages
+    and may be repeated. Raises RequestRefusedError if the bank is suspended.
+    """
+    submission = ExpertSubmission.create(
+        credentials,
+        await _fetch_run_id(client),
+        generation=generation,
+        digest=None if data is None else compute_digest(data),
+        byte_count=len(data or b""),
+    )
+    upload = None
+    while True:
+        try:
+            progress = await client.submit_expert(submission, upload)
+        except ClusterUnavailableError:
+            upload = None
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            continue
+        expert = _find_submission(submission, progress.expert)
+        if expert and not expert.is_pending:
+            log = logger.warning if expert.refusal else logger.info
+            fields = expert.refusal.model_dump() if expert.refusal else {}
+            log(f"expert_{expert.status}", generation=generation, digest=expert.digest, **fields)
+            return expert
+        upload = data if progress.is_upload_required else None
+        if progress.is_upload_required:
+            reach_failpoint("bank.before_expert_upload")
+        if progress.delay_seconds:
+            logger.warning("expert_rate_limited", delay_seconds=round(progress.delay_seconds))
+            await asyncio.sleep(min(progress.delay_seconds, MAX_DELAY_SECONDS))
+
+
+async def _fetch_run_id(client: RingClient) -> str:
+    while True:
+        with suppress(ClusterUnavailableError):
+            return (await client.get_state()).run_id
+
+
+def _find_submission(submission: ExpertSubmission, expert: BankExpert | None) -> BankExpert | None:
+    """Return expert if it is submission, or None if the ledger has yet to record submission."""
+    generation, digest = (expert.generation, expert.digest) if expert else (0, None)
+    if submission.generation == generation + 1:
+        return None
+    if (submission.generation, submission.digest) != (generation, digest):
+        raise ExpertConflictError(
+            f"{submission.signer!r} cannot publish generation {submission.generation} with digest "
+            f"{submission.digest}: the ledger holds generation {generation} with digest {digest}"
+        )
+    return expert
+
+
+async def fetch_experts(
+    client: RingClient, cache_directory: Path, digests: Sequence[str]
+) -> list[bytes]:
+    """Return the experts in the order of digests, downloading those that the cache lacks.
+
+    Raises RequestRefusedError if one of those was withdrawn or replaced: read the state again.
+    """
+    cache = ObjectStore(cache_directory)
+    experts = await asyncio.to_thread(_read_cache, cache, digests)
+    downloaded = await client.fetch_experts([item for item in digests if item not in experts])
+    await asyncio.to_thread(_write_cache, cache, downloaded)
+    experts |= downloaded
+    return [experts[digest] for digest in digests]
+
+
+def prune_expert_cache(cache_directory: Path, state: RingState) -> None:
+    """Delete the cached experts that are withdrawn, or replaced in every served release."""
+    cache = ObjectStore(cache_directory)
+    for digest in set(cache.list_digests()) - list_servable_experts(state):
+        cache.delete(digest)
+
+
+def _read_cache(cache: ObjectStore, digests: Sequence[str]) -> dict[str, bytes]:
+    experts = {}
+    for digest in digests:
+        with suppress(ObjectUnavailableError):
+            experts[digest] = bytes(cache.get(digest))
+    return experts
+
+
+def _write_cache(cache: ObjectStore, experts: Mapping[str, bytes]) -> None:
+    for digest, data in experts.items():
+        cache.put(data, digest)

@@ -1,0 +1,89 @@
+"""The gRPC handlers that concern experts."""
+
+from collections.abc import Sequence
+
+from ringvet.protocol.experts.decisions import list_servable_experts
+from ringvet.protocol.experts.documents import (
+    ExpertBatch,
+    ExpertProgress,
+    ExpertSubmission,
+    ExpertVerdict,
+)
+from ringvet.protocol.identity import Role
+from ringvet.protocol.validation import require
+from ringvet.replica.experts.reviews import ExpertReviewer
+from ringvet.replica.handlers import BaseService, limit_size
+from ringvet.storage.ledger import LeadershipLostError
+from ringvet.transport import ring_pb2 as messages
+from ringvet.transport.access import Context
+from ringvet.transport.expert_client import EXPERT_PAGE_SIZE
+
+PAGE_BYTES = 1 << 20
+FILE_READ_COST_BYTES = 16 << 10
+"""Charged to the bank's download limit for each expert, so that tiny ones are not free."""
+
+
+class ExpertService(BaseService):
+    # ruff: noqa: N802  (gRPC fixes the method names)
+
+    def _get_reviewer(self) -> ExpertReviewer:
+        require(self._replica.settings.has_experts, "the policy of this run has no experts")
+        if self._replica.expert_reviewer is None:
+            raise LeadershipLostError("not the leader")
+        return self._replica.expert_reviewer
+
+    async def SubmitExpert(self, request: messages.ExpertUpload, context: Context) -> messages.Json:
+        async with self._serve(context, Role.BANK) as identity:
+            bank = identity.name
+            with self._replica.access.count_processor_time(identity):
+                submission = ExpertSubmission.model_validate_json(limit_size(request.submission))
+            require(submission.signer == bank, f"{bank!r} sent the expert of {submission.signer!r}")
+            intake = self._get_reviewer().intake
+            await self._replica.renewals.wait_until_recorded(identity)
+            if submission.generation > self._log.state.get_expert_generation(bank) + 1:
+                await self._catch_up()  # A deposed leader must not report a false conflict.
+            with self._replica.access.count_processor_time(identity):
+                delay_seconds = intake.add_submission(submission)
+            if delay_seconds:
+                expert = self._log.state.experts.get(bank)
+                progress = ExpertProgress(expert=expert, delay_seconds=delay_seconds)
+            else:
+                if request.HasField("data"):
+                    await intake.add_upload(submission, request.data)
+                progress = await intake.wait_for_progress(submission)
+        return messages.Json(data=progress.to_bytes())
+
+    async def SubmitExpertVerdict(self, request: messages.Json, context: Context) -> messages.Empty:
+        async with self._serve(context, Role.BANK) as identity:
+            with self._replica.access.count_processor_time(identity):
+                verdict = ExpertVerdict.model_validate_json(limit_size(request.data))
+                is_own = verdict.signer == identity.name
+                require(is_own, f"{identity.name!r} sent the verdict of {verdict.signer!r}")
+                self._get_reviewer().add_verdict(verdict)
+        return messages.Empty()
+
+    async def StoreExperts(self, request: messages.Json, context: Context) -> messages.Json:
+        async with self._serve(context, Role.REPLICA):
+            batch = ExpertBatch.model_validate_json(limit_size(request.data))
+            await self._catch_up()
+            receipt = await self._replica.expert_replicator.create_receipt(batch)
+        return messages.Json(data=receipt.to_bytes())
+
+    async def FetchExperts(
+        self, request: messages.ExpertDigests, context: Context
+    ) -> messages.ExpertPage:
+        async with self._serve(context, Role.BANK) as identity:
+            digests = request.digests[:EXPERT_PAGE_SIZE]
+            await self._catch_up()
+            self._require_servable(digests)
+            experts = await self._replica.store.read_experts(digests, PAGE_BYTES)
+            byte_count = sum(len(data) + FILE_READ_COST_BYTES for data in experts)
+            await self._replica.access.count_download(identity, byte_count)
+            self._require_servable(digests)
+        return messages.ExpertPage(experts=experts)
+
+    def _require_servable(self, digests: Sequence[str]) -> None:
+        servable = list_servable_experts(self._log.state)
+        for digest in digests:
+            message = f"expert {digest[:16]!r} is withdrawn, replaced, refused or unknown"
+            require(digest in servable, message)
