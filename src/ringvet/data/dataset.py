@@ -94,6 +94,15 @@ class Dataset:
         legitimate, held_out_legitimate = _split_rows(self._legitimate_rows, held_out_fraction)
         return Dataset(fraud, legitimate), Dataset(held_out_fraud, held_out_legitimate)
 
+    def select_rows(
+        self, fraud_mask: NDArray[np.bool_], legitimate_mask: NDArray[np.bool_]
+    ) -> "Dataset":
+        """Return the rows of each class at which its mask is true, without copying them."""
+        return Dataset(
+            _SelectedRows(self._fraud_rows, np.flatnonzero(fraud_mask)),
+            _SelectedRows(self._legitimate_rows, np.flatnonzero(legitimate_mask)),
+        )
+
 
 def encode_frame(frame: pl.DataFrame, schema: Schema) -> tuple[Tensor, Tensor]:
     """Return the encoded rows and float32 labels of a typed frame, such as a generator's."""

@@ -30,6 +30,11 @@ class SecretGenerator:
         uniform = integers.float().add_(0.5).mul_(2.0**-_UNIFORM_BIT_COUNT)
         return uniform.erfinv_().mul_(math.sqrt(2)).view(shape)
 
+    def draw_uniform(self, count: int) -> Tensor:
+        """Return float64 values from the open interval (0, 1), with 52 random bits each."""
+        integers = self._draw_integers(2 * max(1, count)).view(torch.int64)[:count] >> 12
+        return integers.double().add_(0.5).mul_(2.0**-52).add_(0.5)
+
     def _draw_integers(self, count: int) -> Tensor:
         data = bytearray(self._stream.digest(4 * count, seek=self._offset))
         self._offset += len(data)

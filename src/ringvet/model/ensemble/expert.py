@@ -1,0 +1,165 @@
+"""The format of an expert, and scoring with many experts. See docs/expert-privacy.md.
+
+An expert is a log-sum-exp of detectors. A detector adds a bias and one weight per column, which
+it looks up by the bin of the row's value.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self
+
+import safetensors
+import safetensors.torch
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from ringvet.errors import RingvetError
+from ringvet.model.ensemble.expert_bins import BinLayout
+
+MAX_EXPERT_BYTES = 1 << 20
+MAX_DETECTOR_COUNT = 48
+MAX_WEIGHT = 1000.0
+MAX_DETECTOR_LOGIT = 60.0
+"""Detector logits are clamped to this magnitude, so their exponentials are normal float32."""
+
+_GROUP_WIDTH = 16
+_TILE_WIDTH = 64
+"""Detectors are scored in tiles whose weights fit in a core's cache."""
+_BATCH_ROW_COUNT = 4096
+
+
+class InvalidExpertError(RingvetError):
+    """Bytes are not an expert for this schema."""
+
+
+@dataclass(frozen=True)
+class Expert:
+    """weights is [bin, detector] and biases is [detector]. Both are stored as float16."""
+
+    weights: Tensor
+    biases: Tensor
+
+    def to_bytes(self) -> bytes:
+        """Return the expert in safetensors format."""
+        return safetensors.torch.save(
+            {
+                name: tensor.clamp(-MAX_WEIGHT, MAX_WEIGHT).half().contiguous()
+                for name, tensor in vars(self).items()
+            }
+        )
+
+    @classmethod
+    def from_bytes(cls, data: bytes, layout: BinLayout) -> Self:
+        """Parse untrusted bytes; raise InvalidExpertError with the cause if they are invalid."""
+        _validate_structure(data, layout.bin_count)
+        tensors = safetensors.torch.load(data)
+        for name, tensor in sorted(tensors.items()):
+            magnitude = float(tensor.abs().max())
+            if not math.isfinite(magnitude):
+                raise InvalidExpertError(f"the expert's {name} contain NaN or infinity")
+            if magnitude > MAX_WEIGHT:
+                raise InvalidExpertError(
+                    f"the expert's {name} reach size {magnitude:g}; the limit is {MAX_WEIGHT:g}"
+                )
+        return cls(**tensors)
+
+
+class ExpertSet:
+    """Scores rows with several experts. No expert's weights affect another's logits."""
+
+    def __init__(self, experts: Sequence[bytes], level_counts: Sequence[int]) -> None:
+        self._layout = BinLayout(level_counts)
+        self._expert_count = len(experts)
+        groups = [
+            (index, weights, biases)
+            for index, expert in enumerate(
+                Expert.from_bytes(data, self._layout) for data in experts
+            )
+            for weights, biases in zip(
+                torch.split(expert.weights, _GROUP_WIDTH, 1),
+                torch.split(expert.biases, _GROUP_WIDTH),
+                strict=True,
+            )
+        ]
+        self._group_experts = torch.tensor([index for index, _, _ in groups])
+        tile_count = math.ceil(len(groups) * _GROUP_WIDTH / _TILE_WIDTH)
+        self._weights = torch.zeros(tile_count, self._layout.bin_count, _TILE_WIDTH)
+        self._biases = torch.full((tile_count, 1, _TILE_WIDTH), -MAX_DETECTOR_LOGIT)
+        for index, (_, weights, biases) in enumerate(groups):
+            tile, start = divmod(index * _GROUP_WIDTH, _TILE_WIDTH)
+            self._weights[tile, :, start : start + len(biases)] = weights
+            self._biases[tile, :, start : start + len(biases)] = biases
+
+    def __len__(self) -> int:
+        return self._expert_count
+
+    def compute_logits(self, rows: Tensor) -> Tensor:
+        """Estimate log(p(row | fraud) / p(row | legitimate)), as a finite [row, expert]."""
+        logits = torch.empty(len(rows), len(self))
+        if len(self):
+            for start in range(0, len(rows), _BATCH_ROW_COUNT):
+                batch = slice(start, start + _BATCH_ROW_COUNT)
+                logits[batch] = self._compute_batch_logits(self._layout.compute_bins(rows[batch]))
+        return logits
+
+    def _compute_batch_logits(self, bins: Tensor) -> Tensor:
+        # A small batch takes several tiles per call, since the calls' overhead dominates there.
+        tile_count = min(_BATCH_ROW_COUNT // len(bins), len(self._weights))
+        tiled_bins = bins + self._layout.bin_count * torch.arange(tile_count).int()[:, None, None]
+        group_odds = []
+        for weights, biases in zip(
+            torch.split(self._weights, tile_count),
+            torch.split(self._biases, tile_count),
+            strict=True,
+        ):
+            sums = functional.embedding_bag(
+                tiled_bins[: len(weights)].flatten(0, 1), weights.flatten(0, 1), mode="sum"
+            ).view(len(weights), len(bins), _TILE_WIDTH)
+            odds = sums.add_(biases).clamp_(-MAX_DETECTOR_LOGIT, MAX_DETECTOR_LOGIT).exp_()
+            group_odds.append(odds.view(*odds.shape[:2], -1, _GROUP_WIDTH).sum(3).mT)
+        odds = torch.cat(group_odds).flatten(0, 1)[: len(self._group_experts)]
+        return torch.zeros(len(self), len(bins)).index_add_(0, self._group_experts, odds).log_().T
+
+
+def validate_expert(data: bytes, level_counts: Sequence[int]) -> None:
+    """Raise InvalidExpertError unless data is an expert for a schema with level_counts."""
+    Expert.from_bytes(data, BinLayout(level_counts))
+
+
+def measure_false_positive_rate(
+    data: bytes, level_counts: Sequence[int], legitimate_rows: Tensor
+) -> float:
+    """Return the share of legitimate_rows with a positive logit, or 0 if there are no rows."""
+    logits = ExpertSet([data], level_counts).compute_logits(legitimate_rows)
+    return int((logits > 0).sum()) / max(1, len(logits))
+
+
+def _validate_structure(data: bytes, bin_count: int) -> None:
+    if len(data) > MAX_EXPERT_BYTES:
+        raise InvalidExpertError(
+            f"the expert has {len(data):,} bytes; the limit is {MAX_EXPERT_BYTES:,}"
+        )
+    try:
+        tensors = dict(safetensors.deserialize(data))  # type: ignore[no-untyped-call]
+    except safetensors.SafetensorError as error:
+        raise InvalidExpertError(
+            f"the expert is not in safetensors format: {str(error)!a:.200}"
+        ) from error
+    dtypes = {name: tensors[name]["dtype"] for name in sorted(tensors)}
+    if dtypes != {"biases": "F16", "weights": "F16"}:
+        raise InvalidExpertError(
+            f"the expert has the tensors {dtypes!a:.200}; expected biases and weights of type F16"
+        )
+    weight_shape, bias_shape = tensors["weights"]["shape"], tensors["biases"]["shape"]
+    if (
+        len(bias_shape) != 1
+        or weight_shape != [bin_count, *bias_shape]
+        or not 1 <= bias_shape[0] <= MAX_DETECTOR_COUNT
+    ):
+        raise InvalidExpertError(
+            f"the expert's weights and biases have the shapes {weight_shape!s:.60} and "
+            f"{bias_shape!s:.60}; expected [{bin_count}, n] and [n] with n from 1 to "
+            f"{MAX_DETECTOR_COUNT}"
+        )
