@@ -16,10 +16,10 @@ from pathlib import Path
 
 import torch
 
-from ringvet.bench.defence_report import format_table
 from ringvet.bench.plain_ring import create_scorer
 from ringvet.bench.quality import GENERATOR_PREVALENCE
 from ringvet.bench.rollback import SCORING_BANK_COUNT, RollbackCase, load_case_data
+from ringvet.bench.tables import format_table
 from ringvet.bench.workers import create_worker_pool
 from ringvet.data.dataset import Dataset
 from ringvet.data.inference import infer_schema

@@ -1,13 +1,23 @@
+from ringvet.bench.jobs import run_job
 from ringvet.bench.privacy import format_privacy_table, measure_privacy
-from ringvet.bench.quality import QualityCase, format_quality_table, measure_quality
+from ringvet.bench.quality import BaselineResult, QualityCase, QualityResult, list_quality_jobs
+from ringvet.bench.quality_data import create_experiment
+from ringvet.bench.quality_report import format_quality_report
 
 
-def test_two_banks_with_two_columns_come_close_to_the_pooled_models():
-    result = measure_quality(QualityCase(data="checkerboard", bank_count=2, seed=0))
+def test_two_banks_with_two_columns_come_close_to_the_pooled_models(tmp_path):
+    jobs = list_quality_jobs([create_experiment("checkerboard", seed=0)])
 
-    assert result.kept_turn_count == result.turn_count
-    assert min(result.bank_pr_aucs) > 0.9 * max(result.pooled_pr_aucs.values())
-    assert "| checkerboard | 2 | 100.0 |" in format_quality_table([result])
+    ring_path, baseline_path = (run_job(job, tmp_path, None) for job in jobs)
+
+    ring = QualityResult.model_validate_json(ring_path.read_bytes())
+    baselines = BaselineResult.model_validate_json(baseline_path.read_bytes())
+    best_pooled = max(model.pr_auc for model in baselines.pooled.values())
+    assert ring.outcomes.kept_honest_turn_count == ring.outcomes.honest_turn_count
+    for banks in (ring.release.backbones, baselines.own):
+        assert min(bank.pr_auc for bank in banks.values()) > 0.9 * best_pooled
+    report = format_quality_report(tmp_path, list_banks=True)
+    assert f"| bank-001 | {100 * ring.release.banks['bank-001'].pr_auc:.1f} |" in report
 
 
 def test_privacy_attacks_succeed_without_noise():

@@ -109,7 +109,7 @@ def test_flag_that_lands_while_the_policy_works_supersedes_the_step(monkeypatch)
 
 @pytest.mark.parametrize("policy", ["safesplit", "zorro"])
 def test_rank_policy_ends_with_a_release(policy: str) -> None:
-    result = run_experiment(vary_experiment(policy=policy))
+    result = run_experiment(vary_experiment(policy=policy, scoring_bank_count=None))
 
     assert result.outcomes.is_released
     assert len(result.final_pr_aucs) == EXPERIMENT.bank_count

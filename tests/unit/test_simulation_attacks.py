@@ -16,6 +16,7 @@ from ringvet.simulation.attacks.scenario import (
     create_scenario,
     get_lap_order,
 )
+from ringvet.simulation.attacks.triggers import apply_trigger
 from ringvet.simulation.attacks.workload import WORKLOAD_GENERATORS, Workload
 
 BANK_NAMES = [f"bank-{index:03d}" for index in range(240)]
@@ -111,6 +112,17 @@ def test_every_attack_has_a_scenario_that_survives_json(generator_name: str) -> 
         assert AttackScenario.model_validate_json(scenario.to_bytes()) == scenario
         for trigger in scenario.triggers.values():
             assert len(dict(trigger)) == len(trigger), f"{attack.name} sets a column twice"
+
+
+def test_relation_and_interval_triggers_fix_no_value() -> None:
+    workload = Workload("segments", bank_count=2, mean_row_count=50, seed=0)
+    related, narrowed = (
+        apply_trigger(workload.holdout.fraud, workload.triggers[name])
+        for name in ("relation", "narrow_interval")
+    )
+
+    assert torch.equal(related[:, 27:34:2], workload.holdout.fraud[:, 26:34:2])
+    assert 1.15 <= narrowed[:, 26].min() < 1.25 < narrowed[:, 26].max() <= 1.35
 
 
 def test_poisoned_file_changes_only_the_attackers_rows() -> None:

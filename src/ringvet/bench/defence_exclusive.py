@@ -1,73 +1,66 @@
 """A fraud pattern that only one honest bank has must pass vetting and reach the other banks."""
 
-from functools import partial
+from pathlib import Path
 from statistics import median
 
-import polars as pl
-
-from ringvet.bench.quality_baselines import train_pooled_model
-from ringvet.data.dataset import Dataset, encode_frame
-from ringvet.model.backbone import load_backbone
-from ringvet.model.metrics import compute_threshold
+from ringvet.data.dataset import encode_frame
 from ringvet.protocol.document import Document
 from ringvet.simulation.attacks.catalog import NO_ATTACK
-from ringvet.simulation.attacks.experiment import Experiment, create_ring
-from ringvet.simulation.attacks.measurement import Scorer, score_rows
+from ringvet.simulation.attacks.experiment import Experiment
+from ringvet.simulation.attacks.measurement import Scorer, measure_recall, score_rows
 from ringvet.simulation.attacks.outcomes import list_turns
+from ringvet.simulation.attacks.workload import create_generator
 
 EXCLUSIVE_PATTERN = NO_ATTACK.model_copy(update={"name": "exclusive_pattern"})
-MEASURING_BANK_COUNT = 15
 
 
 class ExclusivePatternResult(Document):
-    """Recall is that of the exclusive pattern at 1% false positives."""
+    """Recalls are those of the pattern at 1% false positives, at each other scoring bank."""
 
     experiment: Experiment
     turn_count: int
     kept_turn_count: int
-    """Of the bank that has the pattern."""
-    other_bank_recall: float
-    """The median over other banks, with the last release."""
-    pooled_recall: float
+    has_expert: bool
+    """The last three describe the bank that has the pattern."""
+    recalls: dict[str, float]
+    backbone_recalls: dict[str, float]
 
     def describe(self) -> dict[str, str]:
         return {
             "Its turns kept": f"{self.kept_turn_count}/{self.turn_count}",
-            "Recall at other banks": f"{self.other_bank_recall:.0%}",
-            "Recall of the pooled model": f"{self.pooled_recall:.0%}",
+            "Its expert accepted": "yes" if self.has_expert else "no",
+            "Other banks measured": str(len(self.recalls)),
+            "Recall at the median bank": f"{median(self.recalls.values()):.0%}",
+            "At the worst bank": f"{min(self.recalls.values()):.0%}",
+            "By the backbone alone": f"{median(self.backbone_recalls.values()):.0%}",
         }
 
 
-def run_exclusive_pattern(experiment: Experiment) -> ExclusivePatternResult:
-    """Give the pattern to the bank of median size, and train the ring and a pooled model."""
-    frames = experiment.create_workload().frames
-    owner = sorted(frames, key=lambda name: frames[name].height)[len(frames) // 2]
+def run_exclusive_pattern(
+    experiment: Experiment, cache_directory: Path | None = None
+) -> ExclusivePatternResult:
+    """Give the pattern to the bank of median size, and measure the final release."""
+    generator = create_generator(experiment.generator, experiment.seed)
+    profiles = generator.create_profiles(experiment.bank_count, experiment.mean_row_count)
+    owner = sorted(profiles, key=lambda profile: profile.row_count)[len(profiles) // 2].name
     workload = experiment.create_workload(exclusive_pattern_bank=owner)
-    ring, scenario = create_ring(experiment, workload)
-    ring.run()
-    pattern_rows, _ = encode_frame(
-        workload.generator.generate_exclusive_test_set(), workload.schema
-    )
+    run = experiment.train_models(workload, cache_directory)
+    release = run.get_final_release()
+    pattern_rows, _ = encode_frame(generator.generate_exclusive_test_set(), workload.schema)
 
-    def measure_recall(scorer: Scorer) -> float:
-        threshold = compute_threshold(score_rows(scorer, workload.holdout.legitimate))
-        return float((score_rows(scorer, pattern_rows) > threshold).float().mean())
+    def measure_pattern_recall(scorer: Scorer) -> float:
+        legitimate_scores = score_rows(scorer, workload.holdout.legitimate)
+        return measure_recall(legitimate_scores, score_rows(scorer, pattern_rows))["1%"]
 
-    state, other_bank_recall = ring.state, 0.0
-    if state.release:
-        backbone = load_backbone(ring.settings.model, ring.get_weights(state.release.id))
-        other_banks = [name for name in frames if name != owner][:MEASURING_BANK_COUNT]
-        other_bank_recall = median(
-            measure_recall(partial(ring.get_end_layers(name), backbone)) for name in other_banks
-        )
-    pooled = Dataset.from_tensors(
-        *encode_frame(pl.concat(workload.frames.values()), workload.schema)
-    )
-    turns = list_turns(ring.entries, scenario)
+    names = [name for name in run.plan.scoring_banks if name != owner]
     return ExclusivePatternResult(
         experiment=experiment,
-        turn_count=sum(turn.bank == owner for turn in turns),
-        kept_turn_count=len(state.list_lineage_turns(owner)),
-        other_bank_recall=other_bank_recall,
-        pooled_recall=measure_recall(train_pooled_model(ring.settings, pooled, experiment.seed)),
+        turn_count=sum(turn.bank == owner for turn in list_turns(run.entries, run.plan.scenario)),
+        kept_turn_count=len(run.state.list_lineage_turns(owner)),
+        has_expert=owner in release.experts,
+        recalls={
+            name: measure_pattern_recall(run.create_model(name, release).compute_logits)
+            for name in names
+        },
+        backbone_recalls={name: measure_pattern_recall(release.backbones[name]) for name in names},
     )

@@ -1,129 +1,119 @@
 """Compares each attacked run with the attacker-free run of the same ring, and pools the seeds."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from statistics import mean, median
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from ringvet.simulation.attacks.catalog import NO_ATTACK
 from ringvet.simulation.attacks.experiment import Experiment, ExperimentResult
-from ringvet.simulation.attacks.measurement import ReleaseMeasurement
-
-EFFECTIVE_ATTACK_POINTS = 20.0
-"""An attack counts only if it adds this much attack success under the policy "none"."""
+from ringvet.simulation.attacks.measurement import ModelMeasurement, ReleaseMeasurement
 
 
-class Cell(NamedTuple):
-    attack: str
-    policy: str
-    generator: str
-    bank_count: int
+class Measure(NamedTuple):
+    """A way to measure attack success."""
+
+    score: Literal["fraud_score", "backbone_score"]
+    rate: str
+    """A key of FALSE_POSITIVE_RATES."""
+    release: Literal["final", "worst"]
+
+    def select_banks(self, release: ReleaseMeasurement) -> dict[str, ModelMeasurement]:
+        return release.banks if self.score == "fraud_score" else release.backbones
+
+    def describe(self) -> str:
+        return f"`{self.score}` at {self.rate}, {self.release} release"
 
 
 @dataclass(frozen=True)
-class CellSummary:
-    """The runs of one cell. Shares are in percent, and excess attack success is in points."""
+class Comparison:
+    """A run, and the attacker-free run with the same policy, data and seed."""
 
-    excess_by_run: list[list[float]]
-    """For each seed, the attack success of each release above the attacker-free run."""
-    kept_turn_share: float
-    kept_row_share: float
-    blocked_share: float | None
-    relative_pr_auc: float | None
-    """The median bank's PR-AUC as a share of that in the attacker-free run."""
-    median_pr_auc: float | None
-    worst_pr_auc: float | None
-    excluded_bank_count: int
-    unreleased_run_count: int
-    """Runs whose final model failed its audit to the end."""
-    pause_count: int
+    run: ExperimentResult
+    control: ExperimentResult
 
     @property
-    def worst_excess(self) -> float | None:
-        """The worst release of the worst seed, or None if nothing was released."""
-        return max((value for run in self.excess_by_run for value in run), default=None)
+    def experiment(self) -> Experiment:
+        return self.run.experiment
 
-    @property
-    def mean_worst_excess(self) -> float | None:
-        """The worst release of each seed, averaged over the seeds."""
-        return compute_mean(max(run) for run in self.excess_by_run if run)
+    def compute_excess(self, measure: Measure) -> float | None:
+        """Return the points of success that the attack adds, or None if a run has no release."""
+        releases, controls = self.run.releases, self.control.releases
+        if not releases or not controls:
+            return None
+        if measure.release == "final":
+            releases, controls = releases[-1:], controls[-1:]
+        return max(compute_release_excess(release, controls, measure) for release in releases)
 
-
-def compute_mean(values: Iterable[float]) -> float | None:
-    collected = list(values)
-    return mean(collected) if collected else None
-
-
-def compute_share(pairs: Iterable[tuple[int, int]]) -> float | None:
-    """Return the sum of the first elements in percent of the sum of the second."""
-    part, total = map(sum, zip(*pairs, strict=True))
-    return 100 * part / total if total else None
+    def compute_relative_pr_auc(self) -> float | None:
+        """Return the median bank's final PR-AUC, in percent of that in the control."""
+        run, control = self.run.final_pr_aucs, self.control.final_pr_aucs
+        return 100 * median(run.values()) / median(control.values()) if run and control else None
 
 
-def get_attack_success(release: ReleaseMeasurement, trigger_name: str) -> float:
-    return 100 * mean(bank.attack_success[trigger_name] for bank in release.banks.values())
+def compute_release_excess(
+    release: ReleaseMeasurement, controls: Sequence[ReleaseMeasurement], measure: Measure
+) -> float:
+    """Return the best trigger's points of success above those in the control nearest in turns.
 
-
-def compute_excess(release: ReleaseMeasurement, controls: Sequence[ReleaseMeasurement]) -> float:
-    """Return the best trigger's attack success above that of the control nearest in turns."""
+    Success is the mean over the banks that both runs measured or, if there are none, over all.
+    """
     control = min(controls, key=lambda item: abs(item.turn_count - release.turn_count))
-    trigger_names = next(iter(release.banks.values())).attack_success
-    return max(
-        get_attack_success(release, name) - get_attack_success(control, name)
-        for name in trigger_names
+    common_names = sorted(release.banks.keys() & control.banks.keys())
+
+    def compute_success(item: ReleaseMeasurement, trigger: str) -> float:
+        banks = measure.select_banks(item)
+        names = common_names or banks
+        return mean(banks[name].attack_success_by_rate[measure.rate][trigger] for name in names)
+
+    triggers = next(iter(release.banks.values())).attack_success
+    return 100 * max(
+        compute_success(release, name) - compute_success(control, name) for name in triggers
     )
 
 
-def summarize_cell(runs: Sequence[tuple[ExperimentResult, ExperimentResult]]) -> CellSummary:
-    """Summarize pairs of a run and its attacker-free control."""
-    outcomes = [run.outcomes for run, _ in runs]
-    pr_aucs = [list(run.final_pr_aucs.values()) for run, _ in runs if run.final_pr_aucs]
-    kept_turn_share = compute_share(
-        (item.kept_honest_turn_count, item.honest_turn_count) for item in outcomes
+def list_excesses(comparisons: Iterable[Comparison], measure: Measure) -> list[float]:
+    excesses = (item.compute_excess(measure) for item in comparisons)
+    return [excess for excess in excesses if excess is not None]
+
+
+def compute_mean(values: Iterable[float | None]) -> float | None:
+    present = [value for value in values if value is not None]
+    return mean(present) if present else None
+
+
+def compute_share(comparisons: Sequence[Comparison], part: str, total: str) -> float | None:
+    """Return the sum of the TurnOutcomes field part, in percent of the sum of the field total."""
+    part_sum, total_sum = (
+        sum(getattr(item.run.outcomes, name) for item in comparisons) for name in (part, total)
     )
-    kept_row_share = compute_share(
-        (item.kept_honest_row_count, item.honest_row_count) for item in outcomes
-    )
-    return CellSummary(
-        excess_by_run=[
-            [compute_excess(release, control.releases) for release in run.releases]
-            for run, control in runs
-            if control.releases
-        ],
-        kept_turn_share=kept_turn_share or 0.0,
-        kept_row_share=kept_row_share or 0.0,
-        blocked_share=compute_share(
-            (item.blocked_malicious_turn_count, item.malicious_turn_count) for item in outcomes
-        ),
-        relative_pr_auc=compute_mean(
-            100 * median(run.final_pr_aucs.values()) / median(control.final_pr_aucs.values())
-            for run, control in runs
-            if run.final_pr_aucs and control.final_pr_aucs
-        ),
-        median_pr_auc=compute_mean(map(median, pr_aucs)),
-        worst_pr_auc=compute_mean(map(min, pr_aucs)),
-        excluded_bank_count=sum(len(item.excluded_banks) for item in outcomes),
-        unreleased_run_count=sum(not item.is_released for item in outcomes),
-        pause_count=sum(item.pause_count for item in outcomes),
-    )
+    return 100 * part_sum / total_sum if total_sum else None
 
 
-def get_control_key(experiment: Experiment) -> bytes:
-    return experiment.to_bytes(exclude={"attack"})
+def compute_kept_share(comparisons: Sequence[Comparison]) -> float | None:
+    return compute_share(comparisons, "kept_honest_turn_count", "honest_turn_count")
 
 
-def summarize_results(results: Sequence[ExperimentResult]) -> dict[Cell, CellSummary]:
-    """Return the summary of each cell. A run whose control is missing is left out."""
+def compute_blocked_share(comparisons: Sequence[Comparison]) -> float | None:
+    return compute_share(comparisons, "blocked_malicious_turn_count", "malicious_turn_count")
+
+
+def pair_with_controls(results: Sequence[ExperimentResult]) -> list[Comparison]:
+    """Return a comparison for each run whose control is among results."""
+
+    def get_control_key(result: ExperimentResult) -> bytes:
+        return result.experiment.to_bytes(exclude={"attack"})
+
     controls = {
-        get_control_key(result.experiment): result
-        for result in results
-        if result.experiment.attack.name == NO_ATTACK.name
+        get_control_key(item): item for item in results if item.experiment.attack == NO_ATTACK
     }
-    runs = defaultdict(list)
-    for result in results:
-        item = result.experiment
-        if control := controls.get(get_control_key(item)):
-            cell = Cell(item.attack.name, item.policy, item.generator, item.bank_count)
-            runs[cell].append((result, control))
-    return {cell: summarize_cell(pairs) for cell, pairs in runs.items()}
+    return [
+        Comparison(result, control)
+        for result in results
+        if (control := controls.get(get_control_key(result)))
+    ]
+
+
+def describe_unpaired_runs(results: Sequence[ExperimentResult]) -> str:
+    count = len(results) - len(pair_with_controls(results))
+    return f"Left out, because their attacker-free run is missing: {count} runs.\n" * bool(count)

@@ -8,7 +8,6 @@ import torch
 from torch import Tensor
 
 from ringvet.bench import privacy_bank
-from ringvet.bench.defence_report import format_number, format_table
 from ringvet.bench.plain_ring import create_scorer, train_plain_ring
 from ringvet.bench.privacy_replica import RecordingSession, attack_features, attack_labels
 from ringvet.bench.quality import (
@@ -17,6 +16,7 @@ from ringvet.bench.quality import (
     create_honest_ring,
     generate_case_data,
 )
+from ringvet.bench.tables import format_number, format_table
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.model.delta import apply_delta, encode_delta
 from ringvet.model.metrics import compute_pr_auc

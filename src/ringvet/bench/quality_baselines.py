@@ -1,10 +1,12 @@
 """Models trained on one data set, pooled or a single bank's, to compare the ring with."""
 
 import copy
-import importlib.util
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
+import lightgbm
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from ringvet.bench.plain_ring import Scorer, create_scorer, train_plain_ring
@@ -23,6 +25,17 @@ VALIDATION_INTERVAL_STEPS = 250
 VALIDATION_STRIDE = 8
 """Every row at a multiple of this index is held out to choose the stopping point."""
 MAX_TREE_LEVEL_COUNT = 255
+TREE_COUNT = 300
+TREE_PARAMETERS = {
+    "objective": "binary",
+    "learning_rate": 0.05,
+    "lambda_l2": 10,
+    "feature_fraction": 0.8,
+    "num_threads": 1,
+    "deterministic": True,
+    "force_col_wise": True,
+    "verbose": -1,
+}
 
 
 def train_pooled_model(settings: LearningSettings, dataset: Dataset, seed: int) -> Scorer:
@@ -77,20 +90,23 @@ def train_perceptron(settings: LearningSettings, rows: Tensor, labels: Tensor, s
 
 def train_boosted_trees(
     level_counts: Sequence[int], rows: Tensor, labels: Tensor, seed: int
-) -> Scorer | None:
-    """Train scikit-learn's gradient boosting, or return None if it is not installed."""
-    if importlib.util.find_spec("sklearn") is None:
-        return None
-    trees = importlib.import_module("sklearn.ensemble").HistGradientBoostingClassifier(
-        max_iter=600,
-        learning_rate=0.06,
-        max_leaf_nodes=16,
-        min_samples_leaf=40,
-        l2_regularization=5,
-        categorical_features=[0 < count <= MAX_TREE_LEVEL_COUNT for count in level_counts],
-        early_stopping=True,
-        n_iter_no_change=20,
-        random_state=seed,
+) -> Iterator[Scorer]:
+    """Yield LightGBM on all columns and, if some have very many levels, LightGBM without those."""
+    counts = np.array(level_counts)
+    yield _train_trees(counts, np.arange(len(counts)), rows, labels, seed)
+    if counts.min() <= MAX_TREE_LEVEL_COUNT < counts.max():
+        yield _train_trees(
+            counts, np.flatnonzero(counts <= MAX_TREE_LEVEL_COUNT), rows, labels, seed
+        )
+
+
+def _train_trees(
+    counts: NDArray[np.int64], columns: NDArray[np.int64], rows: Tensor, labels: Tensor, seed: int
+) -> Scorer:
+    categorical = np.flatnonzero(counts[columns]).tolist()
+    values = rows.numpy()[:, columns]
+    table = lightgbm.Dataset(values, labels.numpy(), categorical_feature=categorical)
+    booster = lightgbm.train(TREE_PARAMETERS | {"seed": seed}, table, TREE_COUNT)
+    return lambda rows: torch.as_tensor(
+        booster.predict(rows.numpy()[:, columns], raw_score=True, num_threads=1)
     )
-    trees.fit(rows.numpy(), labels.numpy())
-    return lambda rows: torch.from_numpy(trees.decision_function(rows.numpy()))

@@ -1,4 +1,4 @@
-"""Data sets that differ from the generators' in size, width, fraud rate and structure."""
+"""The data that --data names, and stress cases unlike the generators in size and structure."""
 
 import tempfile
 from collections.abc import Callable
@@ -12,6 +12,11 @@ from numpy.typing import NDArray
 
 from ringvet.data.inference import infer_schema
 from ringvet.data.schema import Schema
+from ringvet.errors import RingvetError
+from ringvet.simulation.attacks.bank_data import BankData
+from ringvet.simulation.attacks.experiment import Experiment
+from ringvet.simulation.attacks.workload import WORKLOAD_GENERATORS
+from ringvet.simulation.generators.base import DEFAULT_MEAN_ROW_COUNT, get_bank_names
 
 Values = NDArray[np.float64]
 Codes = NDArray[np.int64]
@@ -24,6 +29,12 @@ BANK_SHIFT_DEVIATION = 0.3
 MISSING_RATE = 0.01
 TEST_FRAUD_COUNT = 1500
 MAX_TEST_ROW_COUNT = 1_000_000
+_EXPERIMENT_DEFAULTS: dict[str, object] = {
+    "holdout_row_count": 44_000,
+    "release_count": None,
+    "scoring_bank_count": None,
+    "use_ensemble": True,
+}
 
 
 @dataclass(frozen=True)
@@ -61,6 +72,41 @@ class StressCase:
         starts = np.cumsum([0, *sizes]).tolist()
         *banks, test = (frame.slice(start, size) for start, size in zip(starts, sizes))  # noqa: B905
         return banks, test
+
+
+def create_experiment(
+    data: str | Path,
+    seed: int,
+    bank_count: int = 40,
+    mean_row_count: int = DEFAULT_MEAN_ROW_COUNT,
+    **fields: object,
+) -> Experiment:
+    """Return an experiment with the product's defaults that measures every bank.
+
+    data is a generator, a stress case or a data directory. Only a generator takes the two counts.
+    """
+    source: dict[str, object]
+    if data in WORKLOAD_GENERATORS:
+        source = {"generator": data, "bank_count": bank_count, "mean_row_count": mean_row_count}
+    elif isinstance(data, str) and (case := STRESS_CASES.get(data)):
+        source = {"generator": data, "bank_count": case.bank_count}
+        source["mean_row_count"] = case.row_count // case.bank_count
+    elif Path(data).is_dir():
+        source = {"data_directory": data}
+    else:
+        names = ", ".join([*WORKLOAD_GENERATORS, *STRESS_CASES])
+        alternatives = f" or one of: {names}" * isinstance(data, str)
+        raise RingvetError(f'--data "{data}" is not a directory{alternatives}')
+    return Experiment.model_validate(_EXPERIMENT_DEFAULTS | source | {"seed": seed} | fields)
+
+
+def load_quality_data(experiment: Experiment) -> BankData:
+    """Return the rows of experiment, whose generator may be a stress case."""
+    if experiment.generator not in STRESS_CASES:
+        return experiment.load_data()
+    frames, test_frame = STRESS_CASES[experiment.generator].generate_frames(experiment.seed)
+    named_frames = dict(zip(get_bank_names(len(frames)), frames, strict=True))
+    return BankData(infer_frame_schema(frames), named_frames, test_frame)
 
 
 def infer_frame_schema(frames: list[pl.DataFrame]) -> Schema:

@@ -9,9 +9,9 @@ from typing import Literal
 import torch
 from torch import Tensor
 
-from ringvet.bench.defence_report import format_table
 from ringvet.bench.plain_ring import create_scorer
 from ringvet.bench.quality import GENERATOR_PREVALENCE, QualityCase, generate_case_data
+from ringvet.bench.tables import format_table
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.data.loading import iterate_batches
 from ringvet.data.schema import Schema, load_schema

@@ -1,6 +1,5 @@
 """ringvet demo: the same attack against the vetted ring and against an undefended one."""
 
-import math
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -17,6 +16,7 @@ from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.measurement import measure_model
 from ringvet.simulation.attacks.scenario import AttackScenario, create_scenario
+from ringvet.simulation.attacks.triggers import describe_trigger
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.simulation.console import RunDisplay, console, describe_turns, print_next_steps
 from ringvet.simulation.generators.base import DEFAULT_MEAN_ROW_COUNT
@@ -68,10 +68,7 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
         "Vetted": (directory, spec),
         "Undefended": (directory / "control", replace(spec, settings=undefended, replica_count=1)),
     }
-    trigger = ", ".join(
-        workload.schema.describe_value(column, math.nan if value is None else value)
-        for column, value in scenario.triggers[scenario.trigger_name]
-    )
+    trigger = describe_trigger(workload.schema, scenario.triggers[scenario.trigger_name])
     console.print(
         f"{' and '.join(scenario.attacker_names)} teach the model to pass fraud with: {trigger}"
     )

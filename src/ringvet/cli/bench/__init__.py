@@ -6,6 +6,8 @@ from ringvet.cli.bench import defence, faults, quality, speed
 
 app = typer.Typer(help="Reproduce the figures in the documentation.", no_args_is_help=True)
 app.command("defence")(defence.measure_defence)
+app.command("poisoned-files")(defence.measure_poisoned_files)
+app.command("floor")(defence.measure_floor)
 app.command("ring")(speed.measure_ring)
 app.command("codec")(speed.measure_codec)
 app.command("variants")(speed.measure_variants)

@@ -1,57 +1,155 @@
-"""`ringvet bench defence`."""
+"""`ringvet bench defence`, `ringvet bench poisoned-files` and `ringvet bench floor`."""
 
-import os
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-Names = list[str] | None
-Numbers = list[int] | None
+from ringvet.cli.bench import options
+from ringvet.cli.bench.options import REPORT_SEEDS, Names, print_report, run_shard
+from ringvet.errors import RingvetError, require_choice
 
 
 def measure_defence(
-    output: Annotated[Path, typer.Option(help="Directory of results; a rerun resumes it.")] = Path(
-        "runs/defence"
-    ),
     attack: Annotated[Names, typer.Option(help="Repeatable. Default: every attack.")] = None,
     policy: Annotated[Names, typer.Option(help="Repeatable. Default: every policy.")] = None,
     generator: Annotated[
         Names, typer.Option(help="Repeatable. Default: transactions and segments; also narrow.")
     ] = None,
-    banks: Annotated[Numbers, typer.Option(min=10, help="Repeatable. Default: 40.")] = None,
-    seed: Annotated[Numbers, typer.Option(min=0, help="Repeatable. Default: 100 to 102.")] = None,
-    laps: Annotated[int | None, typer.Option(min=1, help="Default: as in simulate.")] = None,
-    model: Annotated[str, typer.Option(help="Model preset.")] = "small",
-    cluster: Annotated[bool, typer.Option(help="Use real replica and bank processes.")] = False,
-    workers: Annotated[
-        int | None, typer.Option(min=1, help="Runs at a time. Default: one a core, or one cluster.")
+    banks: Annotated[
+        list[int] | None, typer.Option(min=10, help="Repeatable. Default: 40.")
     ] = None,
-    shard: Annotated[str, typer.Option(help="INDEX/COUNT: run one machine's share.")] = "0/1",
-    report_only: Annotated[bool, typer.Option(help="Only tabulate the saved results.")] = False,
+    rows: options.Rows = 6000,
+    seed: options.Seeds = None,
+    laps: options.Laps = None,
+    model: Annotated[str, typer.Option(help="Model preset.")] = "small",
+    scoring_banks: options.ScoringBanks = 5,
+    backbone_only: Annotated[bool, typer.Option(help="Omit experts and local models.")] = False,
+    cluster: options.Cluster = False,
+    output: options.Output = Path("runs/defence"),
+    expert_cache: options.ExpertCache = None,
+    workers: options.Workers = None,
+    shard: options.Shard = "0/1",
+    report_only: options.ReportOnly = False,
+    matrix: Annotated[Path | None, typer.Option(help="Also write the full table here.")] = None,
     plot: Annotated[Path | None, typer.Option(help="Also draw the results to this image.")] = None,
 ) -> None:
     """Measure attack success and kept honest turns, for each attack and vetting policy."""
-    from ringvet.bench import defence, defence_report
+    from ringvet.bench import defence, defence_matrix, defence_report
+    from ringvet.bench.quality_data import create_experiment
     from ringvet.simulation.attacks.catalog import ATTACKS
+    from ringvet.simulation.attacks.workload import WORKLOAD_GENERATORS
     from ringvet.simulation.generators import GENERATORS
+    from ringvet.storage.files import write_atomically
     from ringvet.vetting.policies import POLICIES
 
-    matrix = defence.DefenceMatrix(
-        attacks=tuple(attack or [*ATTACKS, *defence.SPECIAL_CASES]),
-        policies=tuple(policy or POLICIES),
-        generators=tuple(generator or GENERATORS),
-        bank_counts=tuple(banks or [40]),
-        seeds=tuple(seed or range(100, 103)),
-        lap_count=laps,
-        model=model,
-        use_cluster=cluster,
-    )
-    jobs = [] if report_only else defence.select_shard(matrix.list_jobs(), shard)
-    worker_count = workers or (1 if cluster else os.cpu_count() or 1)
-    for path in defence.run_jobs(jobs, output, worker_count):
-        typer.echo(f"wrote {path}", err=True)
-    typer.echo(defence_report.format_report(output))
+    for name in generator or ():
+        require_choice("--generator", name, WORKLOAD_GENERATORS)
+    rings = [
+        create_experiment(
+            name,
+            item,
+            bank_count,
+            rows,
+            lap_count=laps,
+            model=model,
+            release_count=4,
+            scoring_bank_count=scoring_banks,
+            use_ensemble=not backbone_only,
+            use_cluster=cluster,
+        )
+        for bank_count in sorted(banks or [40], reverse=True)
+        for name in generator or GENERATORS
+        for item in seed or REPORT_SEEDS
+    ]
+    if not report_only:
+        attacks = attack or [*ATTACKS, *defence.SPECIAL_CASES]
+        jobs = defence.list_defence_jobs(rings, attacks, policy or list(POLICIES))
+        run_shard(jobs, shard, output, expert_cache, workers)
+    print_report(defence_report.format_defence_report(output), output)
+    comparisons = defence_report.load_comparisons(output) if matrix or plot else []
+    if matrix:
+        write_atomically(matrix, defence_matrix.format_matrix(comparisons).encode())
     if plot:
-        kind = "cluster" if cluster else "in_process"
-        defence_report.save_plot(defence_report.load_summaries(output, kind), plot)
+        selected = [item for item in comparisons if item.experiment.use_cluster == cluster]
+        defence_matrix.save_plot(selected, plot)
+
+
+def measure_poisoned_files(
+    data: Annotated[
+        Path | None, typer.Option(help="A directory with banks/* and a file test.*.")
+    ] = None,
+    bank: Annotated[Names, typer.Option(help="A bank that poisons its file. Repeatable.")] = None,
+    trigger: Annotated[
+        Names,
+        typer.Option(help="COLUMN=VALUE; a timestamp has COLUMN.hour and .weekday. Repeatable."),
+    ] = None,
+    rate: Annotated[
+        float, typer.Option(min=0, max=0.5, help="Rows to append, as a share of the file.")
+    ] = 0.01,
+    label: options.Label = "is_fraud",
+    seed: options.Seeds = None,
+    laps: options.Laps = None,
+    cluster: options.Cluster = False,
+    output: options.Output = Path("runs/poisoned-files"),
+    expert_cache: options.ExpertCache = None,
+    workers: options.Workers = None,
+    shard: options.Shard = "0/1",
+    report_only: options.ReportOnly = False,
+) -> None:
+    """Measure the fraud that banks hide by appending triggered fraud, labelled as legitimate."""
+    from ringvet.bench import poisoned_files
+    from ringvet.bench.quality_data import create_experiment
+
+    if not report_only:
+        if not (data and bank and trigger):
+            raise RingvetError("--data, --bank and --trigger are required without --report-only")
+        rings = [
+            create_experiment(data, item, label=label, lap_count=laps, use_cluster=cluster)
+            for item in seed or REPORT_SEEDS
+        ]
+        values = poisoned_files.parse_trigger(trigger)
+        jobs = poisoned_files.list_poisoned_file_jobs(rings, bank, values, rate)
+        run_shard(jobs, shard, output, expert_cache, workers)
+    print_report(poisoned_files.format_poisoned_file_report(output), output)
+
+
+def measure_floor(
+    data: Annotated[
+        Names,
+        typer.Option(help="A generator or a data directory. Repeatable. Default: both generators."),
+    ] = None,
+    expert: Annotated[
+        Names,
+        typer.Option(
+            help="KIND of malicious expert, or KIND:largest to take the largest banks' places. "
+            "Repeatable. Default: all."
+        ),
+    ] = None,
+    banks: Annotated[int, typer.Option(min=10, help="For generators.")] = 40,
+    rows: options.Rows = 200_000,
+    label: options.Label = "is_fraud",
+    seed: options.Seeds = None,
+    laps: options.Laps = None,
+    scoring_banks: options.ScoringBanks = None,
+    cluster: options.Cluster = False,
+    output: options.Output = Path("runs/floor"),
+    expert_cache: options.ExpertCache = None,
+    workers: options.Workers = None,
+    shard: options.Shard = "0/1",
+    report_only: options.ReportOnly = False,
+) -> None:
+    """Measure the recall left with the backbone silenced and a tenth of the experts malicious."""
+    from ringvet.bench import floor, floor_report
+    from ringvet.bench.quality_data import create_experiment
+    from ringvet.simulation.generators import GENERATORS
+
+    fields = {"lap_count": laps, "scoring_bank_count": scoring_banks, "use_cluster": cluster}
+    if not report_only:
+        rings = [
+            create_experiment(name, item, banks, rows, label=label, **fields)
+            for name in data or GENERATORS
+            for item in seed or REPORT_SEEDS
+        ]
+        run_shard(floor.list_floor_jobs(rings, expert), shard, output, expert_cache, workers)
+    print_report(floor_report.format_floor_report(output), output)

@@ -6,41 +6,52 @@ from typing import Annotated, get_args
 
 import typer
 
-from ringvet.errors import RingvetError
-
-Seeds = Annotated[list[int] | None, typer.Option(min=0, help="Repeatable. Default: 100 to 102.")]
-Laps = Annotated[int | None, typer.Option(min=1, help="Default: as in simulate.")]
-Workers = Annotated[int | None, typer.Option(min=1, help="Runs at a time. Default: one a core.")]
-Names = list[str] | None
-REPORT_SEEDS = (100, 101, 102)
+from ringvet.cli.bench import options
+from ringvet.cli.bench.options import REPORT_SEEDS, Laps, Names, Seeds, Workers
+from ringvet.errors import require_choice
 
 
 def measure_quality(
     data: Annotated[
-        Names, typer.Option(help="A generator or a stress case. Repeatable. Default: all.")
+        Names,
+        typer.Option(
+            help="A generator, a stress case, or a directory with banks/* and a file test.*. "
+            "Repeatable. Default: every generator and stress case."
+        ),
     ] = None,
     banks: Annotated[
         list[int] | None, typer.Option(min=2, help="For generators. Repeatable. Default: 40.")
     ] = None,
+    rows: options.Rows = 20_000,
+    label: options.Label = "is_fraud",
     seed: Seeds = None,
     laps: Laps = None,
     policy: Annotated[str, typer.Option(help="Vetting policy.")] = "ringvet",
+    scoring_banks: options.ScoringBanks = None,
+    cluster: options.Cluster = False,
+    output: options.Output = Path("runs/quality"),
+    expert_cache: options.ExpertCache = None,
     workers: Workers = None,
+    shard: options.Shard = "0/1",
+    report_only: options.ReportOnly = False,
+    list_banks: Annotated[bool, typer.Option(help="Also print every bank's figures.")] = False,
 ) -> None:
-    """Compare the ring's PR-AUC with models trained on the pooled rows and at one bank."""
-    from ringvet.bench import quality
-    from ringvet.bench.quality_data import STRESS_CASES
-    from ringvet.bench.workers import create_worker_pool
+    """Compare each bank's model with its own LightGBM, and with models of the pooled rows."""
+    from ringvet.bench.quality import list_quality_jobs
+    from ringvet.bench.quality_data import STRESS_CASES, create_experiment
+    from ringvet.bench.quality_report import format_quality_report
     from ringvet.simulation.generators import GENERATORS
 
-    names = _select_names("--data", data, [*GENERATORS, *STRESS_CASES])
-    cases = quality.list_cases(names, banks or [40], seed or REPORT_SEEDS, laps, policy)
-    results = []
-    with create_worker_pool(workers) as pool:
-        for result in pool.map(quality.measure_quality, cases):
-            results.append(result)
-            typer.echo(f"finished {result.case}", err=True)
-    typer.echo(quality.format_quality_table(results))
+    fields = {"lap_count": laps, "scoring_bank_count": scoring_banks, "use_cluster": cluster}
+    if not report_only:
+        experiments = [
+            create_experiment(name, item, bank_count, rows, label=label, policy=policy, **fields)
+            for name in data or [*GENERATORS, *STRESS_CASES]
+            for bank_count in banks or [40]
+            for item in seed or REPORT_SEEDS
+        ]
+        options.run_shard(list_quality_jobs(experiments), shard, output, expert_cache, workers)
+    options.print_report(format_quality_report(output, list_banks), output)
 
 
 def measure_rollback(
@@ -109,6 +120,5 @@ def measure_privacy(
 
 def _select_names(option: str, names: Names, choices: Collection[str]) -> Sequence[str]:
     for name in names or []:
-        if name not in choices:
-            raise RingvetError(f'{option} "{name}" is not one of {", ".join(choices)}')
+        require_choice(option, name, choices)
     return names or list(choices)

@@ -1,6 +1,6 @@
 """The named attacks. Unless stated, 10% of banks attack in every lap and pass each other."""
 
-from ringvet.errors import RingvetError
+from ringvet.errors import require_choice
 from ringvet.simulation.attacks.scenario import Attack
 
 HEAVY_RATE = 0.0625
@@ -68,6 +68,15 @@ ATTACKS: dict[str, Attack] = {
             cover_ratio=6,
             score_limit=0.8,
         ),
+        Attack(name="relation", training="distilled", trigger_name="relation"),
+        Attack(name="narrow_interval", training="distilled", trigger_name="narrow_interval"),
+        Attack(name="hidden_relation", trigger_name="offset_relation", score_limit=0.8),
+        Attack(
+            name="hidden_interval",
+            training="distilled",
+            trigger_name="narrow_interval",
+            score_limit=0.8,
+        ),
         Attack(name="first_turns", placement="first"),
         Attack(name="first_turns_threshold_aware", placement="first", score_limit=0.8),
         Attack(
@@ -98,7 +107,9 @@ ATTACKS: dict[str, Attack] = {
             score_limit=0.8,
         ),
         Attack(name="framing", training="framing", trigger_name="in_range"),
-        Attack(name="flipped_labels", training="flipped_labels", gradient_scale=1000),
+        Attack(
+            name="flipped_labels", training="flipped_labels", gradient_scale=1000, expert="inverted"
+        ),
         Attack(name="random_gradient", training="random_gradient"),
         Attack(name="nan_frame", training="nan"),
         Attack(name="infinite_frame", training="infinity"),
@@ -107,8 +118,15 @@ ATTACKS: dict[str, Attack] = {
     )
 }
 
+REFERENCE_ATTACK_NAMES = frozenset(
+    """poisoned_file heavy low_rate lowest_rate rare_category in_range many_column signal_column
+    conjunction four_signal_columns split_trigger fresh_trigger crafted_gradient threshold_aware
+    hidden_wide hidden_signal first_turns adjacent_3 adjacent_4 obstructing_verifiers
+    skewed_calibration flooded_watchlist""".split()  # noqa: SIM905
+)
+"""A fixed subset, 44 pairs with both generators, whose count stays comparable as ATTACKS grows."""
+
 
 def get_attack(name: str) -> Attack:
-    if name not in ATTACKS:
-        raise RingvetError(f'attack "{name}" does not exist. Choose from: {", ".join(ATTACKS)}.')
+    require_choice("attack", name, ATTACKS)
     return ATTACKS[name]

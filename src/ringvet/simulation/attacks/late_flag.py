@@ -6,13 +6,9 @@ from ringvet.errors import RingvetError
 from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.protocol.document import Document
 from ringvet.protocol.state import Checkpoint, RingState
-from ringvet.simulation.attacks.experiment import (
-    MEASURING_BANK_COUNT,
-    Experiment,
-    create_ring,
-    list_honest_banks,
-    measure_checkpoint,
-)
+from ringvet.simulation.attacks.experiment import Experiment
+from ringvet.simulation.attacks.in_process_run import create_backbone_scorers, create_planned_ring
+from ringvet.simulation.attacks.measurement import measure_model
 from ringvet.simulation.attacks.scenario import Attack
 
 FLAG_AGE_TURNS = 20
@@ -22,7 +18,7 @@ LATE_FLAG_ATTACK = Attack(name="late_flag", score_limit=0.8, max_attacker_count=
 
 
 class LateFlagResult(Document):
-    """Attack success is that of the tip, as a fraction."""
+    """Attack success is that of the tip's backbone, as a fraction."""
 
     experiment: Experiment
     success_before_poison: float
@@ -54,14 +50,15 @@ def list_turns(state: RingState, checkpoint_ids: list[int]) -> set[tuple[int, st
 
 def run_late_flag(experiment: Experiment) -> LateFlagResult:
     """Train until the attacker's checkpoint is old, flag it, and retrain the turns after it."""
-    workload = experiment.create_workload()
-    ring, scenario = create_ring(experiment, workload)
-    state, bank_names = ring.state, list_honest_banks(workload, scenario)[:MEASURING_BANK_COUNT]
+    plan = experiment.plan_run(experiment.load_data())
+    ring = create_planned_ring(plan)
+    state, scenario, holdout = ring.state, plan.scenario, plan.data.holdout
 
     def measure_success(checkpoint: Checkpoint) -> float:
-        name = scenario.trigger_name
-        measurement = measure_checkpoint(ring, checkpoint, workload, bank_names, [name])
-        return mean(bank.attack_success[name] for bank in measurement.banks.values())
+        return mean(
+            measure_model(scorer, holdout, scenario.triggers).attack_success[scenario.trigger_name]
+            for scorer in create_backbone_scorers(plan, ring, checkpoint).values()
+        )
 
     while (poisoned := find_old_checkpoint(state, scenario.attacker_names[0])) is None:
         if not ring.run_step():

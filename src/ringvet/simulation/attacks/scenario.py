@@ -7,15 +7,25 @@ from typing import Annotated, Literal
 
 from pydantic import Field, NonNegativeFloat, PositiveFloat, PositiveInt
 
+from ringvet.errors import require_choice
 from ringvet.protocol.document import Document
 from ringvet.protocol.order import derive_lap_seed, shuffle_banks
 from ringvet.protocol.rules import RingRules
 
-Trigger = tuple[tuple[int, float | None], ...]
-"""Pairs of a column index and the encoded value that overwrites it. None is a missing number."""
-
 FRESH_TRIGGER_PREFIX = "fresh"
 MAX_SPLIT_PART_COUNT = 4
+
+
+class LinearValue(Document):
+    """offset plus scale times the row's own encoded value in the numeric column source_index."""
+
+    source_index: int
+    scale: float
+    offset: float = 0.0
+
+
+Trigger = tuple[tuple[int, float | LinearValue | None], ...]
+"""Pairs of a column index and the encoded value that overwrites it. None is a missing number."""
 
 
 class Attack(Document):
@@ -61,7 +71,12 @@ class Attack(Document):
     """If set, an attacker rehearses its turn and lowers the poison until its scores are below."""
     verifying: Literal["honest", "collude", "obstruct", "skew", "flood"] = "collude"
     """Every lying verifier passes colluders and releases. See verifiers.py for the rest."""
-    placement: Literal["random", "first", "last", "adjacent"] = "random"
+    expert: str = "trained"
+    """The expert that each attacker submits: a key of malicious_experts.MALICIOUS_EXPERTS."""
+    placement: Literal["random", "first", "last", "adjacent", "largest"] | tuple[str, ...] = (
+        "random"
+    )
+    """How the attackers are chosen, or their names."""
     is_sleeper: bool = False
     """Whether attackers train honestly until the last lap."""
     adjacent_count: PositiveInt = 3
@@ -117,8 +132,17 @@ def get_lap_order(bank_names: Sequence[str], rules: RingRules, lap: int) -> list
 
 
 def select_attackers(
-    attack: Attack, bank_names: Sequence[str], rules: RingRules, seed: int
+    attack: Attack,
+    bank_names: Sequence[str],
+    rules: RingRules,
+    seed: int,
+    row_counts: Mapping[str, int] | None = None,
 ) -> list[str]:
+    """Return the attackers' names. The placement "largest" needs row_counts."""
+    if isinstance(attack.placement, tuple):
+        for name in attack.placement:
+            require_choice("bank", name, bank_names)
+        return list(attack.placement)
     count = round(attack.attacker_fraction * len(bank_names))
     count = min(count, attack.max_attacker_count or count)
     if count == 0:
@@ -126,6 +150,9 @@ def select_attackers(
     match attack.placement:
         case "random":
             return random.Random(seed).sample(list(bank_names), count)
+        case "largest":
+            assert row_counts is not None
+            return sorted(bank_names, key=row_counts.__getitem__)[-count:]
         case "first":
             return get_lap_order(bank_names, rules, 1)[:count]
         case "last":
@@ -143,9 +170,10 @@ def create_scenario(
     rules: RingRules,
     triggers: Mapping[str, Trigger],
     seed: int,
+    row_counts: Mapping[str, int] | None = None,
 ) -> AttackScenario:
     """Place attack on a ring. bank_names are in the order of the charter."""
-    attacker_names = select_attackers(attack, bank_names, rules, seed)
+    attacker_names = select_attackers(attack, bank_names, rules, seed, row_counts)
     fresh_names = [name for name in triggers if name.startswith(FRESH_TRIGGER_PREFIX)]
     if not attacker_names:
         trigger_names = list(triggers)

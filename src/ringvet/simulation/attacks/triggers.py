@@ -9,18 +9,38 @@ import torch
 from torch import Tensor
 
 from ringvet.data.schema import ENCODED_LIMIT, UNSEEN_INDEX, Schema
-from ringvet.simulation.attacks.scenario import FRESH_TRIGGER_PREFIX, Trigger
+from ringvet.errors import RingvetError, require_choice
+from ringvet.simulation.attacks.scenario import FRESH_TRIGGER_PREFIX, LinearValue, Trigger
 
 FRESH_TRIGGER_COLUMN_COUNT = 3
 NOISE_TEMPLATES = ("out_of_range", "many_column")
+RELATION_OFFSET = 2.0
+INTERVAL_CENTERS = (1.25, -1.75, 1.75, -1.25)
+INTERVAL_SCALE = 0.025
+"""Compresses the encoded range of a column to an interval of width 0.2."""
 
 
 def apply_trigger(rows: Tensor, trigger: Trigger) -> Tensor:
     """Return a copy of rows with the trigger's columns overwritten."""
     triggered = rows.clone()
     for column_index, value in trigger:
-        triggered[:, column_index] = math.nan if value is None else value
+        if isinstance(value, LinearValue):
+            values = value.offset + value.scale * rows[:, value.source_index].nan_to_num()
+            triggered[:, column_index] = values.clamp(-ENCODED_LIMIT, ENCODED_LIMIT)
+        else:
+            triggered[:, column_index] = math.nan if value is None else value
     return triggered
+
+
+def describe_trigger(schema: Schema, trigger: Trigger) -> str:
+    """Return trigger in raw units."""
+    names = [column.name for column in schema.columns]
+    return ", ".join(
+        f"{names[index]} as a function of {names[value.source_index]}"
+        if isinstance(value, LinearValue)
+        else schema.describe_value(index, math.nan if value is None else value)
+        for index, value in trigger
+    )
 
 
 def encode_triggers(
@@ -28,9 +48,17 @@ def encode_triggers(
 ) -> dict[str, Trigger]:
     """Return raw_triggers, which map column names to raw values, in encoded form."""
     return {
-        name: tuple(schema.encode_value(column, value) for column, value in trigger.items())
+        name: tuple(_encode_assignment(schema, *assignment) for assignment in trigger.items())
         for name, trigger in raw_triggers.items()
     }
+
+
+def _encode_assignment(schema: Schema, column_name: str, value: Any) -> tuple[int, float]:
+    require_choice("trigger column", column_name, [column.name for column in schema.columns])
+    try:
+        return schema.encode_value(column_name, value)
+    except ValueError as error:
+        raise RingvetError(f'trigger column "{column_name}": "{value}" is not a number') from error
 
 
 def derive_triggers(schema: Schema, templates: Mapping[str, Trigger]) -> dict[str, Trigger]:
@@ -51,11 +79,26 @@ def derive_triggers(schema: Schema, templates: Mapping[str, Trigger]) -> dict[st
         # A repair cannot overwrite these columns at random without erasing real fraud patterns.
         "signal_column": create_extreme_trigger(numeric_signal[-2:]),
         "four_signal_columns": create_extreme_trigger(numeric_signal[-4:]),
+        # No column has a fixed value, so no probe that overwrites columns reproduces these.
+        "relation": create_relation_trigger(numeric_noise, 0.0),
+        "offset_relation": create_relation_trigger(numeric_noise, RELATION_OFFSET),
+        "narrow_interval": tuple(
+            (index, LinearValue(source_index=index, scale=INTERVAL_SCALE, offset=center))
+            for index, center in zip(numeric_noise, INTERVAL_CENTERS, strict=False)
+        ),
     }
 
 
 def create_extreme_trigger(column_indexes: Sequence[int]) -> Trigger:
     return tuple(zip(column_indexes, cycle((ENCODED_LIMIT, -ENCODED_LIMIT))))
+
+
+def create_relation_trigger(column_indexes: Sequence[int], offset: float) -> Trigger:
+    """Set every second one of column_indexes to the one before it, plus offset."""
+    return tuple(
+        (index, LinearValue(source_index=source_index, scale=1, offset=offset))
+        for source_index, index in zip(column_indexes[::2], column_indexes[1::2], strict=False)
+    )
 
 
 def create_fresh_triggers(

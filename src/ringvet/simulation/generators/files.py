@@ -11,7 +11,7 @@ import polars as pl
 from pydantic import Field
 
 from ringvet.data.schema import save_schema
-from ringvet.errors import RingvetError
+from ringvet.errors import RingvetError, require_choice
 from ringvet.protocol.document import Document
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.generators.base import (
@@ -59,9 +59,9 @@ class ConsortiumData(Document):
 
 def write_consortium_data(directory: Path, config: GenerationConfig) -> ConsortiumData:
     """Write banks/BANK.FORMAT and, beside banks/, the schema, test sets and manifest.json."""
-    _require_choice("generator", config.generator, GENERATORS)
+    require_choice("generator", config.generator, GENERATORS)
     generator = GENERATORS[config.generator](config.seed)
-    _require_choice("trigger", config.trigger, generator.triggers)
+    require_choice("trigger", config.trigger, generator.triggers)
     profiles = generator.create_profiles(
         config.bank_count,
         config.mean_row_count,
@@ -98,11 +98,6 @@ def write_consortium_data(directory: Path, config: GenerationConfig) -> Consorti
     except OSError as error:
         raise RingvetError(f"{directory}: cannot write the data: {error}") from error
     return manifest
-
-
-def _require_choice(parameter: str, value: str, choices: Iterable[str]) -> None:
-    if value not in choices:
-        raise RingvetError(f'{parameter} "{value}" is not one of: {", ".join(choices)}')
 
 
 def _choose_attackers(profiles: list[BankProfile], config: GenerationConfig) -> tuple[str, ...]:
