@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
+from ringvet.protocol.experts.decisions import build_submission_record
+from ringvet.protocol.experts.documents import ExpertSubmission
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment, create_ring, run_experiment
@@ -105,6 +107,26 @@ def test_flag_that_lands_while_the_policy_works_supersedes_the_step(monkeypatch)
 
     assert ring.entries[ring.state.last_flag_index + 1].record.kind == "restore"
     assert ring.state.is_complete()
+
+
+def test_expert_that_lands_while_the_policy_works_does_not_supersede_the_step(monkeypatch) -> None:
+    ring, _ = create_ring(EXPERIMENT, EXPERIMENT.create_workload())
+    while ring.state.tip.height < 1:
+        ring.run_step()
+    signer = ring._signers[next(iter(ring.participants))]
+    submission = ExpertSubmission.create(
+        signer, ring.state.run_id, generation=1, digest=None, byte_count=0
+    )
+
+    def submit_expert(history):
+        append = ring.term.append_expert_record(build_submission_record(ring.state, [submission]))
+        asyncio.run_coroutine_threadsafe(append, ring.loop).result()
+        return []
+
+    monkeypatch.setattr(ring.policy, "find_poisoned_updates", submit_expert)
+    ring.run_step()
+
+    assert (len(ring.state.experts), ring.state.tip.height) == (1, 2)
 
 
 @pytest.mark.parametrize("policy", ["safesplit", "zorro"])

@@ -91,7 +91,7 @@ class LedgerSummary:
             self.attempts[entry.index] = AttemptSummary(
                 entry.index, record.kind, record.parent_id, record.bank, record.lap
             )
-        elif attempt:
+        elif attempt and not isinstance(record, records.ExpertRecord):
             self._update_attempt(self.state, attempt, entry)
         if description := describe_intervention(record):
             self._add_intervention(self.state, entry.index, description)

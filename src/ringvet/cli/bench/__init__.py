@@ -2,7 +2,7 @@
 
 import typer
 
-from ringvet.cli.bench import defence, faults, quality, speed
+from ringvet.cli.bench import defence, faults, publication, quality, speed
 
 app = typer.Typer(help="Reproduce the figures in the documentation.", no_args_is_help=True)
 app.command("defence")(defence.measure_defence)
@@ -16,3 +16,4 @@ app.command("failover")(faults.measure_failover)
 app.command("quality")(quality.measure_quality)
 app.command("rollback")(quality.measure_rollback)
 app.command("privacy")(quality.measure_privacy)
+app.command("publication")(publication.measure_publication)

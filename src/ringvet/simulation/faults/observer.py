@@ -84,6 +84,7 @@ class RingObserver:
                 length=state.length,
                 hash=state.head_hash,
                 release_id=state.release.id if state.release else None,
+                experts=state.list_experts(state.release.id if state.release else None),
             )
             if self.latest_state is None or state.length > self.latest_state.length:
                 self.latest_state = state

@@ -51,6 +51,12 @@ REVIEW_STEPS = list_append_steps(
     "objection_raised.train",
     *(f"{record}.review" for record in (*DECISION_PATH[:-1], "review_concluded")),
 )
+EXPERT_STEPS = (
+    *list_append_steps("experts_submitted", "expert_review_opened", "expert_review_closed"),
+    "leader.expert_uploaded",
+    "replica.experts_stored",
+    "bank.experts_checked",
+)
 RECURRING_STEPS = (
     *REFUSAL_CAUSES,
     *LEADER_STEPS,

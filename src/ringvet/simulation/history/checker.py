@@ -5,6 +5,8 @@ from pathlib import Path
 
 from ringvet.simulation.history import client_checks, event_checks
 from ringvet.simulation.history.events import OBJECT_DIRECTORY, RecordedHistory
+from ringvet.simulation.history.expert_event_checks import check_expert_events
+from ringvet.simulation.history.expert_ledger_checks import check_expert_records
 from ringvet.simulation.history.ledger_checks import Violation, check_ledger, expect
 from ringvet.simulation.history.quality_checks import (
     check_release_quality,
@@ -38,6 +40,8 @@ def check_history(history: RecordedHistory, run_directory: Path) -> CheckResult:
     violations += client_checks.check_commands(history, model)
     disks = [find_intact_objects(path) for path in run_directory.glob("replicas/*/state")]
     violations += check_stored_objects(model, disks)
+    violations += check_expert_records(history.entries)
+    violations += check_expert_events(history, model, disks)
     pr_aucs = measure_releases(history, model, disks, run_directory / OBJECT_DIRECTORY)
     violations += check_release_quality(model, pr_aucs)
     violations += check_vetting_limits(model)

@@ -48,10 +48,8 @@ def check_observers(history: RecordedHistory) -> Violations:
         yield from expect(event["length"] >= known_length, "P2", description)
 
 
-def check_durability(history: RecordedHistory, model: LedgerModel) -> Violations:
-    """A majority of replicas had synced each delta before anyone saw it accepted."""
-    replicas = model.members.list_active("replica")
-    timeline = Timeline(history.events["entry_applied"])
+def find_durable_times(history: RecordedHistory) -> defaultdict[str, dict[str, float]]:
+    """Return, by digest and process, when an object and its directory were first synced."""
     syncs = defaultdict(list)
     for event in sorted(history.events["directory_synced"], key=lambda item: item["start_time"]):
         syncs[event["process"], event["inode"]].append(event)
@@ -61,6 +59,14 @@ def check_durability(history: RecordedHistory, model: LedgerModel) -> Violations
         index = bisect_left(events, event["time"], key=lambda item: item["start_time"])
         if index < len(events):
             durable_times[event["digest"]].setdefault(event["process"], events[index]["time"])
+    return durable_times
+
+
+def check_durability(history: RecordedHistory, model: LedgerModel) -> Violations:
+    """A majority of replicas had synced each delta before anyone saw it accepted."""
+    replicas = model.members.list_active("replica")
+    timeline = Timeline(history.events["entry_applied"])
+    durable_times = find_durable_times(history)
     for attempt in model.attempts.values():
         digest = attempt.delta_digest
         if attempt.is_accepted and attempt.closed_index and digest:

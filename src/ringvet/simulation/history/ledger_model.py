@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from blake3 import blake3
 
+from ringvet.simulation.history.expert_model import ExpertModel, ExpertView
 from ringvet.simulation.history.membership import Json, Membership, encode_canonically
 
 CLOSING_TYPES = ("checkpoint_accepted", "attempt_refused", "review_concluded")
@@ -61,6 +62,7 @@ class LedgerView:
     served_digests: tuple[str | None, ...] = ()
     is_paused: bool = False
     inactive_members: frozenset[str] = frozenset()
+    experts: ExpertView = field(default_factory=ExpertView)
 
 
 class LedgerModel:
@@ -84,6 +86,7 @@ class LedgerModel:
         self.lap_count: int | None = self.rules["lap_count"]
         self.is_paused = False
         self.reset_indices: list[int] = []
+        self.experts = ExpertModel()
         self.views = [LedgerView()]
         """Indexed by the ledger's length."""
 
@@ -129,6 +132,7 @@ class LedgerModel:
                 self.members.admit(record["certificate"])
             case "command_applied":
                 self._apply_action(record["command"]["action"], index)
+        self.experts.apply_record(index, record, self.releases[-SERVED_RELEASE_COUNT:])
         self.views.append(self._create_view())
 
     def _create_view(self) -> LedgerView:
@@ -140,6 +144,7 @@ class LedgerModel:
             served_digests=tuple(digests),
             is_paused=self.is_paused,
             inactive_members=self.members.inactive_names,
+            experts=self.experts.view,
         )
 
     def _select_verifiers(self, attempt: AttemptModel, record: Json) -> None:

@@ -16,6 +16,7 @@ from weakref import WeakKeyDictionary
 
 from safetensors import safe_open
 
+from ringvet.bank import expert_checks
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.export import MODEL_FILE_NAME
 from ringvet.model.sessions import BackboneTrainer, BankSession
@@ -52,6 +53,8 @@ def install_recorder(writer: EventWriter) -> None:
     record_file_operations(writer)
     record_downloads(writer)
     record_training(writer)
+    record_expert_calls(writer, RingClient)
+    record_expert_checks(writer)
 
 
 def record_export(writer: EventWriter, bank: str, model_directory: Path, start_time: float) -> None:
@@ -114,6 +117,38 @@ def record_downloads(writer: EventWriter) -> None:
         digest = compute_digest(data)
         writer.record("object_fetched", start_time=start_time, digest=digest, byte_count=len(data))
         return data
+
+
+def record_expert_calls(writer: EventWriter, client: RingClient | type[RingClient]) -> None:
+    """Record the uploads, decisions and downloads of one client, or of all in this process."""
+
+    @wrap_attribute(client, "submit_expert")
+    async def submit_expert(original: Function, *arguments: Any) -> Any:
+        submission, data = arguments[-2:]
+        fields = {"bank": submission.signer, "generation": submission.generation}
+        if data is not None:
+            writer.record("expert_sent", **fields)
+        progress = await original(*arguments)
+        if (expert := progress.expert) and not expert.is_pending:
+            fields |= {"generation": expert.generation, "status": expert.status}
+            writer.record("expert_decision_received", **fields)
+        return progress
+
+    @wrap_attribute(client, "fetch_expert_page")
+    async def fetch_expert_page(original: Function, *arguments: Any) -> Any:
+        start_time = time.time()
+        page = await original(*arguments)
+        digests = list(map(compute_digest, page.values()))
+        writer.record("experts_fetched", start_time=start_time, digests=digests)
+        return page
+
+
+def record_expert_checks(writer: EventWriter) -> None:
+    @wrap_attribute(expert_checks, "check_expert")
+    def check_expert(original: Function, data: bytes, *arguments: Any) -> Any:
+        failure = original(data, *arguments)
+        writer.record("expert_checked", digest=compute_digest(data), passed=failure is None)
+        return failure
 
 
 def record_training(writer: EventWriter) -> None:
