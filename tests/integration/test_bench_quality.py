@@ -21,9 +21,9 @@ def test_two_banks_with_two_columns_come_close_to_the_pooled_models(tmp_path):
 
 
 def test_privacy_attacks_succeed_without_noise():
-    result = measure_privacy(QualityCase(data="segments", bank_count=8, seed=0), "off")
+    result = measure_privacy(QualityCase(data="segments", bank_count=8, seed=0), 0.0)
 
-    # So few rows turn on the regularising feature noise, which no privacy setting removes.
+    # So few rows turn on the regularising feature noise, which row_noise = 0 does not remove.
     assert result.measures["Features: known rows"] > 0.9
     assert result.measures["Labels: gradients"] > 0.99
-    assert "| segments | off |" in format_privacy_table([result])
+    assert "| segments | 0 |" in format_privacy_table([result])

@@ -1,7 +1,6 @@
 """The bank process: follows the ring, and does whatever the ledger asks of this bank."""
 
 import asyncio
-import secrets
 from collections.abc import Callable, Coroutine
 from functools import partial
 from itertools import islice
@@ -12,6 +11,7 @@ import structlog
 
 from ringvet.bank.data_watcher import DataWatcher
 from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.private_seed import load_private_seed
 from ringvet.bank.profile_store import ProfileStore
 from ringvet.bank.trainer import Turn
 from ringvet.bank.verifier import Verifier
@@ -152,6 +152,7 @@ async def run_bank(
     credentials = Credentials.load(config.kit_directory)
     settings, seed = load_settings(config.kit_directory), load_end_layer_seed(config.kit_directory)
     create_directory(config.state_directory, 0o700)
+    private_seed = load_private_seed(config.state_directory, credentials)
     set_thread_count(settings.model, config.thread_count)
     create_participant = create_participant or partial(Participant, device=config.device)
     profiles = ProfileStore(config)
@@ -163,7 +164,7 @@ async def run_bank(
         )
         logger.info("data_loaded", row_count=dataset.row_count, fraud_count=dataset.fraud_count)
         name = credentials.identity.name
-        participant = create_participant(name, settings, dataset, secrets.randbits(63))
+        participant = create_participant(name, settings, dataset, private_seed)
         profiles.prepare_profile(settings.data_schema)
         return participant
 

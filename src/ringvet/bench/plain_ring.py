@@ -13,6 +13,7 @@ from ringvet.model.batches import LabelledBatchSource
 from ringvet.model.config import ModelConfig
 from ringvet.model.delta import apply_delta, encode_delta
 from ringvet.model.end_layers import EndLayers
+from ringvet.model.privacy import RowNoise
 from ringvet.model.schedule import TrainingConfig, get_averaging_turn_count, plan_turn
 from ringvet.model.sessions import BackboneTrainer, BankSession, train_in_process
 from ringvet.model.weights import Weights, create_initial_weights
@@ -52,6 +53,8 @@ def train_plain_ring(
     device: str = "cpu",
 ) -> TrainedRing:
     """Train lap_count shuffled laps with the real sessions, and average the last checkpoints."""
+    noise = RowNoise(str(seed).encode(), training.row_noise, level_counts)
+    datasets = [dataset.map_rows(noise.perturb_rows) for dataset in datasets]
     trainer = BackboneTrainer(model, device)
     weights = create_initial_weights(model, seed).to(trainer.device)
     release = torch.zeros_like(weights, dtype=torch.float32)

@@ -1,6 +1,7 @@
-"""The cost in PR-AUC and the remaining leakage of each setting of clipping and noise."""
+"""The cost in PR-AUC and the remaining leakage of each level of row noise."""
 
 import copy
+import itertools
 import statistics
 from collections.abc import Sequence
 
@@ -9,7 +10,13 @@ from torch import Tensor
 
 from ringvet.bench import privacy_bank
 from ringvet.bench.plain_ring import create_scorer, train_plain_ring
-from ringvet.bench.privacy_replica import RecordingSession, attack_features, attack_labels
+from ringvet.bench.privacy_inversion import attack_values
+from ringvet.bench.privacy_replica import (
+    RecordingSession,
+    Transcript,
+    attack_features,
+    attack_labels,
+)
 from ringvet.bench.quality import (
     GENERATOR_PREVALENCE,
     QualityCase,
@@ -17,11 +24,13 @@ from ringvet.bench.quality import (
     generate_case_data,
 )
 from ringvet.bench.tables import format_number, format_table
-from ringvet.data.dataset import Dataset, encode_frame
+from ringvet.data.dataset import Dataset, RowTransform, encode_frame
 from ringvet.model.delta import apply_delta, encode_delta
 from ringvet.model.metrics import compute_pr_auc
-from ringvet.model.schedule import NO_PRIVACY, PrivacyConfig, plan_turn
+from ringvet.model.privacy import RowNoise
+from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, train_in_process
+from ringvet.model.weights import Weights
 from ringvet.protocol.document import Document
 from ringvet.simulation.planning import plan_learning
 from ringvet.vetting.participant import Candidate
@@ -31,18 +40,12 @@ VICTIM_COUNT = 3
 AUXILIARY_ROW_COUNT = 8192
 VERDICT_COUNT = 32
 
-PRIVACY_SETTINGS = {
-    "off": NO_PRIVACY,
-    "default": PrivacyConfig(),
-    "activation-noise-0.6": PrivacyConfig(activation_noise=0.6),
-    "activation-noise-1.5": PrivacyConfig(activation_noise=1.5),
-    "gradient-noise-2": PrivacyConfig(gradient_noise=2.0),
-}
+ROW_NOISE_LEVELS = (0.0, TrainingConfig().row_noise, 0.1, 0.5)
 
 
 class PrivacyResult(Document):
     case: QualityCase
-    setting: str
+    row_noise: float
     measures: dict[str, float]
 
 
@@ -71,14 +74,20 @@ class SplitWorkload:
         return rows[torch.randperm(len(rows), generator=generator)]
 
 
-def measure_privacy(case: QualityCase, setting: str) -> PrivacyResult:
-    """Train a ring with setting, then attack one more turn of each victim."""
+def create_unkeyed_noise(deviation: float, level_counts: Sequence[int]) -> RowTransform:
+    """Return noise that is drawn anew for each batch: the control of the averaging attack."""
+    keys = (str(index).encode() for index in itertools.count())
+    return lambda rows: RowNoise(next(keys), deviation, level_counts).perturb_rows(rows)
+
+
+def measure_privacy(case: QualityCase, row_noise: float) -> PrivacyResult:
+    """Train a ring with row_noise, then attack one more turn of each victim."""
     workload = SplitWorkload(case)
     datasets, level_counts = workload.datasets, workload.schema.level_counts
     row_counts = [dataset.row_count for dataset in datasets]
     settings, rules = plan_learning(row_counts, workload.schema, lap_count=case.lap_count)
     model, lap_count = settings.model, rules.lap_count or 1
-    training = settings.training.model_copy(update={"privacy": PRIVACY_SETTINGS[setting]})
+    training = settings.training.model_copy(update={"row_noise": row_noise})
     ring = train_plain_ring(model, training, level_counts, datasets, lap_count, case.seed)
     parent, attacker = ring.release, ring.end_layers[-1]
     parent_scorer = create_scorer(model, parent, attacker)
@@ -86,24 +95,36 @@ def measure_privacy(case: QualityCase, setting: str) -> PrivacyResult:
     auxiliary = workload.sample_auxiliary_rows(fraud_count, AUXILIARY_ROW_COUNT - fraud_count)
     guesses = workload.sample_auxiliary_rows(privacy_bank.GUESS_COUNT, 0)
 
-    def attack_victim(index: int) -> dict[str, float]:
+    def record_turn(index: int, add_noise: RowTransform) -> tuple[Transcript, Weights]:
         plan = plan_turn(training, len(datasets) * lap_count, None, row_counts[index])
-        bank = RecordingSession(model, copy.deepcopy(ring.end_layers[index]), datasets[index], plan)
+        end_layers = copy.deepcopy(ring.end_layers[index])
+        bank = RecordingSession(model, end_layers, datasets[index], plan, add_noise)
         server = BackboneTrainer(model).start_session(parent, plan)
         train_in_process(bank, server)
-        transcript = bank.get_transcript()
-        candidate = apply_delta(parent, encode_delta(server.get_update(), plan.damping))
+        delta = encode_delta(server.get_update(), plan.damping)
+        return bank.get_transcript(), apply_delta(parent, delta)
+
+    def attack_victim(index: int) -> dict[str, float]:
+        noise = RowNoise(str(case.seed).encode(), row_noise, level_counts)
+        transcript, candidate = record_turn(index, noise.perturb_rows)
+        unkeyed_transcript, _ = record_turn(index, create_unkeyed_noise(row_noise, level_counts))
         members, others = (
             rows[labels != 0]
             for rows, labels in (workload.members[index], workload.non_members[index])
         )
         features = attack_features(transcript, attacker, auxiliary, workload.is_numeric)
+        values, control = (
+            attack_values(item, ring.end_layers[index], auxiliary, workload.is_numeric)
+            for item in (transcript, unkeyed_transcript)
+        )
         reconstructed = privacy_bank.reconstruct_rows(
             model, attacker, parent, candidate, guesses, workload.is_numeric
         )
         return {
             **{f"Features: {name}": value for name, value in features.items()},
             **{f"Labels: {name}": value for name, value in attack_labels(transcript).items()},
+            **{f"Values: {name}": value for name, value in values.items()},
+            "Values: averaged error, unkeyed": control["averaged error"],
             "Delta: membership": privacy_bank.infer_membership(
                 parent_scorer, create_scorer(model, candidate, attacker), members, others
             ),
@@ -113,7 +134,7 @@ def measure_privacy(case: QualityCase, setting: str) -> PrivacyResult:
     scores = parent_scorer(workload.test_rows)
     pr_auc = compute_pr_auc(scores, workload.test_labels, GENERATOR_PREVALENCE)
     measures = _average_measures([attack_victim(index) for index in range(VICTIM_COUNT)])
-    return PrivacyResult(case=case, setting=setting, measures={"PR-AUC": pr_auc} | measures)
+    return PrivacyResult(case=case, row_noise=row_noise, measures={"PR-AUC": pr_auc} | measures)
 
 
 def measure_verdict_leakage(case: QualityCase) -> list[bool]:
@@ -146,15 +167,15 @@ def measure_verdict_leakage(case: QualityCase) -> list[bool]:
 
 
 def format_privacy_table(results: Sequence[PrivacyResult]) -> str:
-    """Return one row per generator and setting, with means over seeds, in percent."""
+    """Return one row per data set and noise level, with means over seeds, in percent."""
     groups: dict[tuple[str, str], list[dict[str, float]]] = {}
     for result in results:
-        groups.setdefault((result.case.data, result.setting), []).append(result.measures)
+        groups.setdefault((result.case.data, f"{result.row_noise:g}"), []).append(result.measures)
     rows = [
         [*key, *(format_number(100 * value) for value in _average_measures(runs).values())]
         for key, runs in groups.items()
     ]
-    return format_table(["Data", "Setting", *results[0].measures], rows)
+    return format_table(["Data", "Row noise", *results[0].measures], rows)
 
 
 def _average_measures(runs: Sequence[dict[str, float]]) -> dict[str, float]:

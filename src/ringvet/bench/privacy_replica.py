@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import torch
 from torch import Tensor
 
-from ringvet.data.dataset import Dataset
+from ringvet.data.dataset import Dataset, RowTransform
 from ringvet.model.batches import Batch, compute_classification_loss, sample_labelled_rows
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
@@ -33,24 +33,30 @@ class Transcript:
 
 
 class _RecordingSource:
-    def __init__(self, dataset: Dataset, plan: TurnPlan) -> None:
-        self._dataset, self._plan = dataset, plan
+    def __init__(self, dataset: Dataset, plan: TurnPlan, add_noise: RowTransform) -> None:
+        self._dataset, self._plan, self._add_noise = dataset, plan, add_noise
         self._generator = torch.Generator().manual_seed(0)
-        self.labels: list[Tensor] = []
+        self.batches: list[tuple[Tensor, Tensor]] = []
 
     def create_batch(self, step: int) -> Batch:
         rows, labels = sample_labelled_rows(self._dataset, self._plan, self._generator)
-        self.labels.append(labels)
-        return Batch(rows, lambda logits: compute_classification_loss(logits, labels))
+        self.batches.append((rows, labels))
+        noisy_rows = torch.from_numpy(self._add_noise(rows.numpy()))
+        return Batch(noisy_rows, lambda logits: compute_classification_loss(logits, labels))
 
 
 class RecordingSession(BankSession):
     """An honest session that keeps the values of every frame, and the rows behind them."""
 
     def __init__(
-        self, config: ModelConfig, end_layers: EndLayers, dataset: Dataset, plan: TurnPlan
+        self,
+        config: ModelConfig,
+        end_layers: EndLayers,
+        dataset: Dataset,
+        plan: TurnPlan,
+        add_noise: RowTransform,
     ) -> None:
-        self._source = _RecordingSource(dataset, plan)
+        self._source = _RecordingSource(dataset, plan, add_noise)
         super().__init__(config, end_layers, self._source, plan)
         self._recording_codec = FrameCodec(config, plan.max_batch_row_count)
         self._steps: list[tuple[Tensor, ...]] = []
@@ -62,7 +68,7 @@ class RecordingSession(BankSession):
         step = self._awaiting_outputs[0]
         reply = super()._train_tail(frame)
         gradients = self._recording_codec.decode(reply, (FrameKind.OUTPUT_GRADIENT,)).values
-        truth = step.batch.rows[step.row_order], self._source.labels[step.index][step.row_order]
+        truth = (values[step.row_order] for values in self._source.batches[step.index])
         self._steps.append((step.activations.detach(), frame.values, gradients, *truth))
         return reply
 
@@ -111,11 +117,13 @@ def correlate_columns(first: Tensor, second: Tensor) -> Tensor:
     return first.T @ second
 
 
-def predict_linearly(inputs: Tensor, targets: Tensor, new_inputs: Tensor) -> Tensor:
+def predict_linearly(
+    inputs: Tensor, targets: Tensor, new_inputs: Tensor, penalty: float = RIDGE_PENALTY
+) -> Tensor:
     """Fit a ridge regression from inputs to targets, and apply it to new_inputs."""
     centered = inputs - inputs.mean(0)
     gram = centered.T @ centered
-    gram += RIDGE_PENALTY * gram.diagonal().mean() * torch.eye(len(gram))
+    gram += penalty * gram.diagonal().mean() * torch.eye(len(gram))
     coefficients: Tensor = torch.linalg.solve(gram, centered.T @ targets)
     return (new_inputs - inputs.mean(0)) @ coefficients + targets.mean(0)
 

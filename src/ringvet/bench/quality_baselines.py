@@ -16,7 +16,7 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.factory import seed_initialization
 from ringvet.model.linear import Linear
 from ringvet.model.metrics import compute_pr_auc
-from ringvet.model.schedule import NO_PRIVACY, TrainingConfig, choose_training_config, plan_turn
+from ringvet.model.schedule import TrainingConfig, choose_training_config, plan_turn
 from ringvet.vetting.settings import LearningSettings
 
 PERCEPTRON_WIDTH = 256
@@ -39,9 +39,9 @@ TREE_PARAMETERS = {
 
 
 def train_pooled_model(settings: LearningSettings, dataset: Dataset, seed: int) -> Scorer:
-    """Train the model of settings on dataset alone, without noise at the cut."""
+    """Train the model of settings on dataset alone, without row noise."""
     training, turn_count = choose_training_config([dataset.row_count], lap_count=None)
-    training = training.model_copy(update={"privacy": NO_PRIVACY})
+    training = training.model_copy(update={"row_noise": 0.0})
     level_counts = settings.data_schema.level_counts
     ring = train_plain_ring(settings.model, training, level_counts, [dataset], turn_count, seed)
     return create_scorer(settings.model, ring.release, ring.end_layers[0])

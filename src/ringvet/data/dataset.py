@@ -1,5 +1,6 @@
 """A bank's encoded rows, sampled by class."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol, Self
@@ -17,6 +18,8 @@ from ringvet.data.schema import Schema
 from ringvet.data.split import split_indexes
 
 _HASHED_VALUE_COUNT = 1 << 18
+
+RowTransform = Callable[[NDArray[np.float32]], NDArray[np.float32]]
 
 
 class Rows(Protocol):
@@ -37,6 +40,18 @@ class _SelectedRows:
 
     def __getitem__(self, indexes: NDArray[np.int64]) -> NDArray[np.float32]:
         return self.rows[self.indexes[indexes]]
+
+
+@dataclass(frozen=True)
+class _MappedRows:
+    rows: Rows
+    transform: RowTransform
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __getitem__(self, indexes: NDArray[np.int64]) -> NDArray[np.float32]:
+        return self.transform(self.rows[indexes])
 
 
 class Dataset:
@@ -84,6 +99,12 @@ class Dataset:
         legitimate = self._legitimate_rows[legitimate_indexes]
         rows = torch.from_numpy(np.concatenate([fraud, legitimate]))
         return rows, torch.arange(len(rows)) < len(fraud)
+
+    def map_rows(self, transform: RowTransform) -> "Dataset":
+        """Return a view that applies transform to rows as they are read."""
+        return Dataset(
+            _MappedRows(self._fraud_rows, transform), _MappedRows(self._legitimate_rows, transform)
+        )
 
     def split_rows(self, held_out_fraction: float) -> tuple["Dataset", "Dataset"]:
         """Return the training rows and the held-out rows, without copying them.

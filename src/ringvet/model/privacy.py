@@ -1,10 +1,16 @@
-"""Shuffling, clipping and noise for what a bank sends across the cut. See docs/privacy.md."""
+"""Shuffling and noise for what a bank sends across the cut. See docs/privacy.md."""
 
 import math
+import struct
+from collections.abc import Sequence
 
+import numpy as np
 import torch
 from blake3 import blake3
+from numpy.typing import NDArray
 from torch import Tensor
+
+from ringvet.data.schema import ENCODED_LIMIT
 
 _UNIFORM_BIT_COUNT = 23
 
@@ -26,9 +32,7 @@ class SecretGenerator:
 
     def draw_normal(self, shape: torch.Size) -> Tensor:
         """Return standard normal values."""
-        integers = self._draw_integers(shape.numel()) >> (31 - _UNIFORM_BIT_COUNT)
-        uniform = integers.float().add_(0.5).mul_(2.0**-_UNIFORM_BIT_COUNT)
-        return uniform.erfinv_().mul_(math.sqrt(2)).view(shape)
+        return _convert_to_normal(self._draw_integers(shape.numel())).view(shape)
 
     def draw_uniform(self, count: int) -> Tensor:
         """Return float64 values from the open interval (0, 1), with 52 random bits each."""
@@ -41,22 +45,36 @@ class SecretGenerator:
         return torch.frombuffer(data, dtype=torch.int32)
 
 
-def perturb_rows(
-    rows: Tensor, clip_factor: float | None, noise_level: float, generator: SecretGenerator
-) -> Tensor:
-    """Clip each row's norm, then add Gaussian noise.
+class RowNoise:
+    """Gaussian noise on numeric columns that is a keyed function of the encoded row.
 
-    Both are relative to the batch, so that one setting suits every head and every stage of
-    training: the norm limit is clip_factor times the rows' root-mean-square norm, and the
-    noise's deviation is noise_level times the root mean square of the clipped values.
+    A row gets the same noise whenever it is sampled, so averaging its activations removes none.
+    Noise after the head would not do: the head changes between steps, and the difference of two
+    activations would then be a noise-free function of the row.
     """
-    if clip_factor is None and not noise_level:
-        return rows
-    norms = rows.detach().norm(dim=1, keepdim=True).clamp_(min=torch.finfo(rows.dtype).tiny)
-    if clip_factor is not None:
-        scales = (clip_factor * norms.square().mean().sqrt() / norms).clamp_(max=1)
-        rows, norms = rows * scales, norms * scales
-    if noise_level:
-        deviation = noise_level * math.sqrt(norms.square().mean() / rows.shape[1])
-        rows = rows.add(generator.draw_normal(rows.shape), alpha=deviation)
-    return rows
+
+    def __init__(self, secret: bytes, deviation: float, level_counts: Sequence[int]) -> None:
+        # Equal draws at two deviations would cancel, so the deviation is part of the key.
+        material = struct.pack("<d", deviation) + secret
+        self._key = blake3(material, derive_key_context="ringvet row noise v1").digest()
+        self._deviation = deviation
+        self._numeric_columns = np.flatnonzero(np.equal(level_counts, 0))
+
+    def perturb_rows(self, rows: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Return rows plus their noise. Levels and missing values are unchanged."""
+        values = rows[:, self._numeric_columns]
+        if not self._deviation or not values.size:
+            return rows
+        size = 4 * values.shape[1]
+        data = bytearray().join(blake3(row.tobytes(), key=self._key).digest(size) for row in rows)
+        noise = _convert_to_normal(torch.frombuffer(data, dtype=torch.int32)).view(values.shape)
+        values += self._deviation * noise.numpy()
+        perturbed = rows.copy()
+        perturbed[:, self._numeric_columns] = values.clip(-ENCODED_LIMIT, ENCODED_LIMIT)
+        return perturbed
+
+
+def _convert_to_normal(integers: Tensor) -> Tensor:
+    """Map uniform int32 values to standard normal ones."""
+    uniform = (integers >> (31 - _UNIFORM_BIT_COUNT)).float().add_(0.5)
+    return uniform.mul_(2.0**-_UNIFORM_BIT_COUNT).erfinv_().mul_(math.sqrt(2))

@@ -4,9 +4,16 @@ import math
 from collections.abc import Sequence
 from typing import Annotated
 
-from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
+from pydantic import (
+    Field,
+    NonNegativeFloat,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+    model_validator,
+)
 
-from ringvet.protocol.document import Document, EvolvingDocument
+from ringvet.protocol.document import EvolvingDocument
 
 Fraction = Annotated[float, Field(gt=0, le=1)]
 
@@ -30,28 +37,15 @@ FEATURE_NOISE_ROW_COUNT = 200
 """Both regularisers are these constants divided by the consortium's row count."""
 SIMULATION_ROW_BUDGET = 8_000_000
 """Rows that the small model trains on in about two minutes of one core."""
-
-
-class PrivacyConfig(Document):
-    """Clipping and noise at the cut, relative to each batch. See docs/privacy.md."""
-
-    activation_clip_factor: PositiveFloat | None = 2.0
-    """Limit on a row's norm, in root-mean-square norms of the batch. None does not clip."""
-    activation_noise: NonNegativeFloat = 0.3
-    """Deviation of the noise, in root-mean-square values of the clipped batch."""
-    gradient_clip_factor: PositiveFloat | None = 4.0
-    gradient_noise: NonNegativeFloat = 1.0
-
-
-NO_PRIVACY = PrivacyConfig(
-    activation_clip_factor=None, activation_noise=0, gradient_clip_factor=None, gradient_noise=0
-)
+RETIRED_DEFAULT_ACTIVATION_NOISE = 0.3
+ROW_NOISE_PER_ACTIVATION_NOISE = 0.5
+"""At this ratio, a regression on known rows recovers about as much from one copy of a row."""
 
 
 class TrainingConfig(EvolvingDocument):
     """Training parameters that every member agrees to in the charter. See docs/quality.md."""
 
-    retired_fields = frozenset({"rehearsal_weight"})
+    retired_fields = frozenset({"privacy", "rehearsal_weight"})
 
     min_step_count: PositiveInt = 64
     max_step_count: PositiveInt = 64
@@ -65,7 +59,9 @@ class TrainingConfig(EvolvingDocument):
     weight_decay: NonNegativeFloat = 0.0
     noise_per_feature: NonNegativeFloat = 0.0
     """Times the feature count, the noise on features that the model hardly uses."""
-    privacy: PrivacyConfig = PrivacyConfig()
+    row_noise: NonNegativeFloat = 0.02
+    """Deviation of the noise on each numeric value that a bank trains on, in units of the column's
+    scale. See docs/privacy.md."""
     damping: Fraction = 0.6
     """Fraction of a turn's update that is kept once the first turns are over."""
     damping_decay_turns: PositiveInt = 8
@@ -84,11 +80,22 @@ class TrainingConfig(EvolvingDocument):
     """Optimizer steps for which the bank sends activations early. That halves the round trips
     of a step; the head, but not the backbone, is stale by this many steps."""
 
+    @model_validator(mode="before")
+    @classmethod
+    def migrate_activation_noise(cls, data: object) -> object:
+        """Preserve the protection of a stored charter that raised activation_noise."""
+        match data:
+            case dict({"privacy": {"activation_noise": float(noise)}}) if (
+                noise > RETIRED_DEFAULT_ACTIVATION_NOISE
+            ):
+                return {"row_noise": ROW_NOISE_PER_ACTIVATION_NOISE * noise, **data}
+        return data
+
 
 class TurnPlan(EvolvingDocument):
     """Everything that the bank and the server must agree on for one turn."""
 
-    retired_fields = frozenset({"rehearsal_row_count", "rehearsal_weight"})
+    retired_fields = frozenset({"privacy", "rehearsal_row_count", "rehearsal_weight"})
 
     step_count: PositiveInt
     batch_row_count: PositiveInt
@@ -99,7 +106,6 @@ class TurnPlan(EvolvingDocument):
     end_layer_learning_rate: NonNegativeFloat
     weight_decay: NonNegativeFloat = 0.0
     noise_per_feature: NonNegativeFloat = 0.0
-    privacy: PrivacyConfig = NO_PRIVACY
     damping: Fraction
     pipeline_depth: PositiveInt = 1
     micro_batch_count: PositiveInt = 1
@@ -184,7 +190,6 @@ def plan_turn(
         end_layer_learning_rate=config.end_layer_learning_rate,
         weight_decay=config.weight_decay,
         noise_per_feature=config.noise_per_feature,
-        privacy=config.privacy,
         damping=max(config.damping, 1 / (1 + turn_index / config.damping_decay_turns)),
         pipeline_depth=config.pipeline_depth,
         micro_batch_count=config.micro_batch_count,

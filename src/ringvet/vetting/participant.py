@@ -13,6 +13,7 @@ from ringvet.model.backbone import load_backbone
 from ringvet.model.batches import BatchSource, LabelledBatchSource
 from ringvet.model.delta import Delta
 from ringvet.model.end_layers import EndLayers
+from ringvet.model.privacy import RowNoise
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
 from ringvet.model.weights import Weights
@@ -72,6 +73,13 @@ class Participant:
         self.name = name
         self.settings = settings
         self.dataset, self.held_out = dataset.split_rows(settings.vetting.held_out_fraction)
+        noise = RowNoise(
+            repr((seed, name)).encode(),
+            settings.training.row_noise,
+            settings.data_schema.level_counts,
+        )
+        self.noisy_dataset = self.dataset.map_rows(noise.perturb_rows)
+        """The source of every row that crosses the cut. seed must be secret and stable."""
         self.seed = seed
         self.device = device
         self._profile: BankProfile | None = None
@@ -100,7 +108,7 @@ class Participant:
     ) -> BatchSource:
         """Return the batches of this bank's turn, repair rows included."""
         labelled = LabelledBatchSource(
-            self.dataset, plan, self.create_generator("turn", attempt_id)
+            self.noisy_dataset, plan, self.create_generator("turn", attempt_id)
         )
         source: BatchSource = labelled
         config = self.settings.vetting

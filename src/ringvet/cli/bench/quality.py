@@ -94,24 +94,26 @@ def measure_rollback(
 
 def measure_privacy(
     generator: Annotated[Names, typer.Option(help="Repeatable. Default: both.")] = None,
-    setting: Annotated[Names, typer.Option(help="Repeatable. Default: every setting.")] = None,
+    row_noise: Annotated[
+        list[float] | None, typer.Option(min=0, max=4, help="Repeatable. Default: four levels.")
+    ] = None,
     banks: Annotated[int, typer.Option(min=8, help="Banks in the ring.")] = 40,
     seed: Seeds = None,
     laps: Laps = None,
     workers: Workers = None,
 ) -> None:
-    """Measure what a curious replica and a curious bank recover, for each noise setting."""
+    """Measure what a curious replica and a curious bank recover, for each noise level."""
     from ringvet.bench import privacy, quality
     from ringvet.bench.workers import create_worker_pool
     from ringvet.simulation.generators import GENERATORS
 
     names = _select_names("--generator", generator, GENERATORS)
-    settings = _select_names("--setting", setting, privacy.PRIVACY_SETTINGS)
+    levels = row_noise or privacy.ROW_NOISE_LEVELS
     cases = quality.list_cases(names, [banks], seed or REPORT_SEEDS, laps, "ringvet")
     with create_worker_pool(workers) as pool:
         games = pool.map(privacy.measure_verdict_leakage, cases)
         futures = [
-            pool.submit(privacy.measure_privacy, case, name) for case in cases for name in settings
+            pool.submit(privacy.measure_privacy, case, level) for case in cases for level in levels
         ]
         typer.echo(privacy.format_privacy_table([future.result() for future in futures]))
         outcomes = [outcome for game in games for outcome in game]

@@ -10,7 +10,7 @@ from ringvet.model.batches import Batch, BatchSource
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.feature_noise import FeatureNoise
-from ringvet.model.privacy import SecretGenerator, perturb_rows
+from ringvet.model.privacy import SecretGenerator
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
 from ringvet.model.sessions.optimizer import BETAS, Adam
@@ -106,13 +106,7 @@ class BankSession:
         row_order = self._generator.draw_permutation(len(batch.rows))
         features = self.end_layers.expand_rows(batch.rows.index_select(0, row_order))
         features = self._feature_noise.perturb_features(features, self._generator)
-        privacy = self.plan.privacy
-        activations = perturb_rows(
-            self.end_layers.head(features),
-            privacy.activation_clip_factor,
-            privacy.activation_noise,
-            self._generator,
-        )
+        activations = self.end_layers.head(features)
         self._awaiting_outputs.append(_OpenStep(step, batch, row_order, activations))
         return self._codec.encode(FrameKind.ACTIVATIONS, step, activations)
 
@@ -123,11 +117,7 @@ class BankSession:
         self._tail_trainer.train_step(step.index, loss)
         self._awaiting_gradient.append(step)
         assert outputs.grad is not None, "the loss does not depend on the logits"
-        privacy = self.plan.privacy
-        gradient = perturb_rows(
-            outputs.grad, privacy.gradient_clip_factor, privacy.gradient_noise, self._generator
-        )
-        gradient = self.transform_gradient(step.index, gradient)
+        gradient = self.transform_gradient(step.index, outputs.grad)
         if len(gradient) == len(outputs):
             gradient = gradient.index_select(0, step.row_order)
         return self._codec.encode(FrameKind.OUTPUT_GRADIENT, step.index, gradient)

@@ -8,7 +8,7 @@ from torch import Tensor
 from ringvet.model.batches import BatchSource
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.schedule import NO_PRIVACY, TurnPlan
+from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
 from ringvet.simulation.attacks.scenario import Attack
 
@@ -25,7 +25,7 @@ class MaliciousSession(BankSession):
         plan: TurnPlan,
     ) -> None:
         frozen_plan = plan.model_copy(
-            update={"end_layer_learning_rate": 0.0, "privacy": NO_PRIVACY, "noise_per_feature": 0}
+            update={"end_layer_learning_rate": 0.0, "noise_per_feature": 0}
         )
         super().__init__(config, end_layers, batch_source, frozen_plan)
         self.attack = attack
