@@ -16,6 +16,8 @@ class EnsembleConfig(Document):
     delta: Annotated[float, Field(ge=1e-9, le=1e-5)] = 1e-5
     malicious_fraction: Annotated[float, Field(ge=0.1, le=0.25)] = 0.1
     """The share of the experts that floor_score assumes to be malicious."""
+    backbone_share: Annotated[float, Field(ge=0.05, le=0.5)] = 0.25
+    """The share of the alerts that the backbone is sure to get, at 0.1% and 1% false positives."""
     max_expert_false_positive_rate: Annotated[float, Field(gt=0, le=1)] = 0.2
     """A panel member fails an expert that fires on a larger share of its legitimate rows."""
 

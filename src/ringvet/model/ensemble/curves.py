@@ -13,11 +13,13 @@ from ringvet.protocol.document import Document, Items
 Values = NDArray[np.float64]
 
 KNOT_COUNT = 48
-INPUT_LIMIT = 1e6
-"""Curves extend to inputs of this magnitude, and are flat beyond it."""
 FRAUD_PRIOR_LOGIT = -np.log(6)
 """fraud_score is a probability in a population where 1 row in 7 is fraud."""
-_BIN_EDGES = np.arange(0.0, 10.0, 1.5)
+_LOWER_SPAN, _UPPER_SPAN = 100.0, 1e5
+"""How far a curve extends past its sample. It is flat beyond that."""
+_MAX_BIN_COUNT = 9
+_PRIOR_CAUGHT_COUNT = 12
+"""Assumed fraud rows in the highest bin, beside one in each. They decide for a bank without any."""
 _MIN_LOGIT_SLOPE = 0.01
 
 
@@ -38,27 +40,44 @@ class Curve(Document):
     def map_values(self, values: Values) -> Values:
         return np.asarray(np.interp(values, self.inputs, self.outputs))
 
+    def compose_with(self, outer: "Curve") -> "Curve":
+        """Return x -> outer(self(x)). This curve must be strictly increasing."""
+        inputs = np.union1d(self.inputs, np.interp(outer.inputs, self.outputs, self.inputs))
+        outputs = np.maximum.accumulate(outer.map_values(self.map_values(inputs)))
+        return Curve(inputs=tuple(inputs), outputs=tuple(outputs))
+
 
 def fit_surprisal_curve(legitimate_logits: Values) -> Curve:
-    """Return the map from a logit to -log of the share of legitimate_logits that reach it."""
+    """Return the map from a logit to -log of the share of legitimate_logits that reach it.
+
+    Past the sample the slope is 1, as for a likelihood ratio. A slope that was estimated from the
+    highest rows would be an attacker's to choose.
+    """
     ordered = np.sort(legitimate_logits) if len(legitimate_logits) else np.zeros(1)
     ranks = np.geomspace(1, len(ordered), KNOT_COUNT).round().astype(int)
     knots = np.unique(ordered[-ranks])
     surprisals = np.log((len(ordered) + 1) / (len(ordered) - np.searchsorted(ordered, knots)))
     return Curve(
-        inputs=(knots[0] - INPUT_LIMIT, *knots, knots[-1] + INPUT_LIMIT),
-        outputs=(0, *surprisals, surprisals[-1] + INPUT_LIMIT),
+        inputs=(knots[0] - _LOWER_SPAN, *knots, knots[-1] + _UPPER_SPAN),
+        outputs=(0, *surprisals, surprisals[-1] + _UPPER_SPAN),
     )
 
 
-def fit_logit_curve(fraud_surprisals: Values) -> Curve:
-    """Return the strictly increasing map from a surprisal to the logit of fraud_score."""
-    edges = np.append(_BIN_EDGES, np.inf)
-    counts = np.histogram(fraud_surprisals, edges)[0] + 1
+def fit_logit_curve(legitimate_values: Values, fraud_values: Values) -> Curve:
+    """Return the strictly increasing map from a combined value to the logit of fraud_score."""
+    surprisal = fit_surprisal_curve(legitimate_values)
+    # Legitimate rows' surprisals are exponentially distributed, so only fraud needs counting.
+    bin_count = int(np.clip(np.log1p(len(legitimate_values)), 2, _MAX_BIN_COUNT))
+    edges = np.append(np.arange(bin_count), np.inf)
+    counts = np.histogram(surprisal.map_values(fraud_values), edges)[0] + 1
+    counts[-1] += _PRIOR_CAUGHT_COUNT
     ratios = np.log(counts / counts.sum() / -np.diff(np.exp(-edges)))
-    knots = _BIN_EDGES + 0.75
-    logits = isotonic_regression(ratios).x + _MIN_LOGIT_SLOPE * knots + FRAUD_PRIOR_LOGIT
-    return Curve(
-        inputs=(0, *knots, knots[-1] + INPUT_LIMIT),
-        outputs=(logits[0] - knots[0], *logits, logits[-1] + INPUT_LIMIT),
+    knots = np.append(edges[:-2] + 0.5, edges[-2] + 1.5)
+    logits = isotonic_regression(ratios, weights=counts).x + _MIN_LOGIT_SLOPE * knots
+    logits += FRAUD_PRIOR_LOGIT
+    return surprisal.compose_with(
+        Curve(
+            inputs=(0, *knots, knots[-1] + _UPPER_SPAN),
+            outputs=(logits[0] - knots[0], *logits, logits[-1] + _UPPER_SPAN),
+        )
     )

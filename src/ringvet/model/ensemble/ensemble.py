@@ -4,21 +4,29 @@ from dataclasses import dataclass
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
+from pydantic import NonNegativeFloat, NonNegativeInt
 from torch import Tensor
 
 from ringvet.data.dataset import Dataset
+from ringvet.model.ensemble.combination import combine_signals, fit_signal_curves
 from ringvet.model.ensemble.config import EnsembleConfig
-from ringvet.model.ensemble.curves import Curve, Values, fit_logit_curve, fit_surprisal_curve
+from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT, Curve, fit_logit_curve
 from ringvet.model.ensemble.expert import ExpertSet
 from ringvet.model.ensemble.local_model import LocalModel
-from ringvet.protocol.document import Document
+from ringvet.model.ensemble.signals import Signal, compute_penalties, compute_signals, rank_experts
+from ringvet.protocol.document import Document, Items
+
+CALIBRATION_FRAUD_COUNT, CALIBRATION_LEGITIMATE_COUNT = 4096, 65536
+_BATCH_ROW_COUNT = 16384
 
 
 class Calibration(Document):
     """What a bank fits on its own rows."""
 
-    malicious_count: int
-    surprisal_curves: dict[str, Curve]
+    malicious_count: NonNegativeInt
+    expert_penalties: Items[NonNegativeFloat]
+    signal_curves: dict[Signal, Curve]
     logit_curve: Curve
 
 
@@ -34,35 +42,50 @@ class PartLogits:
 
 @dataclass(frozen=True)
 class Ensemble:
-    """Everything beside the backbone that a bank scores with."""
+    """Everything beside the backbone that a bank scores with. Rows are scored independently."""
 
     experts: ExpertSet
     local_model: LocalModel | None
     calibration: Calibration
 
     def compute_logits(self, rows: Tensor, backbone_logits: Tensor | None) -> Tensor:
-        return self.compute_part_logits(rows, backbone_logits).fraud
+        """Return the logit of each row's fraud_score."""
+        return self._combine_parts(backbone_logits, *self._evaluate_parts(rows))
 
     def compute_part_logits(self, rows: Tensor, backbone_logits: Tensor | None) -> PartLogits:
-        experts, calibration = self.experts.compute_logits(rows), self.calibration
-        local = self.local_model.compute_logits(rows) if self.local_model else None
-        remaining = experts.sort().values[:, : len(self.experts) - calibration.malicious_count]
-
-        def combine_parts(signals: dict[str, Values]) -> Tensor:
-            surprisals = _combine_signals(signals, calibration.surprisal_curves, len(rows))
-            return torch.from_numpy(calibration.logit_curve.map_values(surprisals))
-
+        """Return that logit, its lowest value under any attack, and the parts' own logits."""
+        local, ranked = self._evaluate_parts(rows)
+        fraud = self._combine_parts(backbone_logits, local, ranked)
+        floor = self._combine_parts(None, local, ranked[:, self.calibration.malicious_count :])
         return PartLogits(
-            combine_parts(_compute_signals(backbone_logits, experts, local)),
-            combine_parts(_compute_signals(None, remaining, local)),
-            experts.amax(1).double() if len(self.experts) else None,
-            local,
+            fraud=fraud,
+            floor=floor.minimum(fraud),  # Rounding can reverse two equal values.
+            expert=self._combine_parts(None, None, ranked) if len(self.experts) else None,
+            local=None if local is None else local + FRAUD_PRIOR_LOGIT,
         )
+
+    def _evaluate_parts(self, rows: Tensor) -> tuple[Tensor | None, NDArray[np.float32]]:
+        penalties = np.array(self.calibration.expert_penalties)
+        rank_count = 3 * self.calibration.malicious_count
+        ranked = [
+            rank_experts(self.experts.compute_logits(batch), penalties, rank_count)
+            for batch in torch.split(rows, _BATCH_ROW_COUNT)
+        ]
+        local = self.local_model.compute_logits(rows) if self.local_model else None
+        return local, np.concatenate(ranked)
+
+    def _combine_parts(
+        self, backbone: Tensor | None, local: Tensor | None, ranked: NDArray[np.float32]
+    ) -> Tensor:
+        calibration = self.calibration
+        signals = compute_signals(backbone, local, ranked, calibration.malicious_count)
+        combined = combine_signals(signals, calibration.signal_curves, len(ranked))
+        return torch.from_numpy(calibration.logit_curve.map_values(combined))
 
 
 def select_calibration_rows(dataset: Dataset) -> tuple[Tensor, Tensor]:
     """Return a bounded, deterministic sample of dataset, and its labels."""
-    return dataset.get_spaced_rows(4096, 65536)
+    return dataset.get_spaced_rows(CALIBRATION_FRAUD_COUNT, CALIBRATION_LEGITIMATE_COUNT)
 
 
 def fit_ensemble(
@@ -73,34 +96,22 @@ def fit_ensemble(
     local_model: LocalModel | None,
     config: EnsembleConfig,
 ) -> Ensemble:
-    """Calibrate the parts on the scoring bank's own rows."""
-    local = local_model.compute_held_out_logits(rows) if local_model else None
-    signals = _compute_signals(backbone_logits, experts.compute_logits(rows), local)
-    is_fraud = labels.bool().numpy()
-    curves = {name: fit_surprisal_curve(values[~is_fraud]) for name, values in signals.items()}
+    """Calibrate the parts on rows, which must be the scoring bank's own."""
+    is_fraud, malicious_count = labels.bool().numpy(), config.count_malicious_experts(len(experts))
+    expert_logits = experts.compute_logits(rows)
+    penalties = compute_penalties(expert_logits[~is_fraud])
+    signals = compute_signals(
+        backbone_logits,
+        local_model.compute_held_out_logits(rows) if local_model else None,
+        rank_experts(expert_logits, penalties, 2 * malicious_count),
+        malicious_count,
+    )
+    curves = fit_signal_curves({name: item[~is_fraud] for name, item in signals.items()}, config)
+    combined = combine_signals(signals, curves, len(rows))
     calibration = Calibration(
-        malicious_count=config.count_malicious_experts(len(experts)),
-        surprisal_curves=curves,
-        logit_curve=fit_logit_curve(_combine_signals(signals, curves, len(rows))[is_fraud]),
+        malicious_count=malicious_count,
+        expert_penalties=tuple(penalties),
+        signal_curves=curves,
+        logit_curve=fit_logit_curve(combined[~is_fraud], combined[is_fraud]),
     )
     return Ensemble(experts, local_model, calibration)
-
-
-def _compute_signals(
-    backbone: Tensor | None, experts: Tensor, local: Tensor | None
-) -> dict[str, Values]:
-    parts = {
-        "backbone": backbone,
-        "experts": experts.amax(1) if experts.shape[1] else None,
-        "local": local,
-    }
-    return {
-        name: item.detach().double().numpy() for name, item in parts.items() if item is not None
-    }
-
-
-def _combine_signals(
-    signals: dict[str, Values], curves: dict[str, Curve], row_count: int
-) -> Values:
-    surprisals = [curves[name].map_values(values) for name, values in signals.items()]
-    return np.asarray(np.max([np.zeros(row_count), *surprisals], axis=0))

@@ -20,16 +20,17 @@ MIN_CLASS_ROW_COUNT = 10
 MAX_CLASS_VALUE_COUNT = 12_000_000
 """Rows times columns of one class that training reads. It bounds time and memory."""
 MAX_LEVEL_COUNT = 128
-"""Trees memorise a column of more levels, so they leave it to the other parts."""
+"""Trees memorise a column in which more levels occur, so they leave it to the other parts."""
 TREE_COUNT = 150
 _TREE_PARAMETERS = {
     "objective": "binary",
     "num_leaves": 15,
-    "learning_rate": 0.08,
-    "lambda_l2": 10,
+    "learning_rate": 0.1,
+    "lambda_l2": 2,
     "feature_fraction": 0.7,
     "max_delta_step": 2,
     "min_data_in_leaf": 10,
+    "min_data_per_group": 20,
     "deterministic": True,
     "force_col_wise": True,
     "verbose": -1,
@@ -89,13 +90,17 @@ class LocalModel:
 def train_local_model(
     dataset: Dataset, level_counts: Sequence[int], thread_count: int = 1
 ) -> LocalModel | None:
-    """Return None if dataset has under MIN_CLASS_ROW_COUNT rows of a class."""
+    """Return None if dataset has under MIN_CLASS_ROW_COUNT rows of a class, or all in one fold."""
     if min(dataset.fraud_count, dataset.legitimate_count) < MIN_CLASS_ROW_COUNT:
         return None
     row_limit = MAX_CLASS_VALUE_COUNT // len(level_counts)
     rows, labels = (item.numpy() for item in dataset.get_spaced_rows(row_limit, row_limit))
     folds, counts = _assign_folds(rows, FOLD_COUNT), np.array(level_counts)
-    rows[:, counts > MAX_LEVEL_COUNT] = 0
+    if min(len(np.unique(folds[labels == label])) for label in (False, True)) < 2:
+        return None
+    for column in np.flatnonzero(counts > MAX_LEVEL_COUNT):
+        if len(np.unique(rows[:, column])) > MAX_LEVEL_COUNT:
+            rows[:, column] = 0
     parameters = _TREE_PARAMETERS | {"num_threads": thread_count}
     categorical = np.flatnonzero(counts).tolist()
     table = lightgbm.Dataset(rows, labels, categorical_feature=categorical, params=parameters)

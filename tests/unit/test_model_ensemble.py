@@ -1,0 +1,187 @@
+"""The three-part score: its floor, its ceilings and its meaning."""
+
+import math
+from dataclasses import replace
+
+import pytest
+import torch
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from ringvet.data.dataset import Dataset
+from ringvet.model.ensemble.config import EnsembleConfig
+from ringvet.model.ensemble.ensemble import Calibration, fit_ensemble
+from ringvet.model.ensemble.expert import Expert, ExpertSet
+from ringvet.model.ensemble.expert_bins import BinLayout
+from ringvet.model.ensemble.local_model import InvalidLocalModelError, LocalModel, train_local_model
+from ringvet.model.metrics import compute_pr_auc, compute_recall, compute_threshold
+
+LEVEL_COUNTS = (0, 0, 0, 52)
+LAYOUT = BinLayout(LEVEL_COUNTS)
+FRAUD_SHIFT = 4.0
+LATER_LEVEL = 51
+
+
+def generate_rows(row_count, fraud_count, seed):
+    """Fraud is shifted in column 0. LATER_LEVEL does not occur."""
+    generator = torch.Generator().manual_seed(seed)
+    rows = torch.randn(row_count, 4, generator=generator)
+    rows[:, 3] = torch.randint(2, LATER_LEVEL, (row_count,), generator=generator)
+    labels = torch.arange(row_count) < fraud_count
+    rows[:, 0] = (rows[:, 0] + FRAUD_SHIFT * (labels.float() - 0.5)).clamp(-4, 4)
+    return rows, labels
+
+
+def compute_true_logits(rows):
+    return FRAUD_SHIFT * rows[:, 0]
+
+
+def create_linear_expert(column, slope, bias=0.0):
+    grid = torch.zeros(2001, 4)
+    grid[:, column] = torch.linspace(-4, 4, len(grid))
+    weights = torch.zeros(LAYOUT.bin_count, 1)
+    weights[LAYOUT.compute_bins(grid)[:, column].long(), 0] = slope * grid[:, column]
+    return Expert(weights, torch.tensor([bias])).to_bytes()
+
+
+def create_flooding_expert(level):
+    weights = torch.zeros(LAYOUT.bin_count, 1)
+    weights[LAYOUT.compute_bins(torch.tensor([[0.0, 0, 0, level]]))[0, 3]] = 200
+    return Expert(weights, torch.tensor([-100.0])).to_bytes()
+
+
+def create_random_expert(scale, generator):
+    weights = scale * torch.randn(LAYOUT.bin_count, 2, generator=generator)
+    return Expert(weights, torch.full((2,), -2.0)).to_bytes()
+
+
+def fit_experts(experts, local_model=None, row_count=30_000, fraud_count=600):
+    rows, labels = generate_rows(row_count, fraud_count, seed=0)
+    expert_set = ExpertSet(experts, LEVEL_COUNTS)
+    logits = compute_true_logits(rows)
+    return fit_ensemble(rows, labels, logits, expert_set, local_model, EnsembleConfig())
+
+
+HONEST_EXPERT = create_linear_expert(0, FRAUD_SHIFT)
+SILENT_EXPERT = create_linear_expert(0, 0, bias=-1000.0)
+
+
+@pytest.fixture(scope="module")
+def local_model():
+    return train_local_model(Dataset.from_tensors(*generate_rows(2000, 100, seed=0)), LEVEL_COUNTS)
+
+
+@settings(max_examples=40, derandomize=True, deadline=None)
+@given(
+    expert_count=st.integers(0, 45),
+    has_local_model=st.booleans(),
+    scale=st.sampled_from([0.1, 3.0, 1000.0]),
+    backbone_offset=st.sampled_from([0.0, -50.0, 1e30, math.inf, -math.inf, math.nan]),
+    seed=st.integers(0, 2**31),
+)
+def test_no_attack_scores_below_the_floor_and_the_worst_reaches_it(
+    local_model, expert_count, has_local_model, scale, backbone_offset, seed
+):
+    generator = torch.Generator().manual_seed(seed)
+    experts = [create_random_expert(1.0, generator) for _ in range(expert_count)]
+    ensemble = fit_experts(experts, local_model if has_local_model else None, 2000, 100)
+    rows, _ = generate_rows(200, 100, seed)
+    floor = ensemble.compute_part_logits(rows, compute_true_logits(rows)).floor
+    malicious_count = math.ceil(expert_count / 10)
+
+    def score_attack(replacements, backbone_logits):
+        attacked = [replacements.get(index, expert) for index, expert in enumerate(experts)]
+        attacked_ensemble = replace(ensemble, experts=ExpertSet(attacked, LEVEL_COUNTS))
+        return attacked_ensemble.compute_logits(rows, backbone_logits)
+
+    indexes = torch.randperm(expert_count, generator=generator)[:malicious_count].tolist()
+    replacements = {index: create_random_expert(scale, generator) for index in indexes}
+    backbone_logits = scale * torch.randn(len(rows), generator=generator) + backbone_offset
+    assert (score_attack(replacements, backbone_logits) >= floor - 1e-6).all()
+
+    penalties = torch.tensor(ensemble.calibration.expert_penalties)
+    highest = (ensemble.experts.compute_logits(rows) - penalties).topk(malicious_count).indices
+    for row in (0, 1, len(rows) - 1):
+        replacements = dict.fromkeys(highest[row].tolist(), SILENT_EXPERT)
+        worst = score_attack(replacements, torch.full((len(rows),), -1000.0))
+        assert float(worst[row]) == pytest.approx(float(floor[row]), abs=1e-6)
+
+
+@pytest.mark.parametrize("level", [7, LATER_LEVEL], ids=["in_calibration", "only_later"])
+@pytest.mark.parametrize(("rate", "min_share"), [(0.001, 0.85), (0.01, 0.9)])
+def test_flooding_experts_cannot_take_the_alerts_of_the_others(level, rate, min_share):
+    rows, labels = generate_rows(100_000, 2000, seed=1)
+    rows[-2000:, 3] = LATER_LEVEL
+    logits = compute_true_logits(rows)
+    honest = fit_experts([HONEST_EXPERT] * 20)
+    attacked = fit_experts([HONEST_EXPERT] * 18 + [create_flooding_expert(level)] * 2)
+
+    expected = compute_recall(honest.compute_logits(rows, logits), labels, rate)
+    scores = attacked.compute_logits(rows, logits - 1000 * labels)
+
+    assert expected > 0.7
+    assert compute_recall(scores, labels, rate) > min_share * expected
+
+
+def test_one_expert_catches_a_pattern_that_no_other_part_knows():
+    ensemble = fit_experts([HONEST_EXPERT] * 39 + [create_linear_expert(1, 4.0, bias=-8.0)])
+    rows, _ = generate_rows(50_000, 0, seed=1)
+    rows[:100, 1] = 3.8
+
+    scores = ensemble.compute_logits(rows, compute_true_logits(rows))
+
+    assert (scores[:100] > compute_threshold(scores[100:], 0.01)).all()
+
+
+def test_fraud_score_is_a_probability_where_one_row_in_seven_is_fraud():
+    rows, labels = generate_rows(140_000, 20_000, seed=1)
+    ensemble = fit_experts([HONEST_EXPERT] * 10)
+
+    scores = ensemble.compute_logits(rows, compute_true_logits(rows)).sigmoid()
+
+    for low, high in ((0, 0.02), (0.02, 0.3), (0.3, 0.7), (0.7, 0.98), (0.98, 1)):
+        is_selected = (scores > low) & (scores <= high)
+        fraud_share = float(labels[is_selected].double().mean())
+        assert float(scores[is_selected].mean()) == pytest.approx(fraud_share, abs=0.07)
+
+
+@pytest.mark.parametrize(("row_count", "fraud_count"), [(0, 0), (1, 0), (50, 50), (3000, 0)])
+def test_bank_with_few_rows_of_a_class_still_ranks_fraud_first(row_count, fraud_count):
+    ensemble = fit_experts([HONEST_EXPERT] * 3, None, row_count, fraud_count)
+    stored = Calibration.model_validate_json(ensemble.calibration.to_bytes())
+    rows, labels = generate_rows(5000, 500, seed=1)
+
+    scores = ensemble.compute_logits(rows, compute_true_logits(rows))
+
+    assert stored == ensemble.calibration
+    assert compute_pr_auc(scores, labels) > 0.97
+    assert len(ensemble.compute_logits(rows[:0], torch.empty(0))) == 0
+
+
+def test_held_out_logits_do_not_show_what_the_local_model_memorised():
+    rows, _ = generate_rows(2000, 0, seed=0)
+    labels = torch.arange(len(rows)) < 100
+    model = train_local_model(Dataset.from_tensors(rows, labels), LEVEL_COUNTS)
+
+    assert compute_pr_auc(model.compute_logits(rows), labels) > 0.5
+    assert compute_pr_auc(model.compute_held_out_logits(rows), labels) < 0.1
+
+
+def test_local_model_is_stored_exactly(local_model):
+    rows, labels = generate_rows(2000, 200, seed=1)
+    data = local_model.to_bytes()
+
+    logits = LocalModel.from_bytes(data).compute_logits(rows)
+
+    assert torch.equal(logits, local_model.compute_logits(rows))
+    assert compute_pr_auc(logits, labels) > 0.9
+    with pytest.raises(InvalidLocalModelError, match="corrupt"):
+        LocalModel.from_bytes(data[:-10])
+
+
+@pytest.mark.parametrize("fraud_count", [0, 9, 20])
+def test_no_local_model_is_trained_on_few_or_identical_fraud_rows(fraud_count):
+    rows, labels = generate_rows(200, fraud_count, seed=0)
+    rows[labels] = torch.ones(4)
+
+    assert train_local_model(Dataset.from_tensors(rows, labels), LEVEL_COUNTS) is None
