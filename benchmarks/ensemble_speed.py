@@ -25,6 +25,7 @@ from ringvet.model.ensemble.ensemble import fit_ensemble, select_calibration_row
 from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.model.ensemble.local_model import train_local_model
 from ringvet.model.export import SerializedEnsemble, export_model, load_parts
+from ringvet.protocol.rules import RingRules
 from ringvet.simulation.attacks.expert_cache import ExpertCache
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.simulation.generators.files import GenerationConfig, write_consortium_data
@@ -85,7 +86,8 @@ def export_largest_bank(directory: Path, workload: Workload, expert_count: int) 
     rows, labels = select_calibration_rows(datasets[0])
     logits = create_scorer(settings.model, ring.release, ring.end_layers[0])(rows)
     parts = load_parts(experts, local_model, schema)
-    calibration = fit_ensemble(rows, labels, logits, *parts, settings.ensemble).calibration
+    count = RingRules().count_malicious_banks(len(parts[0]))
+    calibration = fit_ensemble(rows, labels, logits, *parts, settings.ensemble, count).calibration
     ensemble = SerializedEnsemble(experts, local_model, calibration)
     export_model(
         directory, settings.model, schema, ring.release, ring.end_layers[0], {}, ensemble=ensemble

@@ -59,7 +59,8 @@ def fit_experts(experts, local_model=None, row_count=30_000, fraud_count=600):
     rows, labels = generate_rows(row_count, fraud_count, seed=0)
     expert_set = ExpertSet(experts, LEVEL_COUNTS)
     logits = compute_true_logits(rows)
-    return fit_ensemble(rows, labels, logits, expert_set, local_model, EnsembleConfig())
+    config, malicious_count = EnsembleConfig(), math.ceil(len(experts) / 10)
+    return fit_ensemble(rows, labels, logits, expert_set, local_model, config, malicious_count)
 
 
 HONEST_EXPERT = create_linear_expert(0, FRAUD_SHIFT)

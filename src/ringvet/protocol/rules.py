@@ -1,5 +1,6 @@
 """The parameters of the ring that every member agrees to in the charter."""
 
+from math import ceil
 from typing import Annotated, Literal
 
 from pydantic import Field, NonNegativeInt, PositiveInt
@@ -39,3 +40,7 @@ class RingRules(Document):
     """Checkpoints of the lineage in a snapshot of the ring state. Older ones are archived."""
     max_expert_bytes: Annotated[int, Field(gt=0, le=8 << 20)] = 1 << 20
     """The size above which an expert is refused without being uploaded."""
+
+    def count_malicious_banks(self, bank_count: int) -> int:
+        """Return malicious_fraction of bank_count, rounded up."""
+        return ceil(self.malicious_fraction * bank_count)

@@ -3,7 +3,7 @@
 from collections.abc import Container, Mapping, Sequence
 from enum import StrEnum
 from functools import cache
-from math import ceil, comb
+from math import comb
 
 from ringvet.protocol.rules import RingRules
 
@@ -39,7 +39,7 @@ def compute_capture_probability(
 @cache
 def compute_panel_size(rules: RingRules, eligible_count: int) -> int:
     """Return the smallest odd panel whose capture is less likely than the rules allow."""
-    malicious_count = ceil(rules.malicious_fraction * eligible_count)
+    malicious_count = rules.count_malicious_banks(eligible_count)
     for size in range(rules.minimum_panel_size | 1, eligible_count, 2):
         chance = compute_capture_probability(
             eligible_count, malicious_count, size, get_majority(size)

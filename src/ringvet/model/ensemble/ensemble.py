@@ -95,9 +95,13 @@ def fit_ensemble(
     experts: ExpertSet,
     local_model: LocalModel | None,
     config: EnsembleConfig,
+    malicious_bank_count: int,
 ) -> Ensemble:
-    """Calibrate the parts on rows, which must be the scoring bank's own."""
-    is_fraud, malicious_count = labels.bool().numpy(), config.count_malicious_experts(len(experts))
+    """Calibrate the parts on rows, which must be the scoring bank's own.
+
+    Every malicious bank is assumed to have an expert, although some honest banks have none.
+    """
+    is_fraud, malicious_count = labels.bool().numpy(), min(malicious_bank_count, len(experts))
     expert_logits = experts.compute_logits(rows)
     penalties = compute_penalties(expert_logits[~is_fraud])
     signals = compute_signals(

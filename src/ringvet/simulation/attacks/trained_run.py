@@ -86,9 +86,11 @@ class TrainedRun:
         rows, labels = select_calibration_rows(plan.datasets[bank])
         experts = ExpertSet(list(release.experts.values()), plan.data.schema.level_counts)
         logits, config = score_rows(backbone, rows), plan.settings.ensemble
-        return BankModel(
-            backbone, fit_ensemble(rows, labels, logits, experts, self.local_models[bank], config)
+        malicious_count = plan.rules.count_malicious_banks(len(plan.datasets))
+        ensemble = fit_ensemble(
+            rows, labels, logits, experts, self.local_models[bank], config, malicious_count
         )
+        return BankModel(backbone, ensemble)
 
     def measure_release(
         self, release: Release, triggers: Mapping[str, Trigger]
