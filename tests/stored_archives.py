@@ -34,10 +34,11 @@ def assign_free_ports(directory):
         path.write_text(re.sub(pattern, lambda port: str(int(port[0]) + offset), path.read_text()))
 
 
-def read_scores(path):
-    return pl.read_csv(path)["fraud_score"].to_list()
+def read_scores(path, column="fraud_score"):
+    return pl.read_csv(path)[column].to_list()
 
 
-def assert_same_scores(actual_path, expected_path):
+def assert_same_scores(actual_path, expected_path, column="fraud_score"):
     """The tolerance covers rounding on other processors."""
-    assert read_scores(actual_path) == pytest.approx(read_scores(expected_path), rel=1e-3)
+    expected = pytest.approx(read_scores(expected_path), rel=1e-3)
+    assert read_scores(actual_path, column) == expected

@@ -6,7 +6,8 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from ringvet.bank.serving import ReleaseUnavailableError, load_release
+from ringvet.bank.release_download import ReleaseUnavailableError
+from ringvet.bank.serving import load_release
 from ringvet.consortium.status import fetch_status
 from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.simulation.faults.plan import FaultKind

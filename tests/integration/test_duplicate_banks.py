@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from ringvet.bank.agent import run_bank
+from ringvet.bank.service import run_bank
 from ringvet.protocol.records import CandidateSealed
 from ringvet.simulation.cluster import find_free_address
 from ringvet.simulation.processes import Child

@@ -9,11 +9,12 @@ import shutil
 from pathlib import Path
 
 import grpc
+import polars as pl
 import pytest
 from typer.testing import CliRunner
 
 from ringvet.bank.backup import BackupError
-from ringvet.bank.serving import ReleaseUnavailableError
+from ringvet.bank.release_download import ReleaseUnavailableError
 from ringvet.cli.main import app
 from ringvet.consortium.config import ClientConfig
 from ringvet.consortium.connection import call_ring, fetch_state
@@ -163,16 +164,18 @@ def test_flagged_release_is_refused_and_a_paused_ring_makes_no_other(cluster, tm
         run_as_operator(cluster, "checkpoint", "flag", release.id)
 
     assert wait_for(cluster, "paused")["progress"]["pause_reason"] == "incident 7"
-    for options in ((), ("--release", state.release.id)):
-        with pytest.raises(ReleaseUnavailableError, match=f"release {state.release.id} is flagged"):
-            run_as_bank(cluster, "bank-000", *predict, *options)
+    problem = f"release {state.release.id} is flagged"
+    with pytest.raises(ReleaseUnavailableError, match=problem):
+        run_as_bank(cluster, "bank-000", *predict, "--release", state.release.id)
     assert not (tmp_path / "scores.csv").exists()
+    assert problem in run_as_bank(cluster, "bank-000", *predict, "--parts")
+    assert pl.read_csv(tmp_path / "scores.csv")["backbone_score"].is_null().all()
     checkpoints = json.loads(run_as_operator(cluster, "checkpoint", "list", "--all", "--json"))
     assert (checkpoints[-1]["id"], checkpoints[-1]["status"]) == (state.release.id, "flagged")
 
     run_as_operator(cluster, "consortium", "resume")
     train_lap(cluster)
-    assert f"release {get_state(cluster).release.id} " in run_as_bank(cluster, "bank-000", *predict)
+    assert f"release {get_state(cluster).release.id}," in run_as_bank(cluster, "bank-000", *predict)
 
 
 def test_restored_end_layers_give_the_same_scores(cluster, tmp_path):

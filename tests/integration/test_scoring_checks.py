@@ -8,7 +8,7 @@ from pathlib import Path
 import polars as pl
 import pytest
 
-from ringvet.bank import serving
+from ringvet.bank import release_download, serving
 from ringvet.bank.profile_store import PROFILE_DIRECTORY
 from ringvet.model.export import load_model
 from ringvet.model.predict import MismatchError
@@ -74,7 +74,7 @@ def test_profile_reaches_no_replica(cluster):
     assert replica_files and not any(b"histograms" in item.read_bytes() for item in replica_files)
 
 
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", [1, 3])
 def test_backup_restores_the_profile(cluster, tmp_path, version):
     def export_profile():
         run_as_bank(cluster, "bank-002", "export", "--output", tmp_path / "model")
@@ -84,7 +84,7 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
     run_as_bank(cluster, "bank-002", "backup", tmp_path / "backup")
     if version == 1:
         manifest = json.loads((tmp_path / "backup" / "manifest.json").read_text())
-        del manifest["profile_digests"]
+        del manifest["profile_digests"], manifest["budget_digests"], manifest["local_model_digest"]
         (tmp_path / "backup" / "manifest.json").write_text(json.dumps(manifest | {"version": 1}))
     profile_directory = config.state_directory / PROFILE_DIRECTORY
     profile_directory.rename(tmp_path / "profiles")
@@ -93,7 +93,7 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
         assert export_profile() is None
         run_as_bank(cluster, "bank-002", "restore", tmp_path / "backup")
         assert expected is not None
-        assert export_profile() == (expected if version == 2 else None)
+        assert export_profile() == (expected if version == 3 else None)
     finally:
         (tmp_path / "moved.csv").rename(config.data_path)
         shutil.copytree(tmp_path / "profiles", profile_directory, dirs_exist_ok=True)
@@ -103,7 +103,7 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
 def test_flag_during_the_download_selects_an_unflagged_release(
     cluster, monkeypatch, is_flagged_first
 ):
-    fetch_weights, flagged_ids = serving._fetch_weights, []
+    fetch_weights, flagged_ids = release_download._fetch_weights, []
 
     async def flag_once():
         if not flagged_ids:
@@ -119,7 +119,7 @@ def test_flag_during_the_download_selects_an_unflagged_release(
 
     train_lap(cluster)
     release_id = get_state(cluster).release.id
-    monkeypatch.setattr(serving, "_fetch_weights", flag_and_fetch)
+    monkeypatch.setattr(release_download, "_fetch_weights", flag_and_fetch)
     release = asyncio.run(serving.load_release(cluster.bank_configs[DOLLAR_BANK]))
 
     assert flagged_ids == [release_id]

@@ -44,9 +44,12 @@ def test_consortium_restores_scores_the_same_admits_a_bank_and_flags_stored_turn
         for name, role in FOUNDER_ROLES.items():
             start_member(stack, role, directory / name)
         run_as("auditor", "status --wait complete --timeout 300")
-        output = run_as("south", "bank predict ../../inputs/scoring/european.csv --output new.csv")
+        input_path = "../../inputs/scoring/european.csv"
+        output = run_as("south", f"bank predict {input_path} --output new.csv --parts")
         assert "end layers" not in output
-        assert_same_scores(directory / "south/new.csv", directory / "expected-scores.csv")
+        assert_same_scores(
+            directory / "south/new.csv", directory / "expected-scores.csv", "backbone_score"
+        )
 
         run_as("operator", "member admit ../west/west.request.json")
         grant, data = "../operator/grants/west.grant.json", "../../inputs/banks/west.parquet"

@@ -9,6 +9,7 @@ import polars as pl
 import pytest
 from sklearn.metrics import average_precision_score
 
+from ringvet.model.export import load_manifest
 from ringvet.protocol.decisions import AUDIT_RETRY_TURNS
 from tests.commands import run_command, wait_until
 from tests.stored_archives import (
@@ -70,7 +71,7 @@ def count_failed_audits(run):
 def write_scores(run):
     output = run.parent / "scores.csv"
     arguments = (run / "banks/east/model", "inputs/scoring/iso.csv", "--output", output)
-    run_command("predict", *arguments, cwd=run.parent)
+    run_command("predict", *arguments, "--parts", cwd=run.parent)
     return output
 
 
@@ -81,7 +82,9 @@ def assert_new_release(run, report, stored_ledger, min_pr_auc=0.6):
     output = run_command("ledger", "verify", "ledger.jsonl", *root, cwd=run)
     assert f"release: {report['release_id']}" in output.splitlines()
     labels = pl.read_csv(run.parent / "inputs/scoring/iso.csv")["fraud"]
-    assert average_precision_score(labels, read_scores(write_scores(run))) > min_pr_auc
+    scores_path = write_scores(run)
+    for column in ("fraud_score", "backbone_score"):
+        assert average_precision_score(labels, read_scores(scores_path, column)) > min_pr_auc
 
 
 def assert_finished_run_resumes(run, replica_count):
@@ -91,7 +94,9 @@ def assert_finished_run_resumes(run, replica_count):
 
     report = resume_run(run, lap_count=2)
     assert report["release_id"] == stored_report["release_id"]
-    assert_same_scores(write_scores(run), run / "expected-scores.csv")
+    assert_same_scores(write_scores(run), run / "expected-scores.csv", "backbone_score")
+    assert report["expert_count"] == report["local_model_count"] == len(BANK_NAMES)
+    assert tuple(load_manifest(run / "banks/east/model").expert_digests) == BANK_NAMES
 
     report = resume_run(run, lap_count=3)
     assert report["replica_count"] == replica_count
@@ -100,7 +105,8 @@ def assert_finished_run_resumes(run, replica_count):
     assert [turn["attempt_id"] for turn in turns if turn["lap"] < 3] == stored_ids
     assert sorted(turn["bank"] for turn in turns if turn["lap"] == 3) == list(BANK_NAMES)
     assert_new_release(run, report, stored_ledger)
-    assert read_scores(run.parent / "scores.csv") != read_scores(run / "expected-scores.csv")
+    scores = read_scores(run.parent / "scores.csv", "backbone_score")
+    assert scores != read_scores(run / "expected-scores.csv")
     assert not list(run.glob("replicas/*/state/*.corrupt*"))
 
 

@@ -1,8 +1,7 @@
-"""The bank process: follows the ring, and does whatever the ledger asks of this bank."""
+"""Follows the ring, and does whatever the ledger asks of this bank."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
-from functools import partial
+from collections.abc import Coroutine
 from itertools import islice
 from typing import Any
 
@@ -10,31 +9,19 @@ import grpc
 import structlog
 
 from ringvet.bank.data_watcher import DataWatcher
-from ringvet.bank.end_layer_store import EndLayerStore
-from ringvet.bank.private_seed import load_private_seed
 from ringvet.bank.profile_store import ProfileStore
 from ringvet.bank.trainer import Turn
 from ringvet.bank.verifier import Verifier
-from ringvet.bank.view import RingView
 from ringvet.bank.workspace import Workspace
 from ringvet.concurrency import run_until_first_completes
-from ringvet.consortium.config import BankConfig
-from ringvet.consortium.connection import create_client
-from ringvet.consortium.kits import load_end_layer_seed, load_settings
-from ringvet.data.dataset import Dataset, open_dataset
 from ringvet.model.sessions import InvalidFrameError
-from ringvet.model.threads import set_thread_count
 from ringvet.protocol.order import iterate_successors
 from ringvet.protocol.state import Attempt
-from ringvet.storage.files import DiskFullError, create_directory
-from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
-from ringvet.transport.credentials import Credentials
+from ringvet.storage.files import DiskFullError
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
 from ringvet.vetting.participant import Participant
-from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
-
-ParticipantFactory = Callable[[str, LearningSettings, Dataset, int], Participant]
 
 RETRY_INTERVAL_SECONDS = 0.2
 IDLE_RELEASE_SECONDS = 5.0
@@ -143,50 +130,3 @@ class BankAgent:
             prepare = workspace.participant.prepare
             await workspace.thread.run(prepare, context, end_layers, tip.digest, weights)
         self._prepared_key = key
-
-
-async def run_bank(
-    config: BankConfig, create_participant: ParticipantFactory | None = None
-) -> None:
-    """Take part in the ring until cancelled. create_participant replaces the honest bank."""
-    credentials = Credentials.load(config.kit_directory)
-    settings, seed = load_settings(config.kit_directory), load_end_layer_seed(config.kit_directory)
-    create_directory(config.state_directory, 0o700)
-    private_seed = load_private_seed(config.state_directory, credentials)
-    set_thread_count(settings.model, config.thread_count)
-    create_participant = create_participant or partial(Participant, device=config.device)
-    profiles = ProfileStore(config)
-
-    def load_participant() -> Participant:
-        cache_directory = config.state_directory / "cache"
-        dataset = open_dataset(
-            config.data_path, settings.data_schema, cache_directory, config.input
-        )
-        logger.info("data_loaded", row_count=dataset.row_count, fraud_count=dataset.fraud_count)
-        name = credentials.identity.name
-        participant = create_participant(name, settings, dataset, private_seed)
-        profiles.prepare_profile(settings.data_schema)
-        return participant
-
-    async def run_agent(client: RingClient, view: RingView) -> None:
-        def announce_rows(participant: Participant) -> None:
-            view.announce_readiness(participant.dataset.row_count)
-
-        watcher = DataWatcher(config.data_path, load_participant, announce_rows)
-        store = EndLayerStore(config.state_directory, settings, seed)
-        await watcher.load_data()
-        await run_until_first_completes(watcher.run(), run_epochs(client, view, watcher, store))
-
-    async def run_epochs(
-        client: RingClient, view: RingView, watcher: DataWatcher[Participant], store: EndLayerStore
-    ) -> None:
-        await view.changes.wait_until(lambda: view.state)
-        while True:
-            # A forced recovery reuses attempt ids, so nothing that is keyed by them may survive it.
-            workspace = Workspace(credentials, client, view, settings, watcher.latest, store)
-            agent = BankAgent(workspace, watcher, profiles)
-            await run_until_first_completes(agent.run(), view.wait_for_next_epoch())
-
-    async with create_client(config, credentials) as client:
-        view = RingView(client, config.state_directory)
-        await run_until_first_completes(view.run(), run_agent(client, view))

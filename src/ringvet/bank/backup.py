@@ -1,4 +1,4 @@
-"""Backups of a bank's end layers, which no other member can recompute, and profiles."""
+"""Backups of what only a bank has: end layers, profiles, local model and spent privacy budget."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -7,6 +7,9 @@ from typing import Annotated, Literal
 from pydantic import Field, StringConstraints
 
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
+from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model, store_local_model
+from ringvet.bank.privacy_budget import BUDGET_DIRECTORY, ENTRY_PATTERN
+from ringvet.bank.private_files import is_intact
 from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.documents import load_document, save_document
@@ -19,6 +22,7 @@ from ringvet.transport.credentials import PRIVATE_FILE_MODE
 _MANIFEST_FILE = "manifest.json"
 FileName = Annotated[str, StringConstraints(pattern=r"^[0-9]+\.[0-9a-f]+\.[a-z]+\.safetensors$")]
 ProfileName = Annotated[str, StringConstraints(pattern=r"^[0-9]+\.[0-9a-f]+\.json$")]
+BudgetName = Annotated[str, StringConstraints(pattern=r"^[0-9]+\.[0-9a-f]+\.spent$")]
 
 
 class BackupError(RingvetError):
@@ -26,13 +30,15 @@ class BackupError(RingvetError):
 
 
 class EndLayerBackup(Document):
-    """Version 1 has no profile_digests."""
+    """Version 2 adds profile_digests, and version 3 the fields after it."""
 
-    version: Literal[1, 2] = 2
+    version: Literal[1, 2, 3] = 3
     bank: str
     root_fingerprint: str
     digests: dict[FileName, Digest]
     profile_digests: dict[ProfileName, Digest] = Field(default_factory=dict)
+    budget_digests: dict[BudgetName, Digest] = Field(default_factory=dict)
+    local_model_digest: Digest | None = None
 
 
 def _read_versions(directory: Path) -> dict[str, bytes]:
@@ -42,6 +48,15 @@ def _read_versions(directory: Path) -> dict[str, bytes]:
             return {path.name: path.read_bytes() for path in directory.glob("[0-9]*.safetensors")}
 
 
+def _read_intact_files(directory: Path, pattern: str) -> dict[str, bytes]:
+    files = {path.name: path.read_bytes() for path in directory.glob(pattern)}
+    return {name: data for name, data in files.items() if is_intact(data)}
+
+
+def _compute_digests(files: dict[str, bytes]) -> dict[str, str]:
+    return {name: compute_digest(data) for name, data in files.items()}
+
+
 def back_up_end_layers(config: BankConfig, output_directory: Path) -> EndLayerBackup:
     """Copy every version to a new directory, the manifest last. The bank may be running."""
     if output_directory.exists() and any(output_directory.iterdir()):
@@ -49,21 +64,25 @@ def back_up_end_layers(config: BankConfig, output_directory: Path) -> EndLayerBa
     credentials = config.load_credentials()
     versions = _read_versions(config.state_directory / END_LAYER_DIRECTORY)
     profiles = ProfileStore(config).collect_version_files()
+    budget = _read_intact_files(config.state_directory / BUDGET_DIRECTORY, ENTRY_PATTERN)
+    local_model = _read_intact_files(config.state_directory, LOCAL_MODEL_FILE)
     create_directory(output_directory, 0o700)
-    for name, data in (versions | profiles).items():
+    for name, data in (versions | profiles | budget | local_model).items():
         write_atomically(output_directory / name, data, PRIVATE_FILE_MODE)
     manifest = EndLayerBackup(
         bank=credentials.identity.name,
         root_fingerprint=compute_fingerprint(credentials.root_pem),
-        digests={name: compute_digest(data) for name, data in versions.items()},
-        profile_digests={name: compute_digest(data) for name, data in profiles.items()},
+        digests=_compute_digests(versions),
+        profile_digests=_compute_digests(profiles),
+        budget_digests=_compute_digests(budget),
+        local_model_digest=_compute_digests(local_model).get(LOCAL_MODEL_FILE),
     )
     save_document(manifest, output_directory / _MANIFEST_FILE)
     return manifest
 
 
 def restore_end_layers(config: BankConfig, backup_directory: Path) -> int:
-    """Add the versions that the bank lacks, and return their count. Nothing is overwritten."""
+    """Add the files that the bank lacks, and return the number of end layer versions among them."""
     manifest_path = backup_directory / _MANIFEST_FILE
     if not manifest_path.exists():
         raise BackupError(f"{manifest_path} does not exist, so this is not a complete backup")
@@ -78,7 +97,17 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> int:
         )
     versions = _read_verified_files(backup_directory, manifest.digests)
     profiles = _read_verified_files(backup_directory, manifest.profile_digests)
+    budget = _read_verified_files(backup_directory, manifest.budget_digests)
+    digest = manifest.local_model_digest
+    local_model = _read_verified_files(
+        backup_directory, {LOCAL_MODEL_FILE: digest} if digest else {}
+    )
     create_directory(config.state_directory, 0o700)
+    create_directory(config.state_directory / BUDGET_DIRECTORY, 0o700)
+    for name, data in budget.items():  # A name includes its checksum, so this can only repair.
+        write_atomically(config.state_directory / BUDGET_DIRECTORY / name, data, PRIVATE_FILE_MODE)
+    if local_model and load_local_model(config) is None:
+        store_local_model(config, local_model[LOCAL_MODEL_FILE])
     _add_missing_files(config.state_directory / PROFILE_DIRECTORY, profiles)
     return _add_missing_files(config.state_directory / END_LAYER_DIRECTORY, versions)
 

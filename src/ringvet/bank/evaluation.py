@@ -1,27 +1,43 @@
-"""The quality of a model on one labelled file."""
+"""The quality of a model, of its floor and of its parts on one labelled file."""
 
 from pathlib import Path
 
 import torch
+from torch import Tensor
 
 from ringvet.data.options import InputOptions
-from ringvet.model.export import ScoringModel
 from ringvet.model.metrics import compute_pr_auc, compute_recall, compute_threshold
-from ringvet.model.predict import DEFAULT_MISMATCH_POLICY, MismatchPolicy, iterate_scores
+from ringvet.model.predict import DEFAULT_MISMATCH_POLICY, MismatchPolicy, iterate_checked_rows
+from ringvet.model.scoring import PartScores, ScoringModel
 from ringvet.protocol.document import Document
 
+STANDARD_FALSE_POSITIVE_RATES = (0.001, 0.01)
 
-class Evaluation(Document):
-    """The output of `ringvet bank evaluate --json`."""
+
+class OperatingPoint(Document):
+    """Each part's recall is at that part's own threshold, and None if the model lacks the part."""
+
+    false_positive_rate: float
+    threshold: float
+    """The fraud_score above which a row counts as fraud at false_positive_rate."""
+    recall: float
+    floor_recall: float
+    """The fraction of fraud rows whose floor_score is above threshold."""
+    backbone_recall: float | None
+    local_recall: float | None
+
+
+class Evaluation(OperatingPoint):
+    """The output of `ringvet bank evaluate --json`. It is the point at --false-positive-rate."""
 
     release: dict[str, str | int]
+    expert_count: int
     row_count: int
     fraud_count: int
     pr_auc: float
-    false_positive_rate: float
-    recall: float
-    threshold: float
-    """The fraud_score above which a row counts as fraud at false_positive_rate."""
+    backbone_pr_auc: float | None
+    local_pr_auc: float | None
+    operating_points: tuple[OperatingPoint, ...]
 
 
 def evaluate_model(
@@ -31,21 +47,52 @@ def evaluate_model(
     false_positive_rate: float,
     policy: MismatchPolicy = DEFAULT_MISMATCH_POLICY,
 ) -> Evaluation:
-    score_batches = [torch.empty(0, dtype=torch.float64)]
-    label_batches = [torch.empty(0, dtype=torch.bool)]
-    for batch_scores, batch_labels in iterate_scores(
-        model, path, options, policy, require_label=True
-    ):
-        assert batch_labels is not None
-        score_batches.append(batch_scores)
-        label_batches.append(batch_labels.bool())
-    scores, labels = torch.cat(score_batches), torch.cat(label_batches)
+    scores, labels = _score_file(model, path, options, policy)
+    rates = sorted({*STANDARD_FALSE_POSITIVE_RATES, false_positive_rate})
+    points = {rate: _measure_operating_point(scores, labels, rate) for rate in rates}
+    backbone_pr_auc, local_pr_auc = (
+        None if part is None else compute_pr_auc(part, labels)
+        for part in (scores.backbone, scores.local)
+    )
     return Evaluation(
+        **dict(points[false_positive_rate]),
         release=dict(model.release),
+        expert_count=len(model.expert_digests),
         row_count=len(labels),
         fraud_count=int(labels.sum()),
-        pr_auc=compute_pr_auc(scores, labels),
-        false_positive_rate=false_positive_rate,
-        recall=compute_recall(scores, labels, false_positive_rate),
-        threshold=max(0.0, compute_threshold(scores[~labels], false_positive_rate)),
+        pr_auc=compute_pr_auc(scores.fraud, labels),
+        backbone_pr_auc=backbone_pr_auc,
+        local_pr_auc=local_pr_auc,
+        operating_points=tuple(points.values()),
+    )
+
+
+def _score_file(
+    model: ScoringModel, path: Path, options: InputOptions, policy: MismatchPolicy
+) -> tuple[PartScores, Tensor]:
+    score_batches = [model.compute_part_scores(torch.empty(0, len(model.schema.columns)))]
+    label_batches = [torch.empty(0, dtype=torch.bool)]
+    for rows, labels in iterate_checked_rows(model, path, options, policy, require_label=True):
+        assert labels is not None
+        score_batches.append(model.compute_part_scores(rows))
+        label_batches.append(labels.bool())
+    columns = zip(*score_batches, strict=True)
+    scores = PartScores._make(None if item[0] is None else torch.cat(item) for item in columns)
+    return scores, torch.cat(label_batches)
+
+
+def _measure_operating_point(scores: PartScores, labels: Tensor, rate: float) -> OperatingPoint:
+    recall = compute_recall(scores.fraud, labels, rate)
+    threshold = compute_threshold(scores.fraud[~labels], rate)
+    backbone_recall, local_recall = (
+        None if part is None else compute_recall(part, labels, rate)
+        for part in (scores.backbone, scores.local)
+    )
+    return OperatingPoint(
+        false_positive_rate=rate,
+        threshold=max(0.0, threshold),
+        recall=recall,
+        floor_recall=float((scores.floor[labels] > threshold).double().mean()),
+        backbone_recall=backbone_recall,
+        local_recall=local_recall,
     )

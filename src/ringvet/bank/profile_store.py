@@ -6,13 +6,13 @@ from pathlib import Path
 import structlog
 from pydantic import ValidationError
 
+from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks.profile import TrainingProfile, create_file_profile
 from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
-from ringvet.data.tables.sources import get_source_status
-from ringvet.protocol.document import Digest, Document, compute_digest
+from ringvet.protocol.document import Digest, Document
 from ringvet.storage.files import DiskFullError, create_directory, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
@@ -43,8 +43,7 @@ class ProfileStore:
     def prepare_profile(self, schema: Schema) -> None:
         """Profile the data file unless it is unchanged. Call after each load, from any thread."""
         config = self._config
-        status = repr(get_source_status(config.data_path)).encode()
-        source_digest = compute_digest(status + schema.to_bytes() + config.input.to_bytes())
+        source_digest = compute_source_key(config, schema)
         current = self._load(_CURRENT_FILE)
         if current and current.source_digest == source_digest:
             self._prepared = None

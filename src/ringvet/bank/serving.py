@@ -1,171 +1,198 @@
-"""A bank's model from the live cluster: the current release with the bank's own end layers."""
+"""A bank's model from the live cluster: a release, the experts, and the bank's own parts."""
 
 import asyncio
-from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import structlog
 
+from ringvet.bank.calibration_cache import calibrate_ensemble
 from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.local_model_store import load_or_train_local_model
 from ringvet.bank.profile_store import ProfileStore
+from ringvet.bank.release_download import (
+    ReleaseUnavailableError,
+    Selection,
+    describe_unavailability,
+    fetch_parts,
+    select_parts,
+)
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_end_layer_seed, load_settings
 from ringvet.data.checks.profile import TrainingProfile
+from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
-from ringvet.errors import RingvetError
 from ringvet.model.backbone import load_backbone
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.export import ScoringModel, export_model
+from ringvet.model.export import SerializedEnsemble, export_model
+from ringvet.model.scoring import ScoringModel
 from ringvet.model.weights import Weights, count_parameters, deserialize_weights
-from ringvet.protocol.records import AttemptKind
-from ringvet.protocol.state import Checkpoint, RingState
+from ringvet.protocol.document import compute_digest
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import Buffer
-from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
-from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
 from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
 
 
-class ReleaseUnavailableError(RingvetError):
-    """The requested release does not exist, is flagged or is no longer served."""
-
-
 @dataclass(frozen=True)
 class Release:
-    id: int
-    digest: str
+    """What a bank scores with. id, weights and end_layers are None if no release is usable."""
+
     settings: LearningSettings
-    weights: Weights
-    end_layers: EndLayers
     input_options: InputOptions
     profile: TrainingProfile | None
     provenance: dict[str, str | int]
-    missing_turn_count: int
-    """The bank's turns in the release that are newer than its stored end layers."""
+    warnings: tuple[str, ...]
+    """One sentence for each part that is missing or out of date."""
+    id: int | None = None
+    weights: Weights | None = None
+    end_layers: EndLayers | None = None
+    ensemble: SerializedEnsemble | None = None
 
     def build_model(self, device: str) -> ScoringModel:
-        backbone = load_backbone(self.settings.model, self.weights, device)
-        schema = self.settings.data_schema
+        config, schema = self.settings.model, self.settings.data_schema
         return ScoringModel(
-            self.settings.model,
+            config,
             schema,
             self.provenance,
-            backbone,
-            self.end_layers.eval(),
+            None if self.weights is None else load_backbone(config, self.weights, device),
+            self.end_layers,
             self.input_options,
             self.profile,
+            self.ensemble.build_ensemble(schema) if self.ensemble else None,
+            self.ensemble.compute_expert_digests() if self.ensemble else {},
         )
 
 
-def select_release(state: RingState, release_id: int | None) -> Checkpoint:
-    """Return the release with release_id, or the current one for None, if it may score."""
-    if release_id in state.releases:
-        return state.checkpoints[release_id]
-    if release_id is None and state.release:
-        return state.release
-    flagged_ids = [
-        checkpoint.id
-        for checkpoint in state.checkpoints.values()
-        if checkpoint.kind is AttemptKind.RELEASE and checkpoint.flagged
-    ]
-    if release_id is None and not flagged_ids:
-        is_archived = bool(state.last_flag_index)
-        problem = "no unflagged release exists" if is_archived else "the ring has no release yet"
-    elif release_id is None or release_id in flagged_ids:
-        problem = f"release {release_id or flagged_ids[-1]} is flagged and must not score"
-    else:
-        problem = f"checkpoint {release_id} is not one of the two newest releases"
-    advice = (
-        f"Use the current release, {state.release.id}."
-        if state.release
-        else "`ringvet status` shows the progress towards the next one."
-    )
-    raise ReleaseUnavailableError(f"{problem}. {advice}")
-
-
 async def load_release(config: BankConfig, release_id: int | None = None) -> Release:
-    """Return a release after a linearizable check that it is not flagged."""
-    name = config.load_credentials().identity.name
+    """Return a bank's model after a linearizable check that none of its parts is flagged."""
     settings = load_settings(config.kit_directory)
     async with create_client(config) as client:
-        cache_directory = config.state_directory / "release"
-        state, checkpoint, data = await _fetch_release(client, cache_directory, release_id)
+        state = await client.get_state()
+        while True:  # Downloading and calibrating may take minutes, so the check follows them.
+            selection = select_parts(state, release_id)
+            try:
+                parts = await fetch_parts(client, config.state_directory, selection)
+            except (ClusterUnavailableError, RequestRefusedError):
+                state = await client.get_state()
+                if selection.list_digests() == select_parts(state, release_id).list_digests():
+                    raise
+                continue
+            release = await asyncio.to_thread(_assemble_model, config, settings, selection, *parts)
+            state = await client.get_state()
+            if selection.is_usable(state):
+                return release
+
+
+def _assemble_model(
+    config: BankConfig,
+    settings: LearningSettings,
+    selection: Selection,
+    data: Buffer | None,
+    experts: dict[str, bytes],
+) -> Release:
+    release = _assemble_backbone(config, settings, selection, data)
+    problem = f'the policy is "{settings.policy}"'
+    if settings.has_experts:
+        try:
+            return _add_ensemble(config, release, experts, selection.count_malicious_banks())
+        except (DataError, FileNotFoundError) as error:
+            problem = str(error)
+        warning = f"the backbone scores alone, with no floor: {problem}"
+        release = replace(release, warnings=(*release.warnings, warning))
+    if release.id is None:
+        raise ReleaseUnavailableError(
+            f"{describe_unavailability(selection.state, None)}, and neither experts nor a local "
+            f"model can score instead: {problem}"
+        )
+    return release
+
+
+def _assemble_backbone(
+    config: BankConfig, settings: LearningSettings, selection: Selection, data: Buffer | None
+) -> Release:
+    state, checkpoint, profiles = selection.state, selection.release, ProfileStore(config)
+    name = config.load_credentials().identity.name
+    provenance: dict[str, str | int] = {"run_id": state.run_id, "bank": name}
+    if checkpoint is None or data is None:
+        warning = (
+            f"{describe_unavailability(state, None)}, so only the unflagged experts and the local "
+            "model are used."
+        )
+        profile = profiles.find_profile(settings.data_schema, None)
+        return Release(settings, config.input, profile, provenance, (warning,))
     seed = load_end_layer_seed(config.kit_directory)
     store = EndLayerStore(config.state_directory, settings, seed)
     # End layers from turns after the release were not audited with it.
     version = store.find_version(state, name, checkpoint.id)
+    provenance |= {"checkpoint_id": checkpoint.id, "digest": checkpoint.digest}
     turn_ids = state.list_lineage_turns(name, checkpoint.id)
+    missing_turn_count = len(turn_ids) if version is None else turn_ids.index(version)
+    warning = (
+        f"the end layers of this bank's last {missing_turn_count} turns are missing, so older "
+        "ones are used. `ringvet bank restore` brings them back."
+    )
     return Release(
+        settings,
+        config.input,
+        profiles.find_profile(settings.data_schema, version),
+        provenance | ({} if version is None else {"end_layer_attempt_id": version}),
+        warnings=(warning,) if missing_turn_count else (),
         id=checkpoint.id,
-        digest=checkpoint.digest,
-        settings=settings,
         weights=deserialize_weights(data, count_parameters(settings.model)),
-        end_layers=store.load(version),
-        input_options=config.input,
-        profile=await asyncio.to_thread(
-            ProfileStore(config).find_profile, settings.data_schema, version
-        ),
-        provenance={
-            "run_id": state.run_id,
-            "checkpoint_id": checkpoint.id,
-            "digest": checkpoint.digest,
-            "bank": name,
-            **({} if version is None else {"end_layer_attempt_id": version}),
-        },
-        missing_turn_count=len(turn_ids) if version is None else turn_ids.index(version),
+        end_layers=store.load(version).eval(),
     )
 
 
-async def _fetch_release(
-    client: RingClient, cache_directory: Path, release_id: int | None
-) -> tuple[RingState, Checkpoint, Buffer]:
-    """Return a release that is still served after its download, which may take minutes."""
-    state = await client.get_state()
-    while True:
-        checkpoint = select_release(state, release_id)
-        try:
-            data = await _fetch_weights(client, cache_directory, checkpoint.digest)
-        except (ClusterUnavailableError, RequestRefusedError):
-            state = await client.get_state()
-            if checkpoint.id in state.releases:
-                raise
-        else:
-            state = await client.get_state()
-            if checkpoint.id in state.releases:
-                return state, checkpoint, data
-
-
-async def _fetch_weights(client: RingClient, cache_directory: Path, digest: str) -> Buffer:
-    cache = ObjectStore(cache_directory)
-    with suppress(ObjectUnavailableError):
-        return bytearray(cache.get(digest))  # PyTorch warns about read-only buffers.
-    data = await client.fetch_object(digest)
-    for stale_digest in cache.list_digests():
-        cache.delete(stale_digest)
-    cache.put(data, digest)
-    return data
+def _add_ensemble(
+    config: BankConfig, release: Release, experts: dict[str, bytes], malicious_bank_count: int
+) -> Release:
+    """Raises DataError if the bank has no rows to calibrate on, or no part to calibrate."""
+    local = load_or_train_local_model(config, release.settings.data_schema)
+    if local.calibration_labels.all():
+        raise DataError(f"{config.data_path} has no legitimate rows to calibrate on")
+    if local.model is None and not experts:
+        raise DataError(
+            f"no expert is accepted, and {config.data_path} has too few rows of a class for a "
+            "local model"
+        )
+    backbone_key = None
+    if release.end_layers is not None:
+        end_layers_digest = compute_digest(release.end_layers.to_bytes())
+        backbone_key = f"{release.provenance['digest']} {end_layers_digest}"
+    ensemble = calibrate_ensemble(
+        config.state_directory,
+        release.settings,
+        experts,
+        malicious_bank_count,
+        local,
+        backbone_key,
+        lambda rows: release.build_model(config.device).compute_backbone_logits(rows),
+    )
+    return replace(release, ensemble=ensemble)
 
 
 async def export_release(
     config: BankConfig, directory: Path, release_id: int | None = None
 ) -> Release:
-    """Write a release to directory, as a model that `ringvet predict` loads offline."""
+    """Write the result of load_release to directory, for `ringvet predict` to load offline."""
     release = await load_release(config, release_id)
-    settings = release.settings
     reach_failpoint("bank.before_export")
     export_model(
         directory,
-        settings.model,
-        settings.data_schema,
+        release.settings.model,
+        release.settings.data_schema,
         release.weights,
         release.end_layers,
         release.provenance,
         release.input_options,
         release.profile,
+        release.ensemble,
     )
-    logger.info("release_exported", checkpoint_id=release.id, digest=release.digest)
+    logger.info(
+        "release_exported", checkpoint_id=release.id, digest=release.provenance.get("digest")
+    )
     return release

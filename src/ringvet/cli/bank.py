@@ -8,13 +8,13 @@ import typer
 
 from ringvet.cli.input_options import add_input_flags
 from ringvet.cli.member_options import ConfigOption, JsonOption
-from ringvet.cli.predict import AllowMismatchOption, print_warning
+from ringvet.cli.predict import AllowMismatchOption, PartsOption, print_warning
 from ringvet.data.options import InputOptions
 
 if TYPE_CHECKING:
-    from ringvet.bank.serving import Release
+    from ringvet.bank.evaluation import Evaluation
     from ringvet.consortium.config import BankConfig
-    from ringvet.model.export import ScoringModel
+    from ringvet.model.scoring import ScoringModel
 
 app = typer.Typer(help="Run a bank, and score with the current release.", no_args_is_help=True)
 
@@ -33,36 +33,52 @@ def load_config(path: Path | None) -> "BankConfig":
     return load_bank_config(find_config_path(path, Role.BANK))
 
 
-def warn_about_missing_end_layers(release: "Release") -> None:
-    if release.missing_turn_count:
-        print_warning(
-            f"the end layers of this bank's last {release.missing_turn_count} turns are "
-            "missing, so older ones are used. `ringvet bank restore` brings them back."
-        )
+def load_scoring_config(path: Path | None) -> "BankConfig":
+    """Return the bank's configuration, and apply its thread_count to this process."""
+    config = load_config(path)
+    from ringvet.consortium.kits import load_settings
+    from ringvet.model.threads import set_thread_count
+
+    set_thread_count(load_settings(config.kit_directory).model, config.thread_count)
+    return config
 
 
 def load_model(
     config_path: Path | None, release_id: int | None, flags: InputOptions
 ) -> "tuple[ScoringModel, InputOptions]":
     """Return the release's model, and the bank's input options with flags applied."""
-    config = load_config(config_path)
+    config = load_scoring_config(config_path)
     from ringvet.bank.serving import load_release
-    from ringvet.model.threads import set_thread_count
 
     release = asyncio.run(load_release(config, release_id))
-    warn_about_missing_end_layers(release)
-    set_thread_count(release.settings.model, config.thread_count)
+    for warning in release.warnings:
+        print_warning(warning)
     return release.build_model(config.device), release.input_options.apply_overrides(flags)
+
+
+def print_comparison(result: "Evaluation") -> None:
+    def print_row(label: str, *values: float | None, note: str = "") -> None:
+        cells = (f"{'-' if value is None else f'{value:.3f}':>11}" for value in values)
+        print(f"{label:<34}{''.join(cells)}{note}")
+
+    print(f"{'':<34}{'Score':>11}{'Floor':>11}{'Own model':>11}{'Backbone':>11}")
+    print_row("PR-AUC", result.pr_auc, None, result.local_pr_auc, result.backbone_pr_auc)
+    for point in result.operating_points:
+        print_row(
+            f"Recall at {100 * point.false_positive_rate:g}% false positives",
+            *(point.recall, point.floor_recall, point.local_recall, point.backbone_recall),
+            note=f"  (fraud_score > {point.threshold:.6f})",
+        )
 
 
 @app.command("run")
 def run_bank(config: ConfigOption = None) -> None:
     """Train and vet in the ring until SIGTERM or Ctrl-C. Logs JSON lines to standard error."""
     bank_config = load_config(config)
-    from ringvet.bank import agent
+    from ringvet.bank import service
     from ringvet.consortium.service import run_service
 
-    run_service(bank_config, agent.run_bank)
+    run_service(bank_config, service.run_bank)
 
 
 @app.command("predict")
@@ -73,16 +89,17 @@ def predict_scores(
     release_id: ReleaseOption = None,
     config: ConfigOption = None,
     allow_mismatch: AllowMismatchOption = False,
+    with_parts: PartsOption = False,
     *,
     input_flags: InputOptions,
 ) -> None:
-    """Score a file, after the cluster has confirmed that the release is not flagged."""
+    """Score a file, after the cluster has confirmed that no part of the model is flagged."""
     from ringvet.model.predict import MismatchPolicy, write_scores
 
     model, options = load_model(config, release_id, input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
-    row_count = write_scores(model, input_path, output, options, policy)
-    print(f"Wrote {row_count:,} scores from release {model.release['checkpoint_id']} to {output}.")
+    row_count = write_scores(model, input_path, output, options, policy, with_parts)
+    print(f"Wrote {row_count:,} scores from {model.describe_parts()} to {output}.")
 
 
 @app.command("evaluate")
@@ -99,7 +116,7 @@ def evaluate_release(
     *,
     input_flags: InputOptions,
 ) -> None:
-    """Measure PR-AUC and recall on a labelled file that the bank did not train on."""
+    """Measure PR-AUC, recall and floor recall on a labelled file that the bank did not train on."""
     from ringvet.bank.evaluation import evaluate_model
     from ringvet.model.predict import MismatchPolicy
 
@@ -110,14 +127,15 @@ def evaluate_release(
         print(result.model_dump_json(indent=2))
         return
     print(
-        f"Release {model.release['checkpoint_id']} on {result.row_count:,} rows, "
+        f"{model.describe_parts().capitalize()} on {result.row_count:,} rows, "
         f"{result.fraud_count:,} of them fraud"
     )
     print(f"PR-AUC  {result.pr_auc:.3f}")
     print(
         f"Recall  {result.recall:.3f} at {100 * false_positive_rate:g}% false positives "
-        f"(fraud_score > {result.threshold:.6f})"
+        f"(fraud_score > {result.threshold:.6f})\n"
     )
+    print_comparison(result)
 
 
 @app.command("export")
@@ -126,12 +144,14 @@ def export_release(
     release_id: ReleaseOption = None,
     config: ConfigOption = None,
 ) -> None:
-    """Write the release with this bank's end layers, for `ringvet predict` without a cluster."""
+    """Write this bank's whole model to one file, for `ringvet predict` without a cluster."""
     from ringvet.bank import serving
 
-    release = asyncio.run(serving.export_release(load_config(config), output, release_id))
-    warn_about_missing_end_layers(release)
-    print(f"Exported release {release.id} to {output}. A later flag cannot recall this copy.")
+    release = asyncio.run(serving.export_release(load_scoring_config(config), output, release_id))
+    for warning in release.warnings:
+        print_warning(warning)
+    subject = "a model without a release" if release.id is None else f"release {release.id}"
+    print(f"Exported {subject} to {output}. A later flag cannot recall this copy.")
 
 
 @app.command("backup")
@@ -139,7 +159,7 @@ def back_up_end_layers(
     output_directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
     config: ConfigOption = None,
 ) -> None:
-    """Copy the bank's end layers and training profiles. The bank may be running."""
+    """Copy the end layers, profiles, local model and spent privacy budget. The bank may run."""
     from ringvet.bank import backup
 
     manifest = backup.back_up_end_layers(load_config(config), output_directory)
@@ -148,7 +168,7 @@ def back_up_end_layers(
 
 @app.command("restore")
 def restore_end_layers(backup_directory: Path, config: ConfigOption = None) -> None:
-    """Add the end layers from a backup. Versions that the bank still has are kept."""
+    """Add the files of a backup. Everything that the bank still has is kept."""
     from ringvet.bank import backup
 
     version_count = backup.restore_end_layers(load_config(config), backup_directory)

@@ -1,13 +1,20 @@
 """`ringvet predict`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from ringvet.cli.input_options import add_input_flags
 from ringvet.data.options import InputOptions
 
+if TYPE_CHECKING:
+    pass
+
+PartsOption = Annotated[
+    bool,
+    typer.Option("--parts", help="Add backbone_score, expert_score, local_score and floor_score."),
+]
 AllowMismatchOption = Annotated[
     bool,
     typer.Option(
@@ -29,6 +36,7 @@ def predict(
     output: Annotated[Path, typer.Option(help="CSV file with one fraud_score per input row.")],
     device: Annotated[str, typer.Option(help="cpu, cuda, cuda:N or auto.")] = "cpu",
     allow_mismatch: AllowMismatchOption = False,
+    with_parts: PartsOption = False,
     *,
     input_flags: InputOptions,
 ) -> None:
@@ -38,8 +46,13 @@ def predict(
     from ringvet.model.threads import set_thread_count
 
     scoring_model = load_model(model, device)
+    if scoring_model.backbone is None:
+        print_warning(
+            f"{model} was exported with no usable release, so it scores with "
+            f"{scoring_model.describe_parts()} only."
+        )
     set_thread_count(scoring_model.config)
     options = scoring_model.input_options.apply_overrides(input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
-    row_count = write_scores(scoring_model, input_path, output, options, policy)
+    row_count = write_scores(scoring_model, input_path, output, options, policy, with_parts)
     typer.echo(f"Wrote {row_count:,} scores to {output}.")

@@ -14,10 +14,11 @@ from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import InputOptions
 from ringvet.errors import RingvetError
-from ringvet.model.export import ScoringModel
+from ringvet.model.scoring import PartScores, ScoringModel
 from ringvet.storage.files import open_atomically
 
 SCORE_COLUMN = "fraud_score"
+PART_COLUMNS = tuple(f"{name}_score" for name in PartScores._fields)
 
 
 class PredictionError(RingvetError):
@@ -50,21 +51,21 @@ class MismatchPolicy:
 DEFAULT_MISMATCH_POLICY = MismatchPolicy()
 
 
-def iterate_scores(
+def iterate_checked_rows(
     model: ScoringModel,
     path: Path,
     options: InputOptions,
     policy: MismatchPolicy,
     require_label: bool,
 ) -> Iterator[tuple[Tensor, Tensor | None]]:
-    """Yield (scores, labels) in file order. They are valid only once the iteration has ended.
+    """Yield (encoded rows, labels) in file order. They are valid only once the iteration ends.
 
     The whole file is judged, after its last batch, because a sorted file starts untypically.
     """
     reader = CheckedReader(path, model.schema, options)
     for frame, labels in reader.iterate_frames(require_label):
-        scores = model.compute_scores(torch.from_numpy(encode_features(frame, model.schema)))
-        yield scores, None if labels is None else torch.from_numpy(labels)
+        rows = torch.from_numpy(encode_features(frame, model.schema))
+        yield rows, None if labels is None else torch.from_numpy(labels)
     policy.enforce(str(path), reader.list_findings(model.profile))
 
 
@@ -74,8 +75,9 @@ def write_scores(
     output_path: Path,
     options: InputOptions | None = None,
     policy: MismatchPolicy = DEFAULT_MISMATCH_POLICY,
+    with_parts: bool = False,
 ) -> int:
-    """Write one score per input row, in order, and return the row count.
+    """Write SCORE_COLUMN, or PART_COLUMNS, for each input row, in order, and return the row count.
 
     options defaults to the model's. Memory does not grow with the file. output_path changes only
     if every row was scored and policy accepted the file.
@@ -86,11 +88,21 @@ def write_scores(
     if output_path.suffix.lower() == ".parquet":
         raise PredictionError(f"--output {output_path}: scores are CSV. Use the suffix .csv.")
     options = options or model.input_options
-    row_count = 0
+    names, row_count = PART_COLUMNS if with_parts else (SCORE_COLUMN,), 0
     with open_atomically(output_path) as file:
-        file.write(f"{SCORE_COLUMN}\n".encode())
-        for scores, _ in iterate_scores(model, input_path, options, policy, require_label=False):
-            frame = pl.DataFrame({SCORE_COLUMN: scores.numpy()})
+        file.write(f"{','.join(names)}\n".encode())
+        for rows, _ in iterate_checked_rows(
+            model, input_path, options, policy, require_label=False
+        ):
+            columns = (
+                model.compute_part_scores(rows) if with_parts else [model.compute_scores(rows)]
+            )
+            frame = pl.DataFrame(
+                {
+                    name: None if scores is None else scores.numpy()
+                    for name, scores in zip(names, columns, strict=True)
+                }
+            )
             file.write(frame.write_csv(include_header=False).encode())
-            row_count += len(scores)
+            row_count += len(rows)
     return row_count

@@ -9,7 +9,8 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
-from ringvet.bank.agent import ParticipantFactory, run_bank
+from ringvet.bank.service import ParticipantFactory, run_bank
+from ringvet.bank.training_jobs import ExpertFactory, create_honest_expert
 from ringvet.consortium.config import (
     BankConfig,
     ClientConfig,
@@ -26,6 +27,7 @@ from ringvet.errors import RingvetError
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.service import run_replica
+from ringvet.simulation.idle_training import lock_training_slot
 from ringvet.simulation.processes import Child, ProcessInitializer, Supervisor
 from ringvet.storage.etcd_binary import require_etcd
 from ringvet.transport.client import RingClient
@@ -57,6 +59,8 @@ class ClusterSpec:
     replica_thread_count: int = 1
     bank_thread_count: int = 1
     create_participant: ParticipantFactory | None = None
+    """Must be picklable."""
+    create_expert: ExpertFactory = create_honest_expert
     """Must be picklable."""
     process_initializer: ProcessInitializer | None = None
     route_address: AddressRouter | None = None
@@ -193,6 +197,9 @@ class LocalCluster(Supervisor):
             thread_count=spec.bank_thread_count,
         )
         save_config(config, kit.with_name("bank.toml"))
-        serve = partial(run_bank, config, spec.create_participant)
+        limit_job = partial(
+            lock_training_slot, self.directory / "training-slots", len(self.children)
+        )
+        serve = partial(run_bank, config, spec.create_participant, spec.create_expert, limit_job)
         self.add_child(Child("bank", name, serve, kit.with_name("log.jsonl")))
         return config

@@ -115,6 +115,10 @@ def describe_scores(turns: Iterable[TurnReport]) -> str:
 
 def print_run_summary(directory: Path, report: RunReport) -> None:
     console.print(f"Turns: {describe_turns(report.turns)}")
+    console.print(
+        f"Of {report.bank_count} banks, {report.expert_count} have an accepted expert and "
+        f"{report.local_model_count} a local model"
+    )
     if report.release_quality:
         console.print(f"Release, on held-out rows: {describe_quality(report.release_quality)}")
     if any(turn.score for turn in report.turns):

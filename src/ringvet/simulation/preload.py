@@ -11,7 +11,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
 
 for module_name in (
-    "ringvet.bank.agent",
+    "ringvet.bank.service",
     "ringvet.replica.service",
     "ringvet.simulation.processes",
 ):

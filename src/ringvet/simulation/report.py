@@ -2,9 +2,11 @@
 
 from typing import Literal
 
+from ringvet.bank.local_model_store import load_local_model
 from ringvet.dashboard.page import describe_watchlist
 from ringvet.logs import read_log_events
 from ringvet.protocol.document import Document
+from ringvet.protocol.experts.documents import BankExpert
 from ringvet.protocol.summary import LedgerSummary, summarize_phases
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.vetting.context import Quality
@@ -38,6 +40,9 @@ class RunReport(Document):
     handoff_seconds_p99: float | None
     phase_seconds_p50: dict[str, float]
     bytes_to_banks_per_turn: float
+    expert_count: int
+    local_model_count: int
+    banks_without_expert: dict[str, str]
     inactive_banks: tuple[str, ...]
     watchlist: tuple[str, ...]
     turns: tuple[TurnReport, ...]
@@ -53,6 +58,12 @@ def count_fetched_bytes(cluster: LocalCluster) -> int:
     )
 
 
+def describe_submission(expert: BankExpert | None) -> str:
+    if expert is None:
+        return "not submitted"
+    return f"refused ({expert.refusal.describe()})" if expert.refusal else expert.status
+
+
 def create_report(
     cluster: LocalCluster, summary: LedgerSummary, elapsed_seconds: float
 ) -> RunReport:
@@ -62,6 +73,8 @@ def create_report(
     kept_ids = summary.find_contributing_turns(state.release.id)
     phases = summarize_phases(turns)
     handoff = phases.get("handoff")
+    experts = state.list_experts(state.release.id)
+    local_models = map(load_local_model, cluster.bank_configs.values())
     return RunReport(
         policy=cluster.spec.settings.policy,
         replica_count=cluster.spec.replica_count,
@@ -75,6 +88,13 @@ def create_report(
         handoff_seconds_p99=handoff.p99_seconds if handoff else None,
         phase_seconds_p50={phase: times.p50_seconds for phase, times in phases.items()},
         bytes_to_banks_per_turn=count_fetched_bytes(cluster) / len(turns),
+        expert_count=len(experts),
+        local_model_count=sum(stored.model is not None for stored in filter(None, local_models)),
+        banks_without_expert={
+            name: describe_submission(state.experts.get(name))
+            for name in cluster.bank_configs
+            if name not in experts
+        },
         inactive_banks=tuple(name for name in cluster.bank_configs if not state.is_active(name)),
         watchlist=tuple(describe_watchlist(summary)),
         turns=tuple(

@@ -11,10 +11,11 @@ from pathlib import Path
 
 import torch
 
+from ringvet.bank.release_download import select_parts
 from ringvet.bank.serving import export_release
 from ringvet.dashboard.page import write_report
 from ringvet.errors import RingvetError
-from ringvet.model.export import InvalidModelError, load_model
+from ringvet.model.export import InvalidModelError, load_manifest
 from ringvet.protocol.commands import Action, FlagBanks, ResumeRing, SetLapCount
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import RingPaused
@@ -22,6 +23,7 @@ from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.etcd_startup import EtcdStartupCheck
+from ringvet.simulation.idle_training import wait_for_idle_training
 from ringvet.simulation.report import RunReport, create_report
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RingClient
@@ -128,12 +130,15 @@ def get_model_path(cluster: LocalCluster, bank: str) -> Path:
 
 
 def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None:
-    """Delete the exports, left by an earlier start of the run, of releases flagged since."""
+    """Delete the exports, left by an earlier start of the run, with a part flagged since."""
     flagged_ids = {attempt.id for attempt in summary.attempts.values() if attempt.is_flagged}
-    for bank in cluster.bank_configs if flagged_ids else ():
+    experts = summary.state.experts if summary.state else {}
+    flagged_authors = {bank for bank, expert in experts.items() if expert.status == "withdrawn"}
+    for bank in cluster.bank_configs if flagged_ids or flagged_authors else ():
         with suppress(InvalidModelError):
-            path = get_model_path(cluster, bank)
-            if load_model(path).release["checkpoint_id"] in flagged_ids:
+            manifest = load_manifest(path := get_model_path(cluster, bank))
+            is_flagged = manifest.release.get("checkpoint_id") in flagged_ids
+            if is_flagged or flagged_authors & manifest.expert_digests.keys():
                 shutil.rmtree(path)
 
 
@@ -153,20 +158,30 @@ async def export_models(cluster: LocalCluster, names: Sequence[str]) -> None:
 async def train_and_export(
     cluster: LocalCluster, monitor: RunMonitor, disturb: Disturbance | None
 ) -> None:
-    async with disturb(cluster) if disturb else nullcontext():
+    async def list_live_banks() -> list[str]:
         state = await monitor.wait_for_completion()
-    exported_release = None
-    # A flag that lands during the exports withdraws their release, and the run goes on.
-    while state.release is not exported_release:
+        names = filter(state.is_active, cluster.bank_configs)
+        return [name for name in names if cluster.children[name].should_run]
+
+    async with disturb(cluster) if disturb else nullcontext():
+        await monitor.wait_for_completion()
+    if (settings := cluster.spec.settings).has_experts:
+        await wait_for_idle_training(cluster.bank_configs, settings.data_schema, list_live_banks)
+    state = await monitor.wait_for_completion()
+    # A flag that lands during the exports withdraws a part of them, and the run goes on.
+    while True:
+        exported_digests, failure = select_parts(state, None).list_digests(), None
         exported_release = state.release
-        failure = None
         try:
             await export_models(cluster, list(filter(state.is_active, cluster.bank_configs)))
         except RingvetError as error:
             failure = error
         state = await monitor.wait_for_completion()
-        if failure and state.release is exported_release:
-            raise failure
+        digests = select_parts(state, None).list_digests()
+        if state.release is exported_release and digests == exported_digests:
+            break
+    if failure:
+        raise failure
 
 
 def run_simulation(

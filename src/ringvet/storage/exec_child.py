@@ -12,8 +12,13 @@ import sys
 
 PR_SET_PDEATHSIG = 1
 
-if __name__ == "__main__":
+
+def bind_to_parent(parent_pid: int) -> bool:
+    """Have Linux kill this process when its parent dies. Return False if it has died already."""
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() == int(sys.argv[1]):
-        os.execv(sys.argv[2], sys.argv[2:])
+    return os.getppid() == parent_pid
+
+
+if __name__ == "__main__" and bind_to_parent(int(sys.argv[1])):
+    os.execv(sys.argv[2], sys.argv[2:])

@@ -8,7 +8,8 @@ from pathlib import Path
 from ringvet.data.dataset import Dataset
 from ringvet.model.backbone import Backbone, load_backbone
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.export import ScoringModel, load_model
+from ringvet.model.export import load_model
+from ringvet.model.scoring import ScoringModel
 from ringvet.model.weights import (
     Weights,
     compute_weights_digest,
@@ -94,7 +95,7 @@ def run_on_cluster(plan: RunPlan) -> TrainedRun:
             for checkpoint in state.checkpoints.values()
             if checkpoint.kind is AttemptKind.RELEASE
         ]
-    ensembles = dict.fromkeys(exports)
+    ensembles = {name: item.ensemble for name, item in exports.items()}
     backbones = {name: _create_scorer(item, item.backbone) for name, item in exports.items()}
     releases[-1] = replace(releases[-1], backbones=backbones, exported_ensembles=ensembles)
     local_models = {name: item.local_model for name, item in ensembles.items() if item}

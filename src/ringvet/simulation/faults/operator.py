@@ -6,7 +6,8 @@ from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from ringvet.bank.serving import ReleaseUnavailableError, export_release
+from ringvet.bank.release_download import ReleaseUnavailableError
+from ringvet.bank.serving import export_release
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.connection import create_client
 from ringvet.protocol.commands import Action, FlagCheckpoint, PauseRing, ResumeRing

@@ -65,7 +65,7 @@ def record_export(writer: EventWriter, bank: str, model_directory: Path, start_t
         "model_exported",
         process=bank,
         start_time=start_time,
-        release_id=manifest["release"]["checkpoint_id"],
+        release_id=manifest["release"].get("checkpoint_id"),
         **{name: manifest[name] for name in ("weights_digest", "end_layers_digest")},
     )
 

@@ -1,0 +1,172 @@
+"""Keeps a bank's expert and local model in step with its data file, beside its turns."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+import grpc
+import structlog
+
+from ringvet.bank.background import BackgroundWorker
+from ringvet.bank.data_file import compute_source_key
+from ringvet.bank.expert_exchange import fetch_experts, publish_expert
+from ringvet.bank.local_model_store import (
+    create_local_model_file,
+    load_local_model,
+    store_local_model,
+)
+from ringvet.bank.privacy_budget import (
+    BudgetEntry,
+    PrivacyBudget,
+    SubmissionId,
+    compute_encoding_key,
+    store_entry,
+)
+from ringvet.bank.release_download import EXPERT_CACHE_DIRECTORY
+from ringvet.bank.training_jobs import ExpertFactory, create_budget_entry
+from ringvet.concurrency import run_until_first_completes
+from ringvet.consortium.config import BankConfig
+from ringvet.errors import RingvetError
+from ringvet.protocol.state import RingState
+from ringvet.storage.failpoints import reach_failpoint
+from ringvet.storage.files import write_atomically
+from ringvet.transport.client import RingClient
+from ringvet.vetting.settings import LearningSettings
+
+logger = structlog.get_logger()
+
+Update = Callable[[str], Awaitable[None]]
+"""Brings one model in step with the data file, given its compute_source_key."""
+
+EXPERT_SOURCE_FILE = "expert-source.txt"
+MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.5, 60.0
+
+
+def is_expert_current(config: BankConfig, source_key: str) -> bool:
+    """Return whether the data file with source_key has yielded a decided expert, or needs none."""
+    path = config.state_directory / EXPERT_SOURCE_FILE
+    return path.exists() and path.read_bytes() == source_key.encode()
+
+
+def is_local_model_current(config: BankConfig, source_key: str) -> bool:
+    stored = load_local_model(config)
+    return stored is not None and stored.source_key == source_key
+
+
+def _get_latest_submission(state: RingState, bank: str) -> SubmissionId:
+    if expert := state.experts.get(bank):
+        return SubmissionId(generation=expert.generation, digest=expert.digest)
+    return SubmissionId()
+
+
+class IdleTrainer:
+    """Chooses each step from the ledger and the disk alone, so a crash at any point is safe."""
+
+    def __init__(
+        self,
+        config: BankConfig,
+        settings: LearningSettings,
+        client: RingClient,
+        worker: BackgroundWorker,
+        create_expert: ExpertFactory,
+    ) -> None:
+        self._config, self._settings, self._client = config, settings, client
+        self._worker, self._create_expert = worker, create_expert
+        self._name = client.credentials.identity.name
+        updates: list[Update] = [self._update_expert, self._update_local_model]
+        self._requests = {update: asyncio.Event() for update in updates}
+
+    def request_update(self) -> None:
+        """Call after each load of the data file, and when the ledger may have lost entries."""
+        for request in self._requests.values() if self._settings.has_experts else ():
+            request.set()
+
+    async def run(self) -> None:
+        await run_until_first_completes(*map(self._serve_requests, self._requests))
+
+    async def _serve_requests(self, update: Update) -> None:
+        request, retry_seconds = self._requests[update], MIN_RETRY_SECONDS
+        while await request.wait():
+            request.clear()
+            try:
+                schema = self._settings.data_schema
+                await update(await asyncio.to_thread(compute_source_key, self._config, schema))
+                retry_seconds = MIN_RETRY_SECONDS
+            except (RingvetError, OSError, grpc.aio.AioRpcError) as error:
+                logger.warning(
+                    "idle_training_failed", error=str(error), retry_seconds=retry_seconds
+                )
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(request.wait(), retry_seconds)
+                request.set()
+                retry_seconds = min(2 * retry_seconds, MAX_RETRY_SECONDS)
+
+    async def _update_local_model(self, source_key: str) -> None:
+        if not await asyncio.to_thread(is_local_model_current, self._config, source_key):
+            job = partial(create_local_model_file, self._config, self._settings.data_schema)
+            await asyncio.to_thread(
+                store_local_model, self._config, await self._worker.run_job(job)
+            )
+            logger.info("local_model_stored")
+
+    async def _update_expert(self, source_key: str) -> None:
+        directory, encoding_key = (
+            self._config.state_directory,
+            compute_encoding_key(self._config.input),
+        )
+        is_examined = is_expert_current(self._config, source_key)
+        while True:
+            state = await self._client.get_state()
+            latest = _get_latest_submission(state, self._name)
+            budget = await asyncio.to_thread(PrivacyBudget, directory)
+            unsent = budget.find_successor(latest)
+            if not unsent and not state.is_expert_decided(self._name):
+                unsent = budget.find_submitted(latest)
+            if unsent:
+                await self._publish_entry(unsent)
+            elif is_examined and budget.is_complete(latest, encoding_key):
+                break
+            elif await self._store_next_entry(state, latest):
+                is_examined = True
+            else:
+                break
+        if not is_expert_current(self._config, source_key):
+            path = directory / EXPERT_SOURCE_FILE
+            await asyncio.to_thread(write_atomically, path, source_key.encode())
+
+    async def _store_next_entry(self, state: RingState, latest: SubmissionId) -> bool:
+        """Return whether there was an entry to store."""
+        directory, previous = self._config.state_directory, None
+        if digest := state.list_experts(None).get(self._name):
+            (previous,) = await fetch_experts(
+                self._client, directory / EXPERT_CACHE_DIRECTORY, [digest]
+            )
+        arguments = (
+            self._name,
+            self._config,
+            self._settings,
+            latest,
+            previous,
+            self._create_expert,
+        )
+        entry = await self._worker.run_job(partial(create_budget_entry, *arguments))
+        if entry is None:
+            logger.info("expert_kept", reason="too few rows have privacy budget left")
+            return False
+        await asyncio.to_thread(store_entry, directory, entry)
+        fields = {
+            "generation": entry.header.submission.generation,
+            "row_count": len(entry.row_hashes),
+        }
+        if entry.header.base:
+            logger.info("privacy_budget_spent", has_expert=entry.expert is not None, **fields)
+            reach_failpoint("bank.budget_stored")
+        else:
+            reason = "the record lacks a submission in the ledger, or the input options changed"
+            logger.warning("privacy_budget_assumed_spent", reason=reason, **fields)
+        return True
+
+    async def _publish_entry(self, entry: BudgetEntry) -> None:
+        generation = entry.header.submission.generation
+        await publish_expert(self._client, self._client.credentials, generation, entry.expert)

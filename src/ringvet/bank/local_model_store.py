@@ -1,0 +1,71 @@
+"""A bank's local model on its disk, with the sample of its rows that calibrates the score."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+import torch
+from torch import Tensor
+
+from ringvet.bank.data_file import compute_source_key, open_bank_dataset
+from ringvet.bank.private_files import encode_private_file, get_bytes, read_private_file
+from ringvet.consortium.config import BankConfig
+from ringvet.data.schema import Schema
+from ringvet.model.ensemble.ensemble import select_calibration_rows
+from ringvet.model.ensemble.local_model import train_local_model
+from ringvet.protocol.document import Digest, Document
+from ringvet.storage.files import create_directory, write_atomically
+from ringvet.transport.credentials import PRIVATE_FILE_MODE
+
+LOCAL_MODEL_FILE = "local-model.bin"
+
+
+class LocalModelHeader(Document):
+    version: Literal[1] = 1
+    source_key: Digest
+
+
+@dataclass(frozen=True)
+class StoredLocalModel:
+    source_key: str
+    """The compute_source_key of the data file that it was trained on."""
+    file_digest: str
+    model: bytes | None
+    """None if the data file has too few rows of a class."""
+    calibration_rows: Tensor
+    calibration_labels: Tensor
+
+
+def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
+    """Train on the bank's data file, and return the content for store_local_model."""
+    source_key = compute_source_key(config, schema)
+    dataset = open_bank_dataset(config, schema)
+    model = train_local_model(dataset, schema.level_counts, config.thread_count or 1)
+    rows, labels = select_calibration_rows(dataset)
+    return encode_private_file(
+        LocalModelHeader(source_key=source_key),
+        model=None if model is None else model.to_bytes(),
+        rows=rows.numpy(),
+        labels=labels.numpy(),
+    )
+
+
+def store_local_model(config: BankConfig, content: bytes) -> None:
+    create_directory(config.state_directory, 0o700)
+    write_atomically(config.state_directory / LOCAL_MODEL_FILE, content, PRIVATE_FILE_MODE)
+
+
+def load_local_model(config: BankConfig) -> StoredLocalModel | None:
+    """Return None if the file is absent or damaged. Another process may be replacing it."""
+    content = read_private_file(config.state_directory / LOCAL_MODEL_FILE, LocalModelHeader)
+    if content is None:
+        return None
+    header, arrays, digest = content
+    rows, labels = torch.from_numpy(arrays["rows"]), torch.from_numpy(arrays["labels"])
+    return StoredLocalModel(header.source_key, digest, get_bytes(arrays, "model"), rows, labels)
+
+
+def load_or_train_local_model(config: BankConfig, schema: Schema) -> StoredLocalModel:
+    """Return the stored local model, which may be older than the data file, or else a new one."""
+    while (stored := load_local_model(config)) is None:
+        store_local_model(config, create_local_model_file(config, schema))
+    return stored

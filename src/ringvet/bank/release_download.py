@@ -1,0 +1,102 @@
+"""Downloads what the ledger lets a bank score with: a release and the unflagged experts."""
+
+import asyncio
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from ringvet.bank.expert_exchange import fetch_experts, prune_expert_cache
+from ringvet.errors import RingvetError
+from ringvet.protocol.identity import Role
+from ringvet.protocol.records import AttemptKind
+from ringvet.protocol.state import Checkpoint, RingState
+from ringvet.storage.files import Buffer
+from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
+from ringvet.transport.client import RingClient
+
+EXPERT_CACHE_DIRECTORY = "experts"
+
+
+class ReleaseUnavailableError(RingvetError):
+    """The requested release does not exist, is flagged or is no longer served."""
+
+
+@dataclass(frozen=True)
+class Selection:
+    """The shared parts of a bank's score in one state of the ring."""
+
+    state: RingState
+    release: Checkpoint | None
+    expert_digests: dict[str, str]
+    """By author."""
+
+    def list_digests(self) -> list[str]:
+        return [*([self.release.digest] if self.release else []), *self.expert_digests.values()]
+
+    def count_malicious_banks(self) -> int:
+        """Return how many experts the floor distrusts. A bank that has left keeps its expert."""
+        banks = {*self.state.list_members(Role.BANK), *self.expert_digests}
+        return self.state.rules.count_malicious_banks(len(banks))
+
+    def is_usable(self, later_state: RingState) -> bool:
+        """Return whether the release is still served and no expert has been withdrawn."""
+        release_id = self.release.id if self.release else None
+        if release_id is not None and release_id not in later_state.releases:
+            return False
+        current = later_state.list_experts(release_id)
+        if later_state.last_flag_index != self.state.last_flag_index:
+            return self.expert_digests.items() <= current.items()
+        # A replaced expert stays usable, or a bank could stop all scoring by replacing its own.
+        return self.expert_digests.keys() <= current.keys()
+
+
+def select_parts(state: RingState, release_id: int | None) -> Selection:
+    """Select the release with release_id, or for None the current one if there is one."""
+    if release_id is not None and release_id not in state.releases:
+        advice = (
+            f"Use the current release, {state.release.id}."
+            if state.release
+            else "`ringvet status` shows the progress towards the next one."
+        )
+        raise ReleaseUnavailableError(f"{describe_unavailability(state, release_id)}. {advice}")
+    release = state.release if release_id is None else state.checkpoints[release_id]
+    return Selection(state, release, state.list_experts(release.id if release else None))
+
+
+def describe_unavailability(state: RingState, release_id: int | None) -> str:
+    """Return why release_id is not served, or for None why no release is."""
+    flagged_ids = [
+        checkpoint.id
+        for checkpoint in state.checkpoints.values()
+        if checkpoint.kind is AttemptKind.RELEASE and checkpoint.flagged
+    ]
+    if release_id is None and not flagged_ids:
+        is_archived = bool(state.last_flag_index)
+        return "no unflagged release exists" if is_archived else "the ring has no release yet"
+    if release_id is None or release_id in flagged_ids:
+        return f"release {release_id or flagged_ids[-1]} is flagged and must not score"
+    return f"checkpoint {release_id} is not one of the two newest releases"
+
+
+async def fetch_parts(
+    client: RingClient, state_directory: Path, selection: Selection
+) -> tuple[Buffer | None, dict[str, bytes]]:
+    """Return the release's weights and the experts by author, through caches in state_directory."""
+    data, digests = None, selection.expert_digests
+    if selection.release:
+        data = await _fetch_weights(client, state_directory / "release", selection.release.digest)
+    directory = state_directory / EXPERT_CACHE_DIRECTORY
+    experts = await fetch_experts(client, directory, list(digests.values()))
+    await asyncio.to_thread(prune_expert_cache, directory, selection.state)
+    return data, dict(zip(digests, experts, strict=True))
+
+
+async def _fetch_weights(client: RingClient, cache_directory: Path, digest: str) -> Buffer:
+    cache = ObjectStore(cache_directory)
+    with suppress(ObjectUnavailableError):
+        return bytearray(cache.get(digest))  # PyTorch warns about read-only buffers.
+    data = await client.fetch_object(digest)
+    for stale_digest in cache.list_digests():
+        cache.delete(stale_digest)
+    cache.put(data, digest)
+    return data

@@ -1,0 +1,102 @@
+"""The bank process: its data, its turns and verdicts, and its expert and local model."""
+
+from collections.abc import Callable
+from contextlib import nullcontext
+from functools import partial
+
+import structlog
+
+from ringvet.bank.agent import BankAgent
+from ringvet.bank.background import BackgroundWorker, JobLimiter
+from ringvet.bank.data_file import open_bank_dataset
+from ringvet.bank.data_watcher import DataWatcher
+from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.expert_checks import check_experts
+from ringvet.bank.idle_training import IdleTrainer
+from ringvet.bank.private_seed import load_private_seed
+from ringvet.bank.profile_store import ProfileStore
+from ringvet.bank.training_jobs import ExpertFactory, create_honest_expert
+from ringvet.bank.view import RingView
+from ringvet.bank.workspace import Workspace
+from ringvet.concurrency import run_until_first_completes
+from ringvet.consortium.config import BankConfig
+from ringvet.consortium.connection import create_client
+from ringvet.consortium.kits import load_end_layer_seed, load_settings
+from ringvet.data.dataset import Dataset
+from ringvet.model.threads import set_thread_count
+from ringvet.storage.files import create_directory
+from ringvet.transport.client import RingClient
+from ringvet.transport.credentials import Credentials
+from ringvet.vetting.participant import Participant
+from ringvet.vetting.settings import LearningSettings
+
+logger = structlog.get_logger()
+
+ParticipantFactory = Callable[[str, LearningSettings, Dataset, int], Participant]
+
+
+async def run_bank(
+    config: BankConfig,
+    create_participant: ParticipantFactory | None = None,
+    create_expert: ExpertFactory = create_honest_expert,
+    limit_job: JobLimiter = nullcontext,
+) -> None:
+    """Take part in the ring until cancelled.
+
+    create_participant and create_expert, which must be picklable, replace the honest bank.
+    """
+    with BackgroundWorker(limit_job) as worker:
+        await _serve_ring(config, create_participant, create_expert, worker)
+
+
+async def _serve_ring(
+    config: BankConfig,
+    create_participant: ParticipantFactory | None,
+    create_expert: ExpertFactory,
+    worker: BackgroundWorker,
+) -> None:
+    credentials = Credentials.load(config.kit_directory)
+    settings, seed = load_settings(config.kit_directory), load_end_layer_seed(config.kit_directory)
+    create_directory(config.state_directory, 0o700)
+    private_seed = load_private_seed(config.state_directory, credentials)
+    set_thread_count(settings.model, config.thread_count)
+    create_participant = create_participant or partial(Participant, device=config.device)
+    profiles = ProfileStore(config)
+
+    def load_participant() -> Participant:
+        dataset = open_bank_dataset(config, settings.data_schema)
+        logger.info("data_loaded", row_count=dataset.row_count, fraud_count=dataset.fraud_count)
+        name = credentials.identity.name
+        participant = create_participant(name, settings, dataset, private_seed)
+        profiles.prepare_profile(settings.data_schema)
+        return participant
+
+    async def run_agent(client: RingClient, view: RingView) -> None:
+        def announce_rows(participant: Participant) -> None:
+            view.announce_readiness(participant.dataset.row_count)
+            trainer.request_update()
+
+        watcher = DataWatcher(config.data_path, load_participant, announce_rows)
+        store = EndLayerStore(config.state_directory, settings, seed)
+        await watcher.load_data()
+        await run_until_first_completes(
+            watcher.run(),
+            check_experts(client, credentials, view, settings, lambda: watcher.latest.dataset),
+            run_epochs(client, view, watcher, store),
+        )
+
+    async def run_epochs(
+        client: RingClient, view: RingView, watcher: DataWatcher[Participant], store: EndLayerStore
+    ) -> None:
+        await view.changes.wait_until(lambda: view.state)
+        while True:
+            # A forced recovery reuses attempt ids, so nothing that is keyed by them may survive it.
+            workspace = Workspace(credentials, client, view, settings, watcher.latest, store)
+            agent = BankAgent(workspace, watcher, profiles)
+            await run_until_first_completes(agent.run(), view.wait_for_next_epoch())
+            trainer.request_update()
+
+    async with create_client(config, credentials) as client:
+        view = RingView(client, config.state_directory)
+        trainer = IdleTrainer(config, settings, client, worker, create_expert)
+        await run_until_first_completes(view.run(), run_agent(client, view), trainer.run())

@@ -1,0 +1,102 @@
+"""A complete model for inference: the backbone, a bank's end layers and its ensemble."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from ringvet.data.checks.profile import TrainingProfile
+from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
+from ringvet.data.schema import Schema
+from ringvet.model.backbone import Backbone
+from ringvet.model.config import ModelConfig
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.ensemble.ensemble import Ensemble
+
+# Large enough for efficient matrix products, small enough to bound the activations' memory.
+_BATCH_ROW_COUNT = 4096
+_LINEAR_LOGIT_LIMIT = 12.0
+
+
+class PartScores(NamedTuple):
+    """The float64 columns of `predict --parts`, in [0, 1]. None is a part that the model lacks."""
+
+    fraud: Tensor
+    backbone: Tensor | None
+    expert: Tensor | None
+    local: Tensor | None
+    floor: Tensor
+
+
+@dataclass(frozen=True)
+class ScoringModel:
+    """backbone and end_layers are None without a release. ensemble is then never None."""
+
+    config: ModelConfig
+    schema: Schema
+    release: Mapping[str, str | int]
+    backbone: Backbone | None
+    end_layers: EndLayers | None
+    input_options: InputOptions = DEFAULT_INPUT_OPTIONS
+    profile: TrainingProfile | None = None
+    ensemble: Ensemble | None = None
+    expert_digests: Mapping[str, str] = field(default_factory=dict)
+    """By author."""
+
+    @torch.no_grad()
+    def compute_backbone_logits(self, rows: Tensor) -> Tensor | None:
+        """Return the logit of each encoded row by the backbone and the end layers alone."""
+        if self.backbone is None or self.end_layers is None:
+            return None
+        batches = torch.split(rows, _BATCH_ROW_COUNT)
+        return torch.cat([self.end_layers(self.backbone, batch) for batch in batches])
+
+    def compute_logits(self, rows: Tensor) -> Tensor:
+        """Return the fraud logit of each encoded row, from every part that the model has."""
+        logits = self.compute_backbone_logits(rows)
+        if self.ensemble is not None:
+            return self.ensemble.compute_logits(rows, logits)
+        assert logits is not None
+        return logits
+
+    def compute_scores(self, rows: Tensor) -> Tensor:
+        """Return the fraud_score of each encoded row."""
+        return convert_to_scores(self.compute_logits(rows))
+
+    def compute_part_scores(self, rows: Tensor) -> PartScores:
+        """Without an ensemble, floor is 0, since a backdoor can lower the score without limit."""
+        logits = self.compute_backbone_logits(rows)
+        backbone = None if logits is None else convert_to_scores(logits)
+        if self.ensemble is None:
+            assert backbone is not None
+            return PartScores(backbone, backbone, None, None, torch.zeros_like(backbone))
+        parts = self.ensemble.compute_part_logits(rows, logits)
+        fraud = convert_to_scores(parts.fraud)
+        return PartScores(
+            fraud,
+            backbone,
+            None if parts.expert is None else convert_to_scores(parts.expert),
+            None if parts.local is None else convert_to_scores(parts.local),
+            convert_to_scores(parts.floor).minimum(fraud),  # Rounding could reverse their order.
+        )
+
+    def describe_parts(self) -> str:
+        """Return a phrase such as "release 7, 20 experts and the local model"."""
+        parts = [] if self.backbone is None else [f"release {self.release.get('checkpoint_id')}"]
+        if expert_count := len(self.expert_digests):
+            parts.append(f"{expert_count} expert{'s' * (expert_count > 1)}")
+        if self.ensemble is not None and self.ensemble.local_model is not None:
+            parts.append("the local model")
+        return " and ".join(filter(None, [", ".join(parts[:-1]), parts[-1]]))
+
+
+def convert_to_scores(logits: Tensor) -> Tensor:
+    """Return scores in [0, 1] that are in the order of logits, without new ties.
+
+    A float64 sigmoid rounds to 1 above a logit of 37, so large logits are compressed first.
+    """
+    logits = logits.double()
+    limited = logits.clamp(-_LINEAR_LOGIT_LIMIT, _LINEAR_LOGIT_LIMIT)
+    return (limited + (logits - limited).asinh()).sigmoid()

@@ -1,0 +1,72 @@
+"""Shares one machine among the banks' training of experts and local models, and waits for it."""
+
+import asyncio
+import fcntl
+import os
+import sys
+import time
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from ringvet.bank.data_file import compute_source_key
+from ringvet.bank.idle_training import is_expert_current, is_local_model_current
+from ringvet.consortium.config import BankConfig
+from ringvet.data.errors import DataError
+from ringvet.data.schema import Schema
+
+POLL_INTERVAL_SECONDS = 0.2
+SILENT_SECONDS = 2.0
+STALL_TIMEOUT_SECONDS = 600.0
+
+
+@contextmanager
+def lock_training_slot(directory: Path, bank_index: int) -> Iterator[None]:
+    """Let half as many banks train as there are cores, to leave memory and cores for the ring."""
+    slot_count = max(1, len(os.sched_getaffinity(0)) // 2)
+    directory.mkdir(exist_ok=True)
+    with (directory / f"{bank_index % slot_count}.lock").open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
+def is_training(config: BankConfig, schema: Schema) -> bool:
+    """Return whether a bank's expert or local model is behind its data file, if it has one."""
+    with suppress(DataError, OSError):
+        key = compute_source_key(config, schema)
+        return not (is_expert_current(config, key) and is_local_model_current(config, key))
+    return False
+
+
+async def wait_for_idle_training(
+    configs: Mapping[str, BankConfig],
+    schema: Schema,
+    list_live_banks: Callable[[], Awaitable[list[str]]],
+) -> None:
+    """Return once no live bank is training, or none has finished for STALL_TIMEOUT_SECONDS."""
+    names, is_announced = list(configs), False
+    start_time = progress_time = time.monotonic()
+    while True:
+        live_names, previous_count = await list_live_banks(), len(names)
+        names = [
+            name for name in names if name in live_names and is_training(configs[name], schema)
+        ]
+        if not names:
+            return
+        now = time.monotonic()
+        progress_time = now if len(names) < previous_count else progress_time
+        if now - progress_time > STALL_TIMEOUT_SECONDS:
+            print(
+                f"warning: the expert or local model of {', '.join(names)} was not ready within "
+                f"{STALL_TIMEOUT_SECONDS:g} s, so the exports may lack it. See log.jsonl in each "
+                "bank's directory. The same command resumes the run.",
+                file=sys.stderr,
+            )
+            return
+        if not is_announced and now - start_time > SILENT_SECONDS:
+            print(
+                f"Waiting for experts and local models: {len(names)} of {len(configs)} banks",
+                file=sys.stderr,
+            )
+            is_announced = True
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -1,0 +1,217 @@
+"""Running banks train experts and local models, spend each row's budget once, and score."""
+
+import asyncio
+import json
+import shutil
+import signal
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+import polars as pl
+import pytest
+import structlog
+
+from ringvet.bank import calibration_cache, release_download
+from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model
+from ringvet.bank.privacy_budget import BUDGET_DIRECTORY
+from ringvet.bank.serving import load_release
+from ringvet.model.ensemble.expert_training import train_expert
+from ringvet.model.export import load_manifest
+from ringvet.protocol.document import compute_digest
+from ringvet.simulation.generators import GENERATORS
+from ringvet.simulation.idle_training import is_training
+from ringvet.storage.failpoints import set_failpoint_hook
+from ringvet.storage.files import write_atomically
+from tests.commands import wait_until
+from tests.live_cluster import (
+    create_cluster,
+    get_state,
+    list_log_events,
+    run_as_bank,
+    run_as_operator,
+    run_command,
+    wait_for,
+)
+
+pytestmark = pytest.mark.xdist_group("idle_training")
+
+BANKS = SCORING_BANK, CRASHING_BANK, RESTORED_BANK, FLAGGED_BANK = [f"bank-00{i}" for i in range(4)]
+BATCH_ROW_COUNT = 8000
+
+
+def create_logged_expert(name, settings, dataset, previous):
+    level_counts = settings.data_schema.level_counts
+    expert = train_expert(dataset, level_counts, settings.ensemble, previous, seed=0)
+    structlog.get_logger().info(
+        "expert_trained",
+        row_count=dataset.row_count,
+        digest=compute_digest(expert),
+        previous=previous and compute_digest(previous),
+    )
+    return expert
+
+
+def install_crash_hook(directory, role, name):
+    """Kill the process once at each failpoint for which directory has a file."""
+
+    def crash_once(failpoint):
+        if (path := directory / f"{name}.{failpoint}").exists():
+            path.unlink()
+            signal.raise_signal(signal.SIGKILL)
+
+    set_failpoint_hook(crash_once)
+
+
+def write_batches(cluster, bank, *indexes):
+    banks = GENERATORS["transactions"](0).generate_banks(4, 4 * BATCH_ROW_COUNT, zipf_exponent=0)
+    frames = [banks[bank].slice(index * BATCH_ROW_COUNT, BATCH_ROW_COUNT) for index in indexes]
+    write_atomically(cluster.bank_configs[bank].data_path, pl.concat(frames).write_csv().encode())
+
+
+def wait_for_training(cluster, bank):
+    """Return the log event of each expert that bank has ever trained."""
+    schema = cluster.spec.settings.data_schema
+    wait_until(lambda: not is_training(cluster.bank_configs[bank], schema))
+    return list_log_events(cluster, bank, "expert_trained")
+
+
+@contextmanager
+def replace_disk(cluster, bank):
+    cluster.kill(bank, restart=False)
+    shutil.rmtree(cluster.get_state_directory(bank))
+    yield
+    cluster.start(bank)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("idle")
+    cluster = create_cluster(
+        directory,
+        len(BANKS),
+        lap_count=1,
+        replica_count=1,
+        create_expert=create_logged_expert,
+        process_initializer=partial(install_crash_hook, directory),
+    )
+    for bank in BANKS:
+        write_batches(cluster, bank, 0)
+    with cluster:
+        wait_for(cluster, "complete")
+        for bank in BANKS:
+            wait_for_training(cluster, bank)
+        yield cluster
+
+
+def predict_parts(cluster, bank, output_path):
+    arguments = ("predict", cluster.directory / "test.csv", "--output", output_path, "--parts")
+    return run_as_bank(cluster, bank, *arguments), output_path.read_text()
+
+
+def test_bank_and_export_give_equal_parts_from_one_calibration(cluster, tmp_path, monkeypatch):
+    output, expected = predict_parts(cluster, SCORING_BANK, scores_path := tmp_path / "scores.csv")
+    monkeypatch.delattr(calibration_cache, "fit_ensemble")
+    run_as_bank(cluster, SCORING_BANK, "export", "--output", tmp_path)
+    test_path = cluster.directory / "test.csv"
+    scores_path.unlink()
+    run_command("predict", tmp_path, test_path, "--output", scores_path, "--parts")
+    result = json.loads(run_as_bank(cluster, SCORING_BANK, "evaluate", test_path, "--json"))
+
+    assert "4 experts and the local model" in output and "warning" not in output
+    assert scores_path.read_text() == expected
+    assert load_manifest(tmp_path).expert_digests == get_state(cluster).list_experts(None)
+    assert 0 < result["floor_recall"] <= result["recall"]
+    assert f"{result['floor_recall']:.3f}" in run_as_bank(
+        cluster, SCORING_BANK, "evaluate", test_path
+    )
+
+
+def test_backup_gives_the_same_scores_without_the_data_file(cluster, tmp_path):
+    data_path = cluster.bank_configs[SCORING_BANK].data_path
+    _, expected = predict_parts(cluster, SCORING_BANK, tmp_path / "scores.csv")
+    run_as_bank(cluster, SCORING_BANK, "backup", tmp_path / "backup")
+
+    with replace_disk(cluster, SCORING_BANK):
+        data_path.rename(tmp_path / "moved.csv")
+        output, _ = predict_parts(cluster, SCORING_BANK, tmp_path / "scores.csv")
+        run_as_bank(cluster, SCORING_BANK, "restore", tmp_path / "backup")
+        _, scores = predict_parts(cluster, SCORING_BANK, tmp_path / "scores.csv")
+        (tmp_path / "moved.csv").rename(data_path)
+
+    assert "the backbone scores alone" in output and data_path.name in output
+    assert scores == expected
+
+
+def test_local_model_and_budget_are_private_and_reach_no_replica(cluster):
+    directory = cluster.get_state_directory(SCORING_BANK)
+    local = load_local_model(cluster.bank_configs[SCORING_BANK])
+    samples = [local.model[-3000:], local.calibration_rows[0].numpy().tobytes()]
+    paths = list(filter(Path.is_file, (cluster.directory / "replicas").rglob("*")))
+
+    assert paths and not any(sample in path.read_bytes() for path in paths for sample in samples)
+    for path in (directory / LOCAL_MODEL_FILE, *(directory / BUDGET_DIRECTORY).iterdir()):
+        assert path.stat().st_mode & 0o077 == 0
+
+
+def test_replacement_trains_once_on_the_new_rows_despite_crashes(cluster):
+    steps = ("bank.budget_stored", "bank.before_expert_upload")
+    armed_paths = [cluster.directory / f"{CRASHING_BANK}.{step}" for step in steps]
+    for path in armed_paths:
+        path.touch()
+    old_model = load_local_model(cluster.bank_configs[CRASHING_BANK]).model
+
+    write_batches(cluster, CRASHING_BANK, 1, 0)
+    first, second = wait_for_training(cluster, CRASHING_BANK)
+
+    assert not any(map(Path.exists, armed_paths))
+    assert (second["row_count"], second["previous"]) == (BATCH_ROW_COUNT, first["digest"])
+    assert get_state(cluster).list_experts(None)[CRASHING_BANK] == second["digest"]
+    assert load_local_model(cluster.bank_configs[CRASHING_BANK]).model != old_model
+
+
+def test_spent_budget_survives_a_restore_an_old_backup_and_an_empty_disk(cluster, tmp_path):
+    def load_batches(*indexes):
+        """Return the number of rows that all of the bank's experts have trained on."""
+        write_batches(cluster, RESTORED_BANK, *indexes)
+        return sum(event["row_count"] for event in wait_for_training(cluster, RESTORED_BANK))
+
+    run_as_bank(cluster, RESTORED_BANK, "backup", tmp_path)
+    assert load_batches(0, 1) == 2 * BATCH_ROW_COUNT
+    run_as_bank(cluster, RESTORED_BANK, "restore", tmp_path)
+    assert load_batches(1, 0) == 2 * BATCH_ROW_COUNT
+    assert not list_log_events(cluster, RESTORED_BANK, "privacy_budget_assumed_spent")
+
+    with replace_disk(cluster, RESTORED_BANK):
+        run_as_bank(cluster, RESTORED_BANK, "restore", tmp_path)
+    assert load_batches(0, 1) == 2 * BATCH_ROW_COUNT
+
+    with replace_disk(cluster, RESTORED_BANK):
+        write_batches(cluster, RESTORED_BANK, 0, 1, 2)
+    wait_for_training(cluster, RESTORED_BANK)
+    assert load_batches(1, 2, 3) == 3 * BATCH_ROW_COUNT
+    assert get_state(cluster).get_expert_generation(RESTORED_BANK) == 3
+
+
+def test_expert_whose_author_is_flagged_during_the_download_is_not_used(cluster, monkeypatch):
+    fetch_experts = release_download.fetch_experts
+
+    async def fetch_and_flag(*arguments):
+        monkeypatch.undo()
+        experts = await fetch_experts(*arguments)
+        await asyncio.to_thread(
+            run_as_operator, cluster, "checkpoint", "flag", "--bank", FLAGGED_BANK
+        )
+        return experts
+
+    # With no release, nothing but the expert is withdrawn by the flag.
+    run_as_operator(cluster, "consortium", "pause")
+    while release := get_state(cluster).release:
+        run_as_operator(cluster, "checkpoint", "flag", release.id)
+    assert list(get_state(cluster).list_experts(None)) == BANKS
+    monkeypatch.setattr(release_download, "fetch_experts", fetch_and_flag)
+
+    release = asyncio.run(load_release(cluster.bank_configs[SCORING_BANK]))
+
+    assert set(release.ensemble.experts) == set(BANKS) - {FLAGGED_BANK}
+    assert release.weights is None and "only the unflagged experts" in release.warnings[0]

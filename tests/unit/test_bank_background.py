@@ -1,0 +1,87 @@
+"""Background jobs, each scenario in a new process, since the worker forks."""
+
+import asyncio
+import multiprocessing
+import os
+import signal
+from functools import partial
+
+import polars as pl
+import psutil
+import pytest
+
+from ringvet.bank.background import NICE_INCREMENT, BackgroundWorker, JobFailedError
+from ringvet.concurrency import run_until_signalled
+from tests.commands import wait_until
+
+CONTEXT = multiprocessing.get_context("forkserver")
+CONTEXT.set_forkserver_preload(["ringvet.simulation.preload"])
+
+
+async def assert_jobs_survive_failures():
+    with BackgroundWorker() as worker:
+        with pytest.raises(JobFailedError, match="ZeroDivisionError"):
+            await worker.run_job(partial(divmod, 1, 0))
+        with pytest.raises(JobFailedError, match="exited with code -9"):
+            await worker.run_job(partial(signal.raise_signal, signal.SIGKILL))
+        assert await worker.run_job(partial(os.nice, 0)) == min(19, os.nice(0) + NICE_INCREMENT)
+
+
+def run_failing_jobs():
+    asyncio.run(assert_jobs_survive_failures())
+
+
+def use_polars_threads():
+    assert pl.Series(["a"]).str.contains("a").all()
+
+
+def pause_job(started_path):
+    use_polars_threads()
+    started_path.touch()
+    signal.pause()
+
+
+def run_endless_job(has_library_threads, started_path):
+    async def serve():
+        with BackgroundWorker() as worker:
+            await worker.run_job(partial(pause_job, started_path))
+
+    if has_library_threads:
+        use_polars_threads()
+    run_until_signalled(serve())
+
+
+def is_running(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_failed_and_killed_jobs_are_reported_and_the_next_runs_at_low_priority():
+    (process := CONTEXT.Process(target=run_failing_jobs)).start()
+    process.join()
+
+    assert process.exitcode == 0
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "exit_code"), [(signal.SIGTERM, 0), (signal.SIGKILL, -9)]
+)
+@pytest.mark.parametrize("has_library_threads", [False, True])
+def test_a_running_job_ends_with_its_bank(tmp_path, has_library_threads, signal_number, exit_code):
+    (
+        process := CONTEXT.Process(
+            target=run_endless_job, args=(has_library_threads, tmp_path / "started")
+        )
+    ).start()
+    wait_until((tmp_path / "started").exists)
+    descendants = psutil.Process(process.pid).children(recursive=True)
+    is_forked = descendants[-1].cmdline() == psutil.Process(process.pid).cmdline()
+
+    os.kill(process.pid, signal_number)
+    process.join()
+
+    assert (process.exitcode, len(descendants)) == (exit_code, 2)
+    assert is_forked != has_library_threads
+    wait_until(lambda: not any(map(is_running, descendants)))

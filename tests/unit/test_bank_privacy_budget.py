@@ -1,0 +1,154 @@
+"""No row trains a second expert, whatever happens to the data file or to the record."""
+
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+import pytest
+
+from ringvet.bank.privacy_budget import BUDGET_DIRECTORY, PrivacyBudget, SubmissionId, store_entry
+from ringvet.bank.training_jobs import MIN_UNSPENT_ROW_COUNT, create_budget_entry
+from ringvet.consortium.config import BankConfig, ReplicaAddress
+from ringvet.data.options import InputOptions
+from ringvet.data.schema import NumericColumn, Schema
+from ringvet.model.config import MODEL_PRESETS
+from ringvet.vetting.settings import LearningSettings
+
+SCHEMA = Schema(label="fraud", columns=(NumericColumn(name="x"), NumericColumn(name="y")))
+SETTINGS = LearningSettings(data_schema=SCHEMA, model=MODEL_PRESETS["tiny"])
+
+
+def generate_rows(seed, row_count=3000):
+    rng = np.random.default_rng(seed)
+    x, y, label = rng.random((3, row_count)).round(6)
+    return pl.DataFrame({"x": x, "y": y, "fraud": label < 0.1})
+
+
+OLD_ROWS, NEW_ROWS, LATER_ROWS = map(generate_rows, range(3))
+
+
+def count_classes(frame):
+    return frame["fraud"].sum(), (~frame["fraud"]).sum()
+
+
+class Bank:
+    """Stores and submits each entry, and records the rows that each expert was given."""
+
+    def __init__(self, directory: Path):
+        self.directory, self.latest = directory, SubmissionId()
+        self.class_counts, self.trained_rows = [], []
+
+    def create_expert(self, name, settings, dataset, previous):
+        self.class_counts.append((dataset.fraud_count, dataset.legitimate_count))
+        rows, _ = dataset.get_first_rows(dataset.row_count, dataset.row_count)
+        self.trained_rows += map(tuple, rows.tolist())
+        return f"expert {len(self.class_counts)}".encode()
+
+    def load_rows(self, *frames, name="bank.csv", **options):
+        path, frame = self.directory / name, pl.concat(frames)
+        frame.write_csv(path) if path.suffix == ".csv" else frame.write_parquet(path)
+        config = BankConfig(
+            kit_directory=self.directory,
+            state_directory=self.directory,
+            replicas=(ReplicaAddress(name="replica", address="127.0.0.1:1"),),
+            data_path=path,
+            input=InputOptions(**options),
+        )
+        entry = create_budget_entry("bank", config, SETTINGS, self.latest, None, self.create_expert)
+        if entry:
+            store_entry(self.directory, entry)
+            self.latest = entry.header.submission
+
+
+@pytest.fixture
+def bank(tmp_path):
+    bank = Bank(tmp_path)
+    bank.load_rows(OLD_ROWS)
+    assert bank.class_counts == [count_classes(OLD_ROWS)]
+    return bank
+
+
+@pytest.mark.parametrize(
+    ("frame", "name"),
+    [
+        (OLD_ROWS.reverse(), "bank.csv"),
+        (OLD_ROWS.with_columns(~pl.col("fraud")), "bank.csv"),
+        (OLD_ROWS.select("fraud", "y", "x"), "bank.parquet"),
+    ],
+    ids=["reordered", "relabelled", "converted"],
+)
+def test_the_same_rows_get_no_new_budget(bank, frame, name):
+    bank.load_rows(frame, name=name)
+
+    assert bank.latest.generation == len(bank.class_counts) == 1
+
+
+def test_each_row_trains_one_expert_even_if_it_leaves_the_file_and_returns(bank):
+    bank.load_rows(NEW_ROWS)
+    frame = pl.concat([OLD_ROWS, NEW_ROWS, LATER_ROWS])
+    bank.load_rows(frame.sample(fraction=1, shuffle=True, seed=0))
+
+    assert bank.class_counts == list(map(count_classes, (OLD_ROWS, NEW_ROWS, LATER_ROWS)))
+    assert len(set(bank.trained_rows)) == len(bank.trained_rows) == frame.height
+
+
+def test_appended_copies_train_with_their_own_labels(bank):
+    copies = OLD_ROWS.with_columns(~pl.col("fraud"))
+    bank.load_rows(OLD_ROWS, copies)
+
+    assert bank.class_counts[1] == count_classes(copies)
+
+
+def test_few_new_rows_keep_their_budget_until_there_are_enough(bank):
+    bank.load_rows(OLD_ROWS, NEW_ROWS.head(MIN_UNSPENT_ROW_COUNT - 1))
+    assert bank.latest.generation == 1
+
+    bank.load_rows(OLD_ROWS, NEW_ROWS, LATER_ROWS)
+    assert sum(bank.class_counts[1]) == NEW_ROWS.height + LATER_ROWS.height
+
+    bank.load_rows(OLD_ROWS, NEW_ROWS, LATER_ROWS, generate_rows(3, row_count=2999))
+    assert bank.latest.generation == 2
+
+
+def test_training_that_gives_no_expert_spends_its_rows(tmp_path):
+    bank = Bank(tmp_path)
+    bank.create_expert = lambda *_: None
+    for _ in range(2):
+        bank.load_rows(OLD_ROWS)
+
+    assert bank.latest == SubmissionId(generation=1, digest=None)
+
+
+@pytest.mark.parametrize(
+    "failure", ["empty_disk", "old_disk", "damaged_entry", "second_process", "other_options"]
+)
+def test_incomplete_record_spends_every_row_on_file_and_no_later_one(bank, failure):
+    bank.load_rows(OLD_ROWS, NEW_ROWS)
+    first_path, second_path = sorted((bank.directory / BUDGET_DIRECTORY).iterdir())
+    if failure in ("empty_disk", "old_disk"):
+        second_path.unlink()
+    if failure == "empty_disk":
+        first_path.unlink()
+    if failure == "damaged_entry":
+        first_path.write_bytes(first_path.read_bytes()[:-1])
+    if failure == "second_process":
+        bank.latest = SubmissionId(generation=2, digest="0" * 64)
+    options = {"time_zone": "Asia/Tokyo"} if failure == "other_options" else {}
+
+    bank.load_rows(OLD_ROWS.clear(), **options)
+    bank.load_rows(OLD_ROWS, NEW_ROWS, LATER_ROWS, **options)
+    assert len(bank.class_counts) == 2
+
+    bank.load_rows(OLD_ROWS, NEW_ROWS, LATER_ROWS, newest_rows := generate_rows(3), **options)
+    assert bank.class_counts[2:] == [count_classes(newest_rows)]
+
+
+def test_submissions_that_the_ledger_lost_are_offered_again_in_order(bank):
+    bank.load_rows(OLD_ROWS, NEW_ROWS)
+    budget = PrivacyBudget(bank.directory)
+
+    first = budget.find_successor(SubmissionId())
+    second = budget.find_successor(first.header.submission)
+
+    assert (first.expert, second.expert) == (b"expert 1", b"expert 2")
+    assert budget.find_successor(second.header.submission) is None

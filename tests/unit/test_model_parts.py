@@ -1,0 +1,150 @@
+"""Exports with experts and a local model, `predict --parts` and the evaluation of the floor."""
+
+from dataclasses import replace
+
+import polars as pl
+import pytest
+import safetensors.torch
+import torch
+from safetensors import safe_open
+from sklearn.metrics import average_precision_score
+
+from ringvet.bank.evaluation import evaluate_model
+from ringvet.data.dataset import Dataset, encode_frame
+from ringvet.data.options import InputOptions
+from ringvet.model.backbone import load_backbone
+from ringvet.model.ensemble.config import EnsembleConfig
+from ringvet.model.ensemble.ensemble import fit_ensemble, select_calibration_rows
+from ringvet.model.ensemble.expert_training import train_expert
+from ringvet.model.ensemble.local_model import train_local_model
+from ringvet.model.export import (
+    MODEL_FILE_NAME,
+    InvalidModelError,
+    SerializedEnsemble,
+    export_model,
+    load_model,
+    load_parts,
+)
+from ringvet.model.scoring import ScoringModel
+from tests.unit.test_model_export import CONFIG, END_LAYERS, GENERATOR, RELEASE, SCHEMA, WEIGHTS
+from tests.unit.test_scoring_paths import run_command
+
+FRAME = GENERATOR.generate_test_set(5000)
+COLUMNS = ["fraud_score", "backbone_score", "expert_score", "local_score", "floor_score"]
+BACKBONE = ScoringModel(CONFIG, SCHEMA, RELEASE, load_backbone(CONFIG, WEIGHTS), END_LAYERS)
+
+pytestmark = pytest.mark.xdist_group("model_parts")
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    """The exports `whole`, `no-release` and `backbone`, and the scores of `whole` before it."""
+    directory, config = tmp_path_factory.mktemp("parts"), EnsembleConfig()
+    FRAME.write_parquet(directory / "input.parquet")
+    frames = GENERATOR.generate_banks(3, mean_row_count=10_000, zipf_exponent=0)
+    datasets = {name: Dataset.from_tensors(*encode_frame(frames[name], SCHEMA)) for name in frames}
+    experts = {
+        name: train_expert(dataset, SCHEMA.level_counts, config, seed=0)
+        for name, dataset in reversed(datasets.items())
+    }
+    local_model = train_local_model(datasets["bank-000"], SCHEMA.level_counts).to_bytes()
+    rows, labels = select_calibration_rows(datasets["bank-000"])
+    for name, logits, layers in (
+        ("no-release", None, (None, None, {})),
+        ("whole", BACKBONE.compute_logits(rows), (WEIGHTS, END_LAYERS, RELEASE)),
+    ):
+        fitted = fit_ensemble(
+            rows, labels, logits, *load_parts(experts, local_model, SCHEMA), config, 1
+        )
+        ensemble = SerializedEnsemble(experts, local_model, fitted.calibration)
+        export_model(directory / name, CONFIG, SCHEMA, *layers, ensemble=ensemble)
+    scores = replace(BACKBONE, ensemble=fitted).compute_scores(encode_frame(FRAME, SCHEMA)[0])
+    torch.save(scores, directory / "expected.pt")
+    export_model(directory / "backbone", CONFIG, SCHEMA, WEIGHTS, END_LAYERS, RELEASE)
+    return directory
+
+
+def predict_file(directory, model, *flags, input_name="input.parquet"):
+    """Return the output file and what was printed to standard error."""
+    output = directory / "scores.csv"
+    result = run_command(
+        "predict", directory / model, directory / input_name, "--output", output, *flags
+    )
+    return pl.read_csv(output), result.stderr
+
+
+def test_export_keeps_the_scores_and_parts_only_add_columns(directory):
+    plain, errors = predict_file(directory, "whole")
+    parts, _ = predict_file(directory, "whole", "--parts")
+
+    assert (plain.columns, parts.columns, errors) == (COLUMNS[:1], COLUMNS, "")
+    expected = torch.load(directory / "expected.pt")
+    torch.testing.assert_close(plain["fraud_score"].to_torch(), expected)
+    assert parts["fraud_score"].equals(plain["fraud_score"])
+    assert parts["backbone_score"].equals(predict_file(directory, "backbone")[0]["fraud_score"])
+    assert ((parts.to_numpy() >= 0) & (parts.to_numpy() <= 1)).all()
+    assert (parts["floor_score"] <= parts["fraud_score"]).all()
+
+
+def test_backbone_alone_has_empty_parts_and_a_floor_of_zero(directory):
+    parts, _ = predict_file(directory, "backbone", "--parts")
+
+    assert parts["backbone_score"].equals(parts["fraud_score"])
+    assert parts.select(COLUMNS[2:]).unique().rows() == [(None, None, 0)]
+
+
+def test_export_without_a_release_scores_and_says_so(directory):
+    parts, errors = predict_file(directory, "no-release", "--parts")
+
+    assert "no usable release" in errors and "3 experts and the local model" in errors
+    assert parts["backbone_score"].is_null().all()
+    assert average_precision_score(FRAME[SCHEMA.label], parts["fraud_score"]) > 0.5
+
+
+def test_file_without_rows_gets_the_header(directory):
+    FRAME.clear().write_csv(directory / "empty.csv")
+    parts, _ = predict_file(directory, "no-release", "--parts", input_name="empty.csv")
+
+    assert (parts.columns, parts.height) == (COLUMNS, 0)
+
+
+@pytest.mark.parametrize("part", ["expert/bank-001", "local_model", "backbone", "the manifest"])
+def test_corruption_of_any_part_is_named(directory, tmp_path, part):
+    path = directory / "whole" / MODEL_FILE_NAME
+    tensors = safetensors.torch.load(path.read_bytes())
+    with safe_open(path, "pt") as file:
+        metadata = file.metadata()
+    if part in tensors:
+        tensors[part][-1] += 1
+    else:
+        metadata["ringvet"] = metadata["ringvet"].replace('"checkpoint_id":7', '"checkpoint_id":8')
+    safetensors.torch.save_file(tensors, tmp_path / MODEL_FILE_NAME, metadata)
+
+    with pytest.raises(InvalidModelError, match=f"the digest of {part} does not match"):
+        load_model(tmp_path)
+
+
+def test_evaluation_agrees_with_the_predicted_parts(directory):
+    parts, _ = predict_file(directory, "whole", "--parts")
+    labels = FRAME[SCHEMA.label].cast(bool)
+    model = load_model(directory / "whole")
+
+    result = evaluate_model(model, directory / "input.parquet", InputOptions(), 0.05)
+
+    def compute_recall(column, threshold_column, rate):
+        legitimate = parts[threshold_column].filter(~labels).sort(descending=True)
+        return (parts[column].filter(labels) > legitimate[int(rate * len(legitimate))]).mean()
+
+    assert [point.false_positive_rate for point in result.operating_points] == [0.001, 0.01, 0.05]
+    for point in (result, *result.operating_points):
+        rate = point.false_positive_rate
+        assert point.recall == compute_recall("fraud_score", "fraud_score", rate)
+        assert point.floor_recall == compute_recall("floor_score", "fraud_score", rate) > 0
+        assert point.local_recall == compute_recall("local_score", "local_score", rate)
+        assert point.backbone_recall == compute_recall("backbone_score", "backbone_score", rate)
+    assert [result.pr_auc, result.backbone_pr_auc, result.local_pr_auc] == pytest.approx(
+        [
+            average_precision_score(labels, parts[f"{name}_score"])
+            for name in ("fraud", "backbone", "local")
+        ]
+    )
