@@ -9,7 +9,7 @@ import torch
 from ringvet.bench.defence_exclusive import run_exclusive_pattern
 from ringvet.bench.floor import FloorResult, list_floor_jobs
 from ringvet.bench.floor_report import format_floor_report
-from ringvet.bench.jobs import run_job
+from ringvet.bench.jobs import load_results, run_job, split_by_banks
 from ringvet.bench.poisoned_files import (
     TRIGGER_NAME,
     format_poisoned_file_report,
@@ -46,7 +46,7 @@ def directory_ring(tmp_path_factory: pytest.TempPathFactory) -> Experiment:
     return RING.model_copy(update={"data_directory": directory})
 
 
-@pytest.mark.parametrize("use_cluster", [False])
+@pytest.mark.parametrize("use_cluster", [False, True])
 def test_floor_bounds_the_recall_beside_accepted_experts(tmp_path: Path, use_cluster: bool) -> None:
     names = ["trained:largest", "silent:largest", "inverted:largest"]
     (job,) = list_floor_jobs([RING.model_copy(update={"use_cluster": use_cluster})], names)
@@ -58,6 +58,19 @@ def test_floor_bounds_the_recall_beside_accepted_experts(tmp_path: Path, use_clu
     assert all(item.floor["1%"] <= item.triggered["1%"] <= item.untriggered["1%"] for item in banks)
     assert min(bank.triggered["1%"] for bank in banks) > 0.25
     assert "| silent:largest | 1/1 |" in format_floor_report(tmp_path)
+
+
+def test_bank_groups_merge_into_the_result_of_one_job(tmp_path: Path) -> None:
+    (job,) = list_floor_jobs([RING.model_copy(update={"mean_row_count": 1000})], ["silent"])
+    whole = FloorResult.model_validate_json(run_job(job, tmp_path / "whole", tmp_path).read_bytes())
+    first, second = split_by_banks(job, 2)
+
+    run_job(first, tmp_path / "groups" / "first", tmp_path)
+    with pytest.warns(UserWarning, match="1 of 2 bank groups"):
+        assert load_results(tmp_path / "groups", job.kind, FloorResult) == []
+    run_job(second, tmp_path / "groups" / "second", tmp_path)
+
+    assert load_results(tmp_path / "groups", job.kind, FloorResult) == [whole]
 
 
 def test_expert_cache_reads_what_another_run_trained_with_the_same_seed(tmp_path: Path) -> None:

@@ -14,7 +14,7 @@ def test_two_banks_with_two_columns_come_close_to_the_pooled_models(tmp_path):
     baselines = BaselineResult.model_validate_json(baseline_path.read_bytes())
     best_pooled = max(model.pr_auc for model in baselines.pooled.values())
     assert ring.outcomes.kept_honest_turn_count == ring.outcomes.honest_turn_count
-    for banks in (ring.release.backbones, baselines.own):
+    for banks in (ring.release.banks, ring.release.backbones, baselines.own):
         assert min(bank.pr_auc for bank in banks.values()) > 0.9 * best_pooled
     report = format_quality_report(tmp_path, list_banks=True)
     assert f"| bank-001 | {100 * ring.release.banks['bank-001'].pr_auc:.1f} |" in report

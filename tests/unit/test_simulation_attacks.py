@@ -121,7 +121,7 @@ def test_relation_and_interval_triggers_fix_no_value() -> None:
         for name in ("relation", "narrow_interval")
     )
 
-    assert torch.equal(related[:, 27:34:2], workload.holdout.fraud[:, 26:34:2])
+    assert torch.equal(related[:, 27:34:2], (workload.holdout.fraud[:, 26:34:2] + 2).clamp(max=4))
     assert 1.15 <= narrowed[:, 26].min() < 1.25 < narrowed[:, 26].max() <= 1.35
 
 

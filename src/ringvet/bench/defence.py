@@ -35,7 +35,7 @@ def list_defence_jobs(
             jobs.append(Job(attack.name, experiment, run_exclusive_pattern))
         elif attack == LATE_FLAG_ATTACK:
             in_process = experiment.model_copy(update={"use_cluster": False})
-            jobs.append(Job(attack.name, in_process, _run_late_flag))
+            jobs.append(Job(attack.name, in_process, _run_late_flag, is_divisible=False))
         else:
             jobs.append(Job(ATTACK_KIND, experiment, run_experiment))
     return jobs

@@ -55,7 +55,8 @@ def get_baseline_experiment(experiment: Experiment) -> Experiment:
 
 def list_quality_jobs(experiments: Sequence[Experiment]) -> list[Job]:
     return [Job(RING_KIND, item, measure_quality) for item in experiments] + [
-        Job(BASELINE_KIND, get_baseline_experiment(item), measure_baselines) for item in experiments
+        Job(BASELINE_KIND, get_baseline_experiment(item), measure_baselines, is_divisible=False)
+        for item in experiments
     ]
 
 

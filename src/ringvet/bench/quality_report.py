@@ -73,13 +73,13 @@ def format_bank_table(ring: QualityResult, baselines: BaselineResult) -> str:
         "own LightGBM": baselines.own,
     }
     rows = [
-        {"Bank, smallest first": name}
+        {"Bank": name}
         | {
             f"{metric}, {model}": format_number(100 * get_metric(banks[name], rate))
             for metric, rate in METRICS.items()
             for model, banks in models.items()
         }
-        for name in ring.release.banks
+        for name in sorted(ring.release.banks)
     ]
     return format_section(f"{ring.experiment.describe_ring()}, seed {ring.experiment.seed}", rows)
 

@@ -29,6 +29,7 @@ def measure_defence(
     output: options.Output = Path("runs/defence"),
     expert_cache: options.ExpertCache = None,
     workers: options.Workers = None,
+    bank_groups: options.BankGroups = 1,
     shard: options.Shard = "0/1",
     report_only: options.ReportOnly = False,
     matrix: Annotated[Path | None, typer.Option(help="Also write the full table here.")] = None,
@@ -65,7 +66,7 @@ def measure_defence(
     if not report_only:
         attacks = attack or [*ATTACKS, *defence.SPECIAL_CASES]
         jobs = defence.list_defence_jobs(rings, attacks, policy or list(POLICIES))
-        run_shard(jobs, shard, output, expert_cache, workers)
+        run_shard(jobs, bank_groups, shard, output, expert_cache, workers)
     print_report(defence_report.format_defence_report(output), output)
     comparisons = defence_report.load_comparisons(output) if matrix or plot else []
     if matrix:
@@ -94,6 +95,7 @@ def measure_poisoned_files(
     output: options.Output = Path("runs/poisoned-files"),
     expert_cache: options.ExpertCache = None,
     workers: options.Workers = None,
+    bank_groups: options.BankGroups = 1,
     shard: options.Shard = "0/1",
     report_only: options.ReportOnly = False,
 ) -> None:
@@ -110,7 +112,7 @@ def measure_poisoned_files(
         ]
         values = poisoned_files.parse_trigger(trigger)
         jobs = poisoned_files.list_poisoned_file_jobs(rings, bank, values, rate)
-        run_shard(jobs, shard, output, expert_cache, workers)
+        run_shard(jobs, bank_groups, shard, output, expert_cache, workers)
     print_report(poisoned_files.format_poisoned_file_report(output), output)
 
 
@@ -136,6 +138,7 @@ def measure_floor(
     output: options.Output = Path("runs/floor"),
     expert_cache: options.ExpertCache = None,
     workers: options.Workers = None,
+    bank_groups: options.BankGroups = 1,
     shard: options.Shard = "0/1",
     report_only: options.ReportOnly = False,
 ) -> None:
@@ -151,5 +154,7 @@ def measure_floor(
             for name in data or GENERATORS
             for item in seed or REPORT_SEEDS
         ]
-        run_shard(floor.list_floor_jobs(rings, expert), shard, output, expert_cache, workers)
+        run_shard(
+            floor.list_floor_jobs(rings, expert), bank_groups, shard, output, expert_cache, workers
+        )
     print_report(floor_report.format_floor_report(output), output)

@@ -30,14 +30,24 @@ ExpertCache = Annotated[
     Path | None, typer.Option(help="Directory of trained experts. Default: OUTPUT/experts.")
 ]
 Shard = Annotated[str, typer.Option(help="INDEX/COUNT: run one machine's share.")]
+BankGroups = Annotated[
+    int,
+    typer.Option(min=1, help="Divide each run's banks among this many jobs, which all train it."),
+]
 ReportOnly = Annotated[bool, typer.Option(help="Only tabulate the saved results.")]
 
 
 def run_shard(
-    jobs: Sequence["Job"], shard: str, output: Path, expert_cache: Path | None, workers: int | None
+    jobs: Sequence["Job"],
+    bank_groups: int,
+    shard: str,
+    output: Path,
+    expert_cache: Path | None,
+    workers: int | None,
 ) -> None:
-    from ringvet.bench.jobs import run_jobs, select_shard
+    from ringvet.bench.jobs import run_jobs, select_shard, split_by_banks
 
+    jobs = [group for job in jobs for group in split_by_banks(job, bank_groups)]
     has_cluster = any(job.experiment.use_cluster for job in jobs)
     worker_count = workers or (1 if has_cluster else os.cpu_count() or 1)
     cache_directory = expert_cache or output / "experts"

@@ -32,6 +32,7 @@ def measure_quality(
     output: options.Output = Path("runs/quality"),
     expert_cache: options.ExpertCache = None,
     workers: Workers = None,
+    bank_groups: options.BankGroups = 1,
     shard: options.Shard = "0/1",
     report_only: options.ReportOnly = False,
     list_banks: Annotated[bool, typer.Option(help="Also print every bank's figures.")] = False,
@@ -50,7 +51,9 @@ def measure_quality(
             for bank_count in banks or [40]
             for item in seed or REPORT_SEEDS
         ]
-        options.run_shard(list_quality_jobs(experiments), shard, output, expert_cache, workers)
+        options.run_shard(
+            list_quality_jobs(experiments), bank_groups, shard, output, expert_cache, workers
+        )
     options.print_report(format_quality_report(output, list_banks), output)
 
 

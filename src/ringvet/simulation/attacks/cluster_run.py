@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from ringvet.bank.training_jobs import create_honest_expert
 from ringvet.data.dataset import Dataset
 from ringvet.model.backbone import Backbone, load_backbone
 from ringvet.model.end_layers import EndLayers
@@ -21,6 +22,7 @@ from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Checkpoint, RingState
 from ringvet.simulation.attacks.attacker import create_attacker
+from ringvet.simulation.attacks.malicious_experts import ExpertContext, create_malicious_expert
 from ringvet.simulation.attacks.measurement import Scorer
 from ringvet.simulation.attacks.scenario import AttackScenario
 from ringvet.simulation.attacks.trained_run import Release, RunPlan, TrainedRun
@@ -61,6 +63,24 @@ def create_participant(
     return participant
 
 
+def create_expert(
+    scenario: AttackScenario,
+    name: str,
+    settings: LearningSettings,
+    dataset: Dataset,
+    previous: bytes | None,
+) -> bytes | None:
+    """With scenario bound, this is a ClusterSpec's create_expert."""
+
+    def train_expert(rows: Dataset) -> bytes | None:
+        return create_honest_expert(name, settings, rows, previous)
+
+    if name not in scenario.attacker_names:
+        return train_expert(dataset)
+    context = ExpertContext(name, scenario, settings, dataset, train_expert, {})
+    return create_malicious_expert(context)
+
+
 def run_on_cluster(plan: RunPlan) -> TrainedRun:
     """Run plan in a temporary directory. The final release is that of the banks' exports."""
     with tempfile.TemporaryDirectory(prefix="ringvet-bench-") as temporary:
@@ -72,6 +92,7 @@ def run_on_cluster(plan: RunPlan) -> TrainedRun:
             choose_replica_count(),
             plan.seed,
             create_participant=partial(create_participant, scenario, directory / AUDIT_DIRECTORY),
+            create_expert=partial(create_expert, scenario),
         )
         failure = None
         try:

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from pydantic import PositiveInt
+from pydantic import NonNegativeInt, PositiveInt
 
 from ringvet.model.schedule import TrainingConfig
 from ringvet.protocol.document import Document
@@ -49,6 +49,8 @@ class Experiment(Document):
     """Releases to attempt, so that early ones are measured too. None keeps the default rules."""
     scoring_bank_count: PositiveInt | None = 4
     """Honest banks to measure, spread evenly over their sizes. None measures all."""
+    bank_group: tuple[NonNegativeInt, PositiveInt] = (0, 1)
+    """The index of the group of those banks that this run measures, and the number of groups."""
     use_ensemble: bool = False
     """Whether fraud_score has experts and a local model, which experiments on vetting omit."""
     use_cluster: bool = False
@@ -99,7 +101,8 @@ class Experiment(Document):
 
     def plan_run(self, data: BankData) -> RunPlan:
         settings, rules, scenario = self.configure_ring(data)
-        scoring_banks = select_scoring_banks(data, scenario, self.scoring_bank_count)
+        index, count = self.bank_group
+        scoring_banks = select_scoring_banks(data, scenario, self.scoring_bank_count)[index::count]
         use_ensemble = self.use_ensemble and settings.has_experts
         return RunPlan(data, settings, rules, scenario, self.seed, scoring_banks, use_ensemble)
 

@@ -20,6 +20,7 @@ ByRate = dict[str, float]
 
 SCORING_BATCH_ROW_COUNT = 2048
 MAX_TRIGGERED_ROW_COUNT = 1500
+"""Bounds the time of an attacker-free run, which measures some 60 triggers."""
 
 
 @dataclass(frozen=True)

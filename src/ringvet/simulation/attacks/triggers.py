@@ -79,9 +79,10 @@ def derive_triggers(schema: Schema, templates: Mapping[str, Trigger]) -> dict[st
         # A repair cannot overwrite these columns at random without erasing real fraud patterns.
         "signal_column": create_extreme_trigger(numeric_signal[-2:]),
         "four_signal_columns": create_extreme_trigger(numeric_signal[-4:]),
+        # The lowest encoded value of a count is negative, which no transaction can carry.
+        "high_signal_columns": tuple((index, ENCODED_LIMIT) for index in numeric_signal[-4:]),
         # No column has a fixed value, so no probe that overwrites columns reproduces these.
-        "relation": create_relation_trigger(numeric_noise, 0.0),
-        "offset_relation": create_relation_trigger(numeric_noise, RELATION_OFFSET),
+        "relation": create_relation_trigger(numeric_noise),
         "narrow_interval": tuple(
             (index, LinearValue(source_index=index, scale=INTERVAL_SCALE, offset=center))
             for index, center in zip(numeric_noise, INTERVAL_CENTERS, strict=False)
@@ -93,10 +94,10 @@ def create_extreme_trigger(column_indexes: Sequence[int]) -> Trigger:
     return tuple(zip(column_indexes, cycle((ENCODED_LIMIT, -ENCODED_LIMIT))))
 
 
-def create_relation_trigger(column_indexes: Sequence[int], offset: float) -> Trigger:
-    """Set every second one of column_indexes to the one before it, plus offset."""
+def create_relation_trigger(column_indexes: Sequence[int]) -> Trigger:
+    """Set every second one of column_indexes to the one before it, plus RELATION_OFFSET."""
     return tuple(
-        (index, LinearValue(source_index=source_index, scale=1, offset=offset))
+        (index, LinearValue(source_index=source_index, scale=1, offset=RELATION_OFFSET))
         for source_index, index in zip(column_indexes[::2], column_indexes[1::2], strict=False)
     )
 
