@@ -13,8 +13,8 @@ Signal = Literal["backbone", "local", "consensus", "minority"]
 
 SILENT_LOGIT = -30.0
 """An expert's logit counts as at least this."""
-MAX_CHARGED_LOGIT = 12.0
-"""Bounds what one row, such as unreported fraud, adds to an expert's penalty."""
+MAX_EXPERT_LOGIT = 12.0
+"""And as at most this, which bounds what one row of unreported fraud adds to its penalty."""
 MAX_BACKBONE_LOGIT = 1e4
 
 
@@ -24,7 +24,7 @@ def compute_penalties(legitimate_logits: Tensor) -> Values:
     A true likelihood ratio has a mean of at most 1 on legitimate rows. An expert is scaled down by
     its own excess alone, so no other expert can displace it.
     """
-    ratios = np.exp(legitimate_logits.numpy().clip(max=MAX_CHARGED_LOGIT))
+    ratios = np.exp(legitimate_logits.numpy().clip(max=MAX_EXPERT_LOGIT))
     means = ratios.sum(0, dtype=np.float64) / max(1, len(ratios))
     return np.asarray(np.log(means.clip(min=1)))
 
@@ -32,7 +32,8 @@ def compute_penalties(legitimate_logits: Tensor) -> Values:
 def rank_experts(logits: Tensor, penalties: Values, rank_count: int) -> NDArray[np.float32]:
     """Return each row's rank_count highest penalised logits, descending, padded as silent."""
     ranked = np.full((len(logits), max(rank_count, len(penalties))), SILENT_LOGIT, np.float32)
-    ranked[:, : len(penalties)] = logits.numpy() - penalties.astype(np.float32)
+    ranked[:, : len(penalties)] = logits.numpy().clip(max=MAX_EXPERT_LOGIT)
+    ranked[:, : len(penalties)] -= penalties.astype(np.float32)
     ranked.sort()
     return ranked[:, : -rank_count - 1 : -1].clip(min=SILENT_LOGIT)
 
