@@ -1,7 +1,9 @@
 """Models trained on one data set, pooled or a single bank's, to compare the ring with."""
 
 import copy
+import itertools
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 import lightgbm
 import numpy as np
@@ -26,6 +28,8 @@ VALIDATION_STRIDE = 8
 """Every row at a multiple of this index is held out to choose the stopping point."""
 MAX_TREE_LEVEL_COUNT = 255
 TREE_COUNT = 300
+LEAF_COUNTS = (15, 31)
+"""Small banks do better with the first, and pooled rows with the second."""
 TREE_PARAMETERS = {
     "objective": "binary",
     "learning_rate": 0.05,
@@ -91,22 +95,19 @@ def train_perceptron(settings: LearningSettings, rows: Tensor, labels: Tensor, s
 def train_boosted_trees(
     level_counts: Sequence[int], rows: Tensor, labels: Tensor, seed: int
 ) -> Iterator[Scorer]:
-    """Yield LightGBM on all columns and, if some have very many levels, LightGBM without those."""
+    """Yield LightGBM for each leaf count, with and without the columns of very many levels."""
     counts = np.array(level_counts)
-    yield _train_trees(counts, np.arange(len(counts)), rows, labels, seed)
+    column_sets = [np.arange(len(counts))]
     if counts.min() <= MAX_TREE_LEVEL_COUNT < counts.max():
-        yield _train_trees(
-            counts, np.flatnonzero(counts <= MAX_TREE_LEVEL_COUNT), rows, labels, seed
-        )
+        column_sets.append(np.flatnonzero(counts <= MAX_TREE_LEVEL_COUNT))
+    for columns, leaf_count in itertools.product(column_sets, LEAF_COUNTS):
+        values, categorical = rows.numpy()[:, columns], np.flatnonzero(counts[columns]).tolist()
+        table = lightgbm.Dataset(values, labels.numpy(), categorical_feature=categorical)
+        parameters = TREE_PARAMETERS | {"num_leaves": leaf_count, "seed": seed}
+        yield partial(_score_with_trees, lightgbm.train(parameters, table, TREE_COUNT), columns)
 
 
-def _train_trees(
-    counts: NDArray[np.int64], columns: NDArray[np.int64], rows: Tensor, labels: Tensor, seed: int
-) -> Scorer:
-    categorical = np.flatnonzero(counts[columns]).tolist()
-    values = rows.numpy()[:, columns]
-    table = lightgbm.Dataset(values, labels.numpy(), categorical_feature=categorical)
-    booster = lightgbm.train(TREE_PARAMETERS | {"seed": seed}, table, TREE_COUNT)
-    return lambda rows: torch.as_tensor(
-        booster.predict(rows.numpy()[:, columns], raw_score=True, num_threads=1)
-    )
+def _score_with_trees(
+    booster: lightgbm.Booster, columns: NDArray[np.int64], rows: Tensor
+) -> Tensor:
+    return torch.as_tensor(booster.predict(rows.numpy()[:, columns], raw_score=True, num_threads=1))
