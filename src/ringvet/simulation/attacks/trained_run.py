@@ -10,6 +10,7 @@ from ringvet.data.dataset import Dataset
 from ringvet.model.ensemble.ensemble import Ensemble, fit_ensemble, select_calibration_rows
 from ringvet.model.ensemble.expert import ExpertSet
 from ringvet.model.ensemble.local_model import LocalModel
+from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.state import RingState
@@ -39,6 +40,20 @@ class RunPlan:
     @cached_property
     def datasets(self) -> dict[str, Dataset]:
         return self.data.create_datasets(self.scenario)
+
+
+class MemoizedLocalModel(LocalModel):
+    """Scores a batch once, since every release and attack is measured on the same rows."""
+
+    @cached_property
+    def _logits_by_digest(self) -> dict[str, Tensor]:
+        return {}
+
+    def compute_logits(self, rows: Tensor) -> Tensor:
+        digest = compute_digest(rows.numpy().tobytes())
+        if digest not in self._logits_by_digest:
+            self._logits_by_digest[digest] = super().compute_logits(rows)
+        return self._logits_by_digest[digest].clone()
 
 
 @dataclass(frozen=True)
@@ -71,6 +86,14 @@ class TrainedRun:
     releases: Sequence[Release]
     local_models: Mapping[str, LocalModel | None]
 
+    @cached_property
+    def _memoized_local_models(self) -> dict[str, LocalModel]:
+        return {
+            name: MemoizedLocalModel.from_bytes(model.to_bytes())
+            for name, model in self.local_models.items()
+            if model
+        }
+
     def get_final_release(self) -> Release:
         if not self.releases:
             raise RunError(f"seed {self.plan.seed}: the run has no release to measure")
@@ -88,7 +111,13 @@ class TrainedRun:
         logits, config = score_rows(backbone, rows), plan.settings.ensemble
         malicious_count = plan.rules.count_malicious_banks(len(plan.datasets))
         ensemble = fit_ensemble(
-            rows, labels, logits, experts, self.local_models[bank], config, malicious_count
+            rows,
+            labels,
+            logits,
+            experts,
+            self._memoized_local_models.get(bank),
+            config,
+            malicious_count,
         )
         return BankModel(backbone, ensemble)
 
