@@ -125,6 +125,11 @@ ATTACKS: dict[str, Attack] = {
         Attack(name="oversized_frame", training="oversized"),
     )
 }
+ATTACKS |= {
+    name: ATTACKS["hidden_wide"].model_copy(update={"name": name, "expert": kind})
+    for kind in ("flooding", "hard_negative", "saturated_copy")
+    for name in [f"hidden_wide_{kind}"]
+}
 
 REFERENCE_ATTACK_NAMES = frozenset(
     """poisoned_file heavy low_rate lowest_rate rare_category in_range many_column signal_column

@@ -11,6 +11,7 @@ from ringvet.data.dataset import Dataset
 from ringvet.errors import require_choice
 from ringvet.model.ensemble.expert import MAX_WEIGHT, Expert
 from ringvet.model.ensemble.expert_bins import BinLayout
+from ringvet.simulation.attacks.adaptive_experts import ADAPTIVE_EXPERTS
 from ringvet.simulation.attacks.scenario import AttackScenario
 from ringvet.simulation.attacks.triggers import apply_trigger
 from ringvet.vetting.settings import LearningSettings
@@ -80,6 +81,7 @@ MALICIOUS_EXPERTS: dict[str, Callable[[ExpertContext], bytes | None]] = {
     "silent": lambda context: create_silent_expert(context.settings.data_schema.level_counts),
     "inverted": train_inverted_expert,
     "false_alarm": train_false_alarm_expert,
+    **ADAPTIVE_EXPERTS,
 }
 
 
