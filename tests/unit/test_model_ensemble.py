@@ -14,7 +14,9 @@ from ringvet.model.ensemble.ensemble import Calibration, fit_ensemble
 from ringvet.model.ensemble.expert import Expert, ExpertSet
 from ringvet.model.ensemble.expert_bins import BinLayout
 from ringvet.model.ensemble.local_model import InvalidLocalModelError, LocalModel, train_local_model
+from ringvet.model.flooding import FloodDetector
 from ringvet.model.metrics import compute_pr_auc, compute_recall, compute_threshold
+from ringvet.model.scoring import ScoringModel
 
 LEVEL_COUNTS = (0, 0, 0, 52)
 LAYOUT = BinLayout(LEVEL_COUNTS)
@@ -124,8 +126,41 @@ def test_flooding_experts_cannot_take_the_alerts_of_the_others(level, rate, min_
     assert compute_recall(scores, labels, rate) > min_share * expected
 
 
-def test_one_expert_catches_a_pattern_that_no_other_part_knows():
-    ensemble = fit_experts([HONEST_EXPERT] * 39 + [create_linear_expert(1, 4.0, bias=-8.0)])
+@pytest.mark.parametrize(
+    ("last_expert", "backbone_rise", "fraud_count", "expected"),
+    [
+        (HONEST_EXPERT, 0, 200, []),
+        (HONEST_EXPERT, 0, 20_000, []),
+        (HONEST_EXPERT, 100, 200, ["through the backbone alone"]),
+        (create_flooding_expert(LATER_LEVEL), 0, 200, ["through a few experts (bank-9: "]),
+    ],
+    ids=["honest", "only_fraud", "backbone", "expert"],
+)
+def test_part_that_floods_later_traffic_is_named(last_expert, backbone_rise, fraud_count, expected):
+    model = ScoringModel(
+        config=None,
+        schema=None,
+        release={},
+        backbone=lambda rows: backbone_rise * (rows[:, 3] == LATER_LEVEL),
+        end_layers=lambda backbone, rows: compute_true_logits(rows) + backbone(rows),
+        ensemble=fit_experts([HONEST_EXPERT] * 9 + [last_expert]),
+        expert_digests={f"bank-{index}": "" for index in range(10)},
+    )
+    rows, _ = generate_rows(20_000, fraud_count, seed=1)
+    rows[-400:, 3] = LATER_LEVEL
+    detector = FloodDetector(model)
+
+    for batch in rows.split(3000):
+        detector.count_alerts(batch, model.compute_scores(batch))
+
+    warnings = detector.list_warnings()
+    assert all(text in warning for text, warning in zip(expected, warnings, strict=True))
+
+
+@pytest.mark.parametrize("flooding_count", [0, 4])
+def test_one_expert_catches_a_pattern_that_no_other_part_knows(flooding_count):
+    experts = [HONEST_EXPERT] * 35 + [create_linear_expert(1, 4.0, bias=-8.0)]
+    ensemble = fit_experts(experts + [create_flooding_expert(7)] * flooding_count)
     rows, _ = generate_rows(50_000, 0, seed=1)
     rows[:100, 1] = 3.8
 

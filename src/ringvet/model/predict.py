@@ -14,6 +14,7 @@ from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import InputOptions
 from ringvet.errors import RingvetError
+from ringvet.model.flooding import FloodDetector
 from ringvet.model.scoring import PartScores, ScoringModel
 from ringvet.storage.files import open_atomically
 
@@ -89,14 +90,16 @@ def write_scores(
         raise PredictionError(f"--output {output_path}: scores are CSV. Use the suffix .csv.")
     options = options or model.input_options
     names, row_count = PART_COLUMNS if with_parts else (SCORE_COLUMN,), 0
+    detector = FloodDetector(model)
     with open_atomically(output_path) as file:
         file.write(f"{','.join(names)}\n".encode())
         for rows, _ in iterate_checked_rows(
             model, input_path, options, policy, require_label=False
         ):
             columns = (
-                model.compute_part_scores(rows) if with_parts else [model.compute_scores(rows)]
+                model.compute_part_scores(rows) if with_parts else (model.compute_scores(rows),)
             )
+            detector.count_alerts(rows, columns[0])
             frame = pl.DataFrame(
                 {
                     name: None if scores is None else scores.numpy()
@@ -105,4 +108,6 @@ def write_scores(
             )
             file.write(frame.write_csv(include_header=False).encode())
             row_count += len(rows)
+    for message in detector.list_warnings():
+        policy.report_warning(f"{input_path}: {message}")
     return row_count

@@ -1,6 +1,7 @@
 """Fits and applies the combination of the backbone, the experts and the local model."""
 
 from dataclasses import dataclass
+from typing import get_args
 
 import numpy as np
 import torch
@@ -11,10 +12,16 @@ from torch import Tensor
 from ringvet.data.dataset import Dataset
 from ringvet.model.ensemble.combination import combine_signals, fit_signal_curves
 from ringvet.model.ensemble.config import EnsembleConfig
-from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT, Curve, fit_logit_curve
+from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT, Curve, Values, fit_logit_curve
 from ringvet.model.ensemble.expert import ExpertSet
 from ringvet.model.ensemble.local_model import LocalModel
-from ringvet.model.ensemble.signals import Signal, compute_penalties, compute_signals, rank_experts
+from ringvet.model.ensemble.signals import (
+    Signal,
+    apply_penalties,
+    compute_penalties,
+    compute_signals,
+    rank_experts,
+)
 from ringvet.protocol.document import Document, Items
 
 CALIBRATION_FRAUD_COUNT, CALIBRATION_LEGITIMATE_COUNT = 4096, 65536
@@ -64,8 +71,20 @@ class Ensemble:
             local=None if local is None else local + FRAUD_PRIOR_LOGIT,
         )
 
+    def rank_signals(self, rows: Tensor, backbone_logits: Tensor | None) -> dict[Signal, Values]:
+        """Return the backbone surprisal that each signal ranks with, or 0 if it is absent."""
+        curves, count = self.calibration.signal_curves, self.calibration.malicious_count
+        signals = compute_signals(backbone_logits, *self._evaluate_parts(rows), count)
+        ranks = {name: curves[name].map_values(values) for name, values in signals.items()}
+        return dict.fromkeys(get_args(Signal), np.zeros(len(rows))) | ranks
+
+    def find_highest_experts(self, rows: Tensor) -> list[int]:
+        """Return the index of the expert that counts most for each row."""
+        logits = self.experts.compute_logits(rows)
+        return list(apply_penalties(logits, self.calibration.expert_penalties).argmax(1))
+
     def _evaluate_parts(self, rows: Tensor) -> tuple[Tensor | None, NDArray[np.float32]]:
-        penalties = np.array(self.calibration.expert_penalties)
+        penalties = self.calibration.expert_penalties
         rank_count = 3 * self.calibration.malicious_count
         ranked = [
             rank_experts(self.experts.compute_logits(batch), penalties, rank_count)

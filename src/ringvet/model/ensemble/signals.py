@@ -1,5 +1,6 @@
 """The four signals of a row. None of them falls when a part's logit rises."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 import numpy as np
@@ -15,10 +16,12 @@ SILENT_LOGIT = -30.0
 """An expert's logit counts as at least this."""
 MAX_EXPERT_LOGIT = 12.0
 """And as at most this, which bounds what one row of unreported fraud adds to its penalty."""
+FLOODING_EXCESS, FLOODING_SLOPE = 7.0, 5.0
+"""The penalty steepens once an expert is at its highest on about 0.7% of legitimate rows."""
 MAX_BACKBONE_LOGIT = 1e4
 
 
-def compute_penalties(legitimate_logits: Tensor) -> Values:
+def compute_penalties(legitimate_logits: Tensor) -> tuple[float, ...]:
     """Return what to subtract from each expert's logits, given them as [row, expert].
 
     A true likelihood ratio has a mean of at most 1 on legitimate rows. An expert is scaled down by
@@ -26,14 +29,21 @@ def compute_penalties(legitimate_logits: Tensor) -> Values:
     """
     ratios = np.exp(legitimate_logits.numpy().clip(max=MAX_EXPERT_LOGIT))
     means = ratios.sum(0, dtype=np.float64) / max(1, len(ratios))
-    return np.asarray(np.log(means.clip(min=1)))
+    excess = np.log(means.clip(min=1))
+    return tuple(excess + FLOODING_SLOPE * (excess - FLOODING_EXCESS).clip(min=0))
 
 
-def rank_experts(logits: Tensor, penalties: Values, rank_count: int) -> NDArray[np.float32]:
+def apply_penalties(logits: Tensor, penalties: Sequence[float]) -> NDArray[np.float32]:
+    """Return the experts' logits as they count, as [row, expert]."""
+    return np.asarray(logits.numpy().clip(max=MAX_EXPERT_LOGIT) - np.array(penalties, np.float32))
+
+
+def rank_experts(
+    logits: Tensor, penalties: Sequence[float], rank_count: int
+) -> NDArray[np.float32]:
     """Return each row's rank_count highest penalised logits, descending, padded as silent."""
     ranked = np.full((len(logits), max(rank_count, len(penalties))), SILENT_LOGIT, np.float32)
-    ranked[:, : len(penalties)] = logits.numpy().clip(max=MAX_EXPERT_LOGIT)
-    ranked[:, : len(penalties)] -= penalties.astype(np.float32)
+    ranked[:, : len(penalties)] = apply_penalties(logits, penalties)
     ranked.sort()
     return ranked[:, : -rank_count - 1 : -1].clip(min=SILENT_LOGIT)
 

@@ -1,0 +1,67 @@
+"""Detects a backbone or experts that raise far more alerts than they did in calibration."""
+
+import math
+from collections import Counter
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from ringvet.model.scoring import ScoringModel, convert_to_scores
+
+ALERT_RANK, TOP_BACKBONE_RANK, SUPPORT_RANK = -math.log(0.01), -math.log(3e-4), -math.log(0.3)
+"""Ranks on the scale of combination.py. SUPPORT_RANK is where its tables end."""
+MAX_BACKBONE_SHARE, MAX_EXPERT_SHARE = 0.001, 0.015
+"""Shares of all rows that may be unsupported alerts: about 3 and 2 times the calibrated ones."""
+UNSUPPORTED_FRAUD_RATIO = 0.2
+"""Unsupported alerts expected for each supported one, since a file can hold any share of fraud."""
+MIN_ALERT_COUNT = 10
+NAMED_EXPERT_COUNT = 3
+
+
+class FloodDetector:
+    """Counts the alerts that neither the experts' consensus nor the local model supports."""
+
+    def __init__(self, model: ScoringModel) -> None:
+        self._model = model
+        self._row_count = self._supported_count = self._backbone_count = 0
+        self._expert_counts: Counter[str] = Counter()
+
+    def count_alerts(self, rows: Tensor, scores: Tensor) -> None:
+        """Add a batch of encoded rows with their fraud_score. Only its alerts are scored again."""
+        model, ensemble = self._model, self._model.ensemble
+        if ensemble is None or not (len(ensemble.experts) or ensemble.local_model):
+            return
+        self._row_count += len(rows)
+        threshold = ensemble.calibration.logit_curve.map_values(np.array([ALERT_RANK]))
+        rows = rows[scores > convert_to_scores(torch.from_numpy(threshold))]
+        if not len(rows):
+            return
+        ranks = ensemble.rank_signals(rows, model.compute_backbone_logits(rows))
+        is_supported = np.maximum(ranks["consensus"], ranks["local"]) > SUPPORT_RANK
+        self._supported_count += int(is_supported.sum())
+        self._backbone_count += int((~is_supported & (ranks["backbone"] > TOP_BACKBONE_RANK)).sum())
+        is_minority = ~is_supported & (ranks["minority"] > ranks["backbone"])
+        if is_minority.any():
+            authors = sorted(model.expert_digests)
+            indexes = ensemble.find_highest_experts(rows[torch.from_numpy(is_minority)])
+            self._expert_counts.update(authors[index] for index in indexes)
+
+    def list_warnings(self) -> list[str]:
+        """Return a message for each part that exceeded its share of the rows counted so far."""
+        authors = ", ".join(
+            f"{author}: {count:,}"
+            for author, count in self._expert_counts.most_common(NAMED_EXPERT_COUNT)
+        )
+        parts = (
+            ("the backbone", self._backbone_count, MAX_BACKBONE_SHARE),
+            (f"a few experts ({authors})", self._expert_counts.total(), MAX_EXPERT_SHARE),
+        )
+        expected_count = MIN_ALERT_COUNT + UNSUPPORTED_FRAUD_RATIO * self._supported_count
+        return [
+            f"{count:,} of {self._row_count:,} rows score high through {part} alone, far more "
+            "than in the bank's own rows. If they are legitimate, add recent rows to the bank's "
+            "data file, so that the next export is calibrated on them."
+            for part, count, max_share in parts
+            if count > expected_count + max_share * self._row_count
+        ]
