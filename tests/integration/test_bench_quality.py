@@ -1,8 +1,11 @@
+import pytest
+
 from ringvet.bench.jobs import run_job
 from ringvet.bench.privacy import format_privacy_table, measure_privacy
 from ringvet.bench.quality import BaselineResult, QualityCase, QualityResult, list_quality_jobs
 from ringvet.bench.quality_data import create_experiment
 from ringvet.bench.quality_report import format_quality_report
+from ringvet.errors import RingvetError
 
 
 def test_two_banks_with_two_columns_come_close_to_the_pooled_models(tmp_path):
@@ -27,3 +30,8 @@ def test_privacy_attacks_succeed_without_noise():
     assert result.measures["Features: known rows"] > 0.9
     assert result.measures["Labels: gradients"] > 0.99
     assert "| segments | 0 |" in format_privacy_table([result])
+
+
+def test_privacy_benchmark_refuses_a_ring_of_victims_only():
+    with pytest.raises(RingvetError, match="has 2 banks"):
+        measure_privacy(QualityCase(data="checkerboard", bank_count=2, seed=0), 0.0)

@@ -17,14 +17,11 @@ from ringvet.bench.privacy_replica import (
     attack_features,
     attack_labels,
 )
-from ringvet.bench.quality import (
-    GENERATOR_PREVALENCE,
-    QualityCase,
-    create_honest_ring,
-    generate_case_data,
-)
+from ringvet.bench.quality import QualityCase, create_honest_ring
+from ringvet.bench.quality_data import create_experiment, load_quality_data
 from ringvet.bench.tables import format_number, format_table
 from ringvet.data.dataset import Dataset, RowTransform, encode_frame
+from ringvet.errors import RingvetError
 from ringvet.model.delta import apply_delta, encode_delta
 from ringvet.model.metrics import compute_pr_auc
 from ringvet.model.privacy import RowNoise
@@ -50,14 +47,22 @@ class PrivacyResult(Document):
 
 
 class SplitWorkload:
-    """A generator's banks, where each victim's rows are split into members and non-members."""
+    """A data set's banks, where each victim's rows are split into members and non-members."""
 
     def __init__(self, case: QualityCase) -> None:
-        self.schema, frames, test_frame = generate_case_data(case)
-        self.test_rows, self.test_labels = encode_frame(test_frame, self.schema)
+        data = load_quality_data(create_experiment(case.data, case.seed, case.bank_count))
+        self.schema, self.prevalence = data.schema, data.prevalence
+        self.test_rows, self.test_labels = encode_frame(data.test_frame, self.schema)
         self.is_numeric = torch.tensor(self.schema.level_counts) == 0
-        frames.sort(key=lambda frame: -int(frame[self.schema.label].sum()))
+        frames = sorted(
+            data.frames.values(), key=lambda frame: -int(frame[self.schema.label].sum())
+        )
         banks = [encode_frame(frame, self.schema) for frame in frames]
+        if len(banks) <= VICTIM_COUNT or not self.is_numeric.any():
+            raise RingvetError(
+                f'--data "{case.data}" has {len(banks)} banks and {int(self.is_numeric.sum())} '
+                f"numeric columns; the attacks need {VICTIM_COUNT + 1} banks and 1 numeric column"
+            )
         self.members = [(rows[::2], labels[::2]) for rows, labels in banks[:VICTIM_COUNT]]
         self.non_members = [(rows[1::2], labels[1::2]) for rows, labels in banks[:VICTIM_COUNT]]
         others = banks[VICTIM_COUNT:]
@@ -132,7 +137,7 @@ def measure_privacy(case: QualityCase, row_noise: float) -> PrivacyResult:
         }
 
     scores = parent_scorer(workload.test_rows)
-    pr_auc = compute_pr_auc(scores, workload.test_labels, GENERATOR_PREVALENCE)
+    pr_auc = compute_pr_auc(scores, workload.test_labels, workload.prevalence)
     measures = _average_measures([attack_victim(index) for index in range(VICTIM_COUNT)])
     return PrivacyResult(case=case, row_noise=row_noise, measures={"PR-AUC": pr_auc} | measures)
 

@@ -96,11 +96,13 @@ def measure_rollback(
 
 
 def measure_privacy(
-    generator: Annotated[Names, typer.Option(help="Repeatable. Default: both.")] = None,
+    data: Annotated[
+        Names, typer.Option(help="As in `bench quality`. Repeatable. Default: both generators.")
+    ] = None,
     row_noise: Annotated[
         list[float] | None, typer.Option(min=0, max=4, help="Repeatable. Default: four levels.")
     ] = None,
-    banks: Annotated[int, typer.Option(min=8, help="Banks in the ring.")] = 40,
+    banks: Annotated[int, typer.Option(min=8, help="For generators.")] = 40,
     seed: Seeds = None,
     laps: Laps = None,
     workers: Workers = None,
@@ -110,7 +112,7 @@ def measure_privacy(
     from ringvet.bench.workers import create_worker_pool
     from ringvet.simulation.generators import GENERATORS
 
-    names = _select_names("--generator", generator, GENERATORS)
+    names = data or list(GENERATORS)
     levels = row_noise or privacy.ROW_NOISE_LEVELS
     cases = quality.list_cases(names, [banks], seed or REPORT_SEEDS, laps, "ringvet")
     with create_worker_pool(workers) as pool:
