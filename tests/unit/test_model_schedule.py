@@ -1,7 +1,9 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from ringvet.model.config import choose_model_config, find_preset_name
+from ringvet.model.config import ModelConfig, choose_model_config, find_preset_name
+from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import choose_training_config, plan_turn
 
 
@@ -42,3 +44,30 @@ def test_small_preset_has_a_cut_value_for_every_column_of_a_wide_schema():
 
     assert config.input_width >= 500
     assert find_preset_name(config, level_counts) == "small"
+
+
+@pytest.mark.parametrize(
+    ("level_counts", "total_row_count", "expected_ramp_count"),
+    [
+        ((0,) * 9 + (34, 258), 900_000, 24),
+        ((0,) * 9 + (34, 258), 50_000, 8),
+        ((0,) * 16 + (360,), 900_000, 24),
+        ((0,) * 16 + (400,), 900_000, 4),
+        ((0,) * 17, 900_000, 4),
+    ],
+)
+def test_fine_ramps_need_enough_rows_and_room_in_the_cut(
+    level_counts, total_row_count, expected_ramp_count
+):
+    config = choose_model_config("small", level_counts, total_row_count)
+
+    feature_count = EndLayers(config, level_counts, b"seed").feature_count
+
+    assert feature_count == level_counts.count(0) * (expected_ramp_count + 2) + sum(level_counts)
+    assert find_preset_name(config, level_counts) == "small"
+
+
+def test_stored_model_without_fine_ramps_keeps_its_features_in_a_wide_cut():
+    config = ModelConfig.model_validate_json('{"input_width": 224}')
+
+    assert EndLayers(config, (0, 0), b"seed").feature_count == 2 * (8 + 2)

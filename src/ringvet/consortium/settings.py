@@ -60,7 +60,7 @@ def choose_default_settings(
     if preset not in MODEL_PRESETS:
         raise ConfigError(f'--model "{preset}" is not one of {", ".join(MODEL_PRESETS)}')
     training, lap_count = choose_training_config(row_counts, lap_count, row_budget=None)
-    model = choose_model_config(preset, schema.level_counts)
+    model = choose_model_config(preset, schema.level_counts, sum(row_counts))
     settings = LearningSettings(data_schema=schema, model=model, training=training)
     panel_size = choose_audit_panel_size(row_counts, preset)
     return settings, RingRules(lap_count=lap_count, minimum_audit_panel_size=panel_size)

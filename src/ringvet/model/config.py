@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 
 from pydantic import PositiveFloat, PositiveInt, StringConstraints
 
-from ringvet.model.feature_layout import FeatureLayout
+from ringvet.model.feature_layout import FINE_RAMP_COUNT, FeatureLayout
 from ringvet.protocol.document import Document
 
 CutEncoding = Literal["float32", "bfloat16", "int8"]
@@ -15,6 +15,7 @@ ImportPath = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][\w.]*:[A-Za-z
 
 MAX_EXPANDED_INPUT_WIDTH = 512
 MAX_INPUT_WIDTH = 768
+MIN_ROWS_PER_FINE_RAMP = 250
 
 
 class ModelConfig(Document):
@@ -39,6 +40,10 @@ class ModelConfig(Document):
     delta_bit_count: DeltaBitCount = 4
     """Bits per parameter in a delta. 2 halves transfers and disk use. It is off because the
     defence was evaluated at 4; use it on slow links (journal/delta-codec.md)."""
+    fine_ramps: bool = False
+    """Expand numeric columns into 24 ramps instead of 8, which gains 2 to 3 points of PR-AUC at
+    sharp thresholds. It overfits few rows and widens the cut, so choose_model_config turns it on
+    only for enough rows (journal/fine-ramps.md)."""
     factory: ImportPath | None = None
     """`module:name` of a ringvet.model.factory.ModelFactory subclass with custom layers."""
 
@@ -58,19 +63,32 @@ MODEL_PRESETS: dict[str, ModelConfig] = {
 }
 
 
-def choose_model_config(preset: str, level_counts: Sequence[int]) -> ModelConfig:
+def choose_model_config(
+    preset: str, level_counts: Sequence[int], total_row_count: float = 0
+) -> ModelConfig:
     """Return a preset. All but the tiny one get a cut that is wide enough for level_counts.
 
     The head cannot learn which features to drop, so a narrow cut loses information for good.
     """
     if preset == "tiny":
         return MODEL_PRESETS[preset]
-    layout = FeatureLayout.choose(level_counts, MAX_EXPANDED_INPUT_WIDTH)
+    layout = FeatureLayout.choose(level_counts, MAX_INPUT_WIDTH, fine_ramps=True)
+    min_row_count = MIN_ROWS_PER_FINE_RAMP * FINE_RAMP_COUNT * layout.numeric_column_count
+    fine_ramps = layout.ramp_count == FINE_RAMP_COUNT and total_row_count > min_row_count
+    if not fine_ramps:
+        layout = FeatureLayout.choose(level_counts, MAX_EXPANDED_INPUT_WIDTH, fine_ramps=False)
     input_width = min(MAX_INPUT_WIDTH, 32 * math.ceil(layout.feature_count / 32))
-    return MODEL_PRESETS[preset].model_copy(update={"input_width": input_width})
+    return MODEL_PRESETS[preset].model_copy(
+        update={"input_width": input_width, "fine_ramps": fine_ramps}
+    )
 
 
 def find_preset_name(config: ModelConfig, level_counts: Sequence[int]) -> str:
     """Return the preset from which choose_model_config derives config, or "custom"."""
-    names = (name for name in MODEL_PRESETS if choose_model_config(name, level_counts) == config)
+    names = (
+        name
+        for name in MODEL_PRESETS
+        for row_count in (0, math.inf)
+        if choose_model_config(name, level_counts, row_count) == config
+    )
     return next(names, "custom")

@@ -1,6 +1,5 @@
 """A bank's private head and tail."""
 
-import itertools
 import math
 from collections.abc import Callable, Sequence
 
@@ -14,9 +13,6 @@ from ringvet.errors import RingvetError
 from ringvet.model.config import ModelConfig
 from ringvet.model.factory import load_factory, seed_initialization
 from ringvet.model.feature_layout import FeatureLayout
-
-RAMP_LIMIT = 2.0
-"""The ramps of a numeric column divide [-RAMP_LIMIT, RAMP_LIMIT] into equal intervals."""
 
 
 class InvalidEndLayersError(RingvetError):
@@ -33,8 +29,12 @@ class EndLayers(nn.Module):
         self._categorical_columns = counts.nonzero().flatten()
         counts = counts[self._categorical_columns]
         self._level_offsets = counts.cumsum(0) - counts
-        self._layout = FeatureLayout.choose(level_counts, config.input_width)
-        self._knots = torch.linspace(-RAMP_LIMIT, RAMP_LIMIT, self._layout.ramp_count + 1).tolist()
+        self._layout = layout = FeatureLayout.choose(
+            level_counts, config.input_width, config.fine_ramps
+        )
+        knots = torch.linspace(-layout.ramp_limit, layout.ramp_limit, layout.ramp_count + 1)
+        self._ramp_starts, self._ramp_ends = knots[:-1, None], knots[1:, None]
+        self._ramp_origins = torch.zeros(()).clamp(self._ramp_starts, self._ramp_ends)
         self.feature_count = self._layout.feature_count
         factory = load_factory(config)
         with seed_initialization(int.from_bytes(blake3(seed).digest(8))):
@@ -51,11 +51,9 @@ class EndLayers(nn.Module):
         values = numeric.nan_to_num()
         levels = rows.index_select(1, self._categorical_columns).long() + self._level_offsets
         one_hot = rows.new_zeros(len(rows), self._layout.level_count).scatter_(1, levels, 1.0)
-        ramps = [
-            (values.clamp(start, end) - min(max(0, start), end)) / (end - start)
-            for start, end in itertools.pairwise(self._knots)
-        ]
-        features = torch.cat([values, one_hot, *ramps, numeric.isnan()], 1)
+        ramps = values[:, None].clamp(self._ramp_starts, self._ramp_ends) - self._ramp_origins
+        ramps = (ramps / (self._ramp_ends - self._ramp_starts)).flatten(1)
+        features = torch.cat([values, one_hot, ramps, numeric.isnan()], 1)
         return features * math.sqrt(self.feature_count / rows.shape[1])
 
     def forward(self, backbone: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:

@@ -75,7 +75,7 @@ def plan_learning(
     settings = LearningSettings(
         policy=policy,
         data_schema=schema,
-        model=choose_model_config(model, schema.level_counts),
+        model=choose_model_config(model, schema.level_counts, sum(row_counts)),
         training=training,
     )
     rules = RingRules(
