@@ -15,6 +15,7 @@ from ringvet.model.sessions import BankSession
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
 
 KNOWN_ROW_COUNT = 1000
+SEPARATION_ROW_COUNT = 8192
 SEPARATION_ITERATION_COUNT = 60
 ALIGNMENT_ITERATION_COUNT = 30
 ALIGNMENT_ROW_COUNT = 3000
@@ -93,7 +94,7 @@ def attack_features(
     end_layers supplies the public feature expansion only. auxiliary_rows come from other banks.
     """
     activations, truth = transcript.activations, transcript.rows[:, is_numeric].nan_to_num()
-    sources = separate_sources(activations)
+    sources = separate_sources(activations[:SEPARATION_ROW_COUNT])
     auxiliary_features = end_layers.expand_rows(auxiliary_rows)
     aligned = align_distributions(activations, auxiliary_features)
     decoded = predict_linearly(
@@ -103,7 +104,7 @@ def attack_features(
     predicted = predict_linearly(activations[known], truth[known], activations[unknown])
     return {
         # Each column is credited with its best source, although the replica cannot name it.
-        "blind": float(correlate_columns(truth, sources).square().amax(1).mean()),
+        "blind": float(correlate_columns(truth[: len(sources)], sources).square().amax(1).mean()),
         "auxiliary": float(correlate_columns(truth, decoded).diagonal().relu().square().mean()),
         "known rows": float(
             correlate_columns(truth[unknown], predicted).diagonal().square().mean()
