@@ -127,6 +127,19 @@ def test_bank_and_export_give_equal_parts_from_one_calibration(cluster, tmp_path
     )
 
 
+def test_invalid_expert_in_the_release_is_left_out(cluster, tmp_path, monkeypatch):
+    fetch_experts = release_download.fetch_experts
+
+    async def fetch_one_invalid_expert(*arguments):
+        return [*(await fetch_experts(*arguments))[:-1], b"not tensors"]
+
+    monkeypatch.setattr(release_download, "fetch_experts", fetch_one_invalid_expert)
+    output, _ = predict_parts(cluster, SCORING_BANK, tmp_path / "scores.csv")
+
+    assert f"the expert of {BANKS[-1]!r} is left out" in output
+    assert "3 experts and the local model" in output
+
+
 def test_backup_gives_the_same_scores_without_the_data_file(cluster, tmp_path):
     data_path = cluster.bank_configs[SCORING_BANK].data_path
     _, expected = predict_parts(cluster, SCORING_BANK, tmp_path / "scores.csv")

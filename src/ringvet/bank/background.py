@@ -25,7 +25,7 @@ from ringvet.storage.failpoints import set_failpoint_hook
 
 Result = TypeVar("Result")
 JobLimiter = Callable[[], AbstractContextManager[object]]
-"""Entered around each job, in its process. It may block until the machine has room for the job."""
+"""Entered around each job, in the server. It may block until the machine has room for the job."""
 
 # A tenth of a contended core. At 19, a job would get 1.5% of it, and take hours on a busy machine.
 NICE_INCREMENT = 10
@@ -90,28 +90,34 @@ def _serve_jobs(parent_pid: int, connection: Connection, limit_job: JobLimiter) 
     gc.freeze()  # A collection would copy every page that is shared with the parent.
     while bind_to_parent(parent_pid):
         job = connection.recv()
-        reader, writer = Pipe(duplex=False)
-        arguments = (os.getpid(), job, writer, limit_job)
-        process = ForkProcess(target=_run_job, args=arguments, daemon=True)
-        with writer:
-            process.start()
-        reply = None
-        with reader, suppress(EOFError, OSError):
-            reply = reader.recv()
-        process.join()
-        connection.send(reply or (None, f"the job's process exited with code {process.exitcode}"))
+        try:
+            with limit_job():
+                reply = _fork_job(job)
+        except OSError as error:
+            reply = None, f"the job's process failed: {error}"
+        connection.send(reply)
+        del reply  # It may hold many megabytes, and the next job may be days away.
 
 
-def _run_job(
-    parent_pid: int, job: Callable[[], object], writer: Connection, limit_job: JobLimiter
-) -> None:
+def _fork_job(job: Callable[[], object]) -> object:
+    reader, writer = Pipe(duplex=False)
+    process = ForkProcess(target=_run_job, args=(os.getpid(), job, writer), daemon=True)
+    with writer:
+        process.start()
+    reply = None
+    with reader, suppress(EOFError, OSError):
+        reply = reader.recv()
+    process.join()
+    return reply or (None, f"the job's process exited with code {process.exitcode}")
+
+
+def _run_job(parent_pid: int, job: Callable[[], object], writer: Connection) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     if not bind_to_parent(parent_pid):
         return
     os.nice(NICE_INCREMENT)
     try:
-        with limit_job():
-            result = job()
+        result = job()
     except (RingvetError, OSError) as error:
         writer.send((None, str(error)))
     except Exception:

@@ -31,7 +31,7 @@ from ringvet.errors import RingvetError
 from ringvet.protocol.state import RingState
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import write_atomically
-from ringvet.transport.client import RingClient
+from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
@@ -41,6 +41,7 @@ Update = Callable[[str], Awaitable[None]]
 
 EXPERT_SOURCE_FILE = "expert-source.txt"
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.5, 60.0
+STATE_RETRY_SECONDS = 2.0
 
 
 def is_expert_current(config: BankConfig, source_key: str) -> bool:
@@ -117,7 +118,7 @@ class IdleTrainer:
         )
         is_examined = is_expert_current(self._config, source_key)
         while True:
-            state = await self._client.get_state()
+            state = await self._wait_for_state()
             latest = _get_latest_submission(state, self._name)
             budget = await asyncio.to_thread(PrivacyBudget, directory)
             unsent = budget.find_successor(latest)
@@ -134,6 +135,13 @@ class IdleTrainer:
         if not is_expert_current(self._config, source_key):
             path = directory / EXPERT_SOURCE_FILE
             await asyncio.to_thread(write_atomically, path, source_key.encode())
+
+    async def _wait_for_state(self) -> RingState:
+        """Ask seldom, since every bank does so while the cluster starts."""
+        while True:
+            with suppress(ClusterUnavailableError):
+                return await self._client.get_state(timeout_seconds=0)
+            await asyncio.sleep(STATE_RETRY_SECONDS)
 
     async def _store_next_entry(self, state: RingState, latest: SubmissionId) -> bool:
         """Return whether there was an entry to store."""

@@ -79,13 +79,13 @@ def describe_unavailability(state: RingState, release_id: int | None) -> str:
 
 
 async def fetch_parts(
-    client: RingClient, state_directory: Path, selection: Selection
+    client: RingClient, selection: Selection, state_directory: Path, expert_directory: Path | None
 ) -> tuple[Buffer | None, dict[str, bytes]]:
-    """Return the release's weights and the experts by author, through caches in state_directory."""
+    """Return the release's weights and the experts by author, through caches on the disk."""
     data, digests = None, selection.expert_digests
     if selection.release:
         data = await _fetch_weights(client, state_directory / "release", selection.release.digest)
-    directory = state_directory / EXPERT_CACHE_DIRECTORY
+    directory = expert_directory or state_directory / EXPERT_CACHE_DIRECTORY
     experts = await fetch_experts(client, directory, list(digests.values()))
     await asyncio.to_thread(prune_expert_cache, directory, selection.state)
     return data, dict(zip(digests, experts, strict=True))

@@ -25,6 +25,7 @@ from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.model.backbone import load_backbone
 from ringvet.model.end_layers import EndLayers
+from ringvet.model.ensemble.expert import InvalidExpertError, validate_expert
 from ringvet.model.export import SerializedEnsemble, export_model
 from ringvet.model.scoring import ScoringModel
 from ringvet.model.weights import Weights, count_parameters, deserialize_weights
@@ -67,15 +68,22 @@ class Release:
         )
 
 
-async def load_release(config: BankConfig, release_id: int | None = None) -> Release:
-    """Return a bank's model after a linearizable check that none of its parts is flagged."""
+async def load_release(
+    config: BankConfig, release_id: int | None = None, expert_directory: Path | None = None
+) -> Release:
+    """Return a bank's model after a linearizable check that none of its parts is flagged.
+
+    expert_directory replaces the bank's own cache of experts, so that simulated banks share one.
+    """
     settings = load_settings(config.kit_directory)
     async with create_client(config) as client:
         state = await client.get_state()
         while True:  # Downloading and calibrating may take minutes, so the check follows them.
             selection = select_parts(state, release_id)
             try:
-                parts = await fetch_parts(client, config.state_directory, selection)
+                parts = await fetch_parts(
+                    client, selection, config.state_directory, expert_directory
+                )
             except (ClusterUnavailableError, RequestRefusedError):
                 state = await client.get_state()
                 if selection.list_digests() == select_parts(state, release_id).list_digests():
@@ -97,9 +105,11 @@ def _assemble_model(
     release = _assemble_backbone(config, settings, selection, data)
     problem = f'the policy is "{settings.policy}"'
     if settings.has_experts:
+        experts, warnings = _drop_invalid_experts(experts, settings)
+        release = replace(release, warnings=(*release.warnings, *warnings))
         try:
             return _add_ensemble(config, release, experts, selection.count_malicious_banks())
-        except (DataError, FileNotFoundError) as error:
+        except (DataError, OSError) as error:
             problem = str(error)
         warning = f"the backbone scores alone, with no floor: {problem}"
         release = replace(release, warnings=(*release.warnings, warning))
@@ -109,6 +119,20 @@ def _assemble_model(
             f"model can score instead: {problem}"
         )
     return release
+
+
+def _drop_invalid_experts(
+    experts: dict[str, bytes], settings: LearningSettings
+) -> tuple[dict[str, bytes], list[str]]:
+    """Return the valid experts, and a warning for each that only a lying panel can have passed."""
+    valid_experts, warnings = {}, []
+    for author, data in experts.items():
+        try:
+            validate_expert(data, settings.data_schema.level_counts)
+            valid_experts[author] = data
+        except InvalidExpertError as error:
+            warnings.append(f"the expert of {author!r} is left out: {error}")
+    return valid_experts, warnings
 
 
 def _assemble_backbone(
@@ -176,10 +200,13 @@ def _add_ensemble(
 
 
 async def export_release(
-    config: BankConfig, directory: Path, release_id: int | None = None
+    config: BankConfig,
+    directory: Path,
+    release_id: int | None = None,
+    expert_directory: Path | None = None,
 ) -> Release:
     """Write the result of load_release to directory, for `ringvet predict` to load offline."""
-    release = await load_release(config, release_id)
+    release = await load_release(config, release_id, expert_directory)
     reach_failpoint("bank.before_export")
     export_model(
         directory,

@@ -147,7 +147,8 @@ async def export_models(cluster: LocalCluster, names: Sequence[str]) -> None:
 
     async def export_bank_model(name: str) -> None:
         async with slots:
-            await export_release(cluster.bank_configs[name], get_model_path(cluster, name))
+            config, path = cluster.bank_configs[name], get_model_path(cluster, name)
+            await export_release(config, path, expert_directory=cluster.directory / "experts")
 
     # Every export ends before a failure is raised, so that none overwrites a later one.
     for result in await asyncio.gather(*map(export_bank_model, names), return_exceptions=True):
