@@ -1,10 +1,16 @@
-"""The adaptive experts do what they claim, and pass a real panel."""
+"""The attacks on the three-part score do what they claim, and their experts pass a panel."""
+
+from pathlib import Path
 
 import pytest
 import torch
 
+from ringvet.bench.floor_limits import LimitsResult, format_limits_report, list_limit_jobs
+from ringvet.bench.jobs import run_job
 from ringvet.model.ensemble.expert import ExpertSet
 from ringvet.simulation.attacks.adaptive_experts import ADAPTIVE_EXPERTS
+from ringvet.simulation.attacks.catalog import NO_ATTACK
+from ringvet.simulation.attacks.evasive_trigger import search_evasive_trigger
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.expert_cache import ExpertCache
 from ringvet.simulation.attacks.expert_submissions import (
@@ -20,6 +26,12 @@ RING = Experiment(
     bank_count=6,
     mean_row_count=8000,
     holdout_row_count=33_000,
+    lap_count=1,
+    model="tiny",
+    training_overrides={"min_step_count": 32, "max_step_count": 32},
+    release_count=None,
+    scoring_bank_count=2,
+    use_ensemble=True,
 )
 # The range of the false-positive rate, and a logit that some legitimate row must exceed.
 EXPECTED_FIRING = {
@@ -54,3 +66,28 @@ def test_adaptive_expert_is_accepted_and_silent_on_the_trigger(published, kind: 
     assert min_rate <= (logits > 0).float().mean() <= max_rate
     assert logits.max() > min_top_logit
     assert torch.all(forged.compute_logits(triggered) < -30)
+
+
+def test_evasive_trigger_overwrites_only_the_column_that_the_backbone_ignores() -> None:
+    legitimate = torch.randn(1000, 3, generator=torch.Generator().manual_seed(0))
+    fraud = legitimate[:100] + 4
+
+    trigger = search_evasive_trigger(
+        lambda rows: rows[:, :2].sum(1), lambda rows: rows[:, 0], fraud, legitimate, [0, 0, 0], 1
+    )
+
+    assert trigger == ((1, float(legitimate[:, 1].min())),)
+
+
+def test_limits_benchmark_measures_each_attack_against_its_control(tmp_path: Path) -> None:
+    (job,) = list_limit_jobs(
+        [RING.model_copy(update={"attack": NO_ATTACK, "generator": "segments"})]
+    )
+
+    result = LimitsResult.model_validate_json(run_job(job, tmp_path, None).read_bytes())
+
+    added = {name: item["1%"] for name, item in next(iter(result.added_success.values())).items()}
+    assert added["Evasive trigger, column limit 4"] > added["Silenced backbone only"]
+    assert added["Backbone high on 2.0% of later traffic"] > 0.9
+    assert added["Silenced backbone only"] < added["Experts high on 2.0% of later traffic"] < 0.9
+    assert "| Unreported fraud in 1.00% of calibration rows |" in format_limits_report(tmp_path)

@@ -141,9 +141,13 @@ def measure_floor(
     bank_groups: options.BankGroups = 1,
     shard: options.Shard = "0/1",
     report_only: options.ReportOnly = False,
+    limits: Annotated[
+        bool,
+        typer.Option("--limits", help="Run the attacks outside the floor's guarantee instead."),
+    ] = False,
 ) -> None:
     """Measure the recall left with the backbone silenced and a tenth of the experts malicious."""
-    from ringvet.bench import floor, floor_report
+    from ringvet.bench import floor, floor_limits, floor_report
     from ringvet.bench.quality_data import create_experiment
     from ringvet.simulation.generators import GENERATORS
 
@@ -154,7 +158,9 @@ def measure_floor(
             for name in data or GENERATORS
             for item in seed or REPORT_SEEDS
         ]
-        run_shard(
-            floor.list_floor_jobs(rings, expert), bank_groups, shard, output, expert_cache, workers
+        jobs = (
+            floor_limits.list_limit_jobs(rings) if limits else floor.list_floor_jobs(rings, expert)
         )
-    print_report(floor_report.format_floor_report(output), output)
+        run_shard(jobs, bank_groups, shard, output, expert_cache, workers)
+    report = floor_report.format_floor_report(output) + floor_limits.format_limits_report(output)
+    print_report(report, output)
