@@ -73,12 +73,14 @@ class ExpertRing:
             await client.submit_expert_verdict(verdict)
 
 
-def create_cluster(directory, bank_count, replica_count, policy="ringvet", **timeouts):
+def create_cluster(
+    directory, bank_count, replica_count, policy="ringvet", panel_size=15, **timeouts
+):
     spec = create_workload_spec(directory, bank_count, replica_count, attack_name="no_attack")
     spec = replace(
         spec,
         settings=spec.settings.model_copy(update={"policy": policy}),
-        rules=spec.rules.model_copy(update={"minimum_panel_size": 3}),
+        rules=spec.rules.model_copy(update={"minimum_panel_size": panel_size}),
         timeouts=Timeouts(**timeouts),
         metrics_addresses={"replica-0": find_free_address()},
     )

@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from ringvet.simulation.faults.experts import open_expert_workload
 from ringvet.simulation.faults.plan import FaultKind, FaultPlan, InvalidFaultError, Target
 from ringvet.simulation.faults.scenarios import FaultReport, inject_faults, run_scenario
 from ringvet.simulation.faults.session import FaultSession
@@ -19,7 +20,11 @@ FAULT_COUNT = 30
 @pytest.mark.parametrize(("replica_count", "seed"), [(3, 1), (5, 2)])
 def test_random_faults_break_no_promise(tmp_path, replica_count, seed):
     async def inject_random_faults(session: FaultSession) -> None:
-        async with inject_faults(session, FaultPlan(seed=seed)) as runner:
+        async with (
+            open_expert_workload(session, seed) as experts,
+            experts.run_in_background(),
+            inject_faults(session, FaultPlan(seed=seed)) as runner,
+        ):
             await session.observer.wait_until(
                 f"{FAULT_COUNT} faults", lambda: runner.injected_count >= FAULT_COUNT, 600
             )

@@ -173,7 +173,7 @@ def test_silent_panel_decides_nothing_and_is_replaced(tmp_path):
         raise AssertionError("no panel of 32 had a silent majority")
 
     silent_banks = {"bank-000", "bank-001", "bank-002"}
-    with create_cluster(tmp_path, 7, 1, verdict_timeout_seconds=2) as cluster:
+    with create_cluster(tmp_path, 7, 1, panel_size=3, verdict_timeout_seconds=2) as cluster:
         opening = run_scenario(cluster, publish_until_a_panel_is_silent, silent_banks)
 
     assert opening.unavailable

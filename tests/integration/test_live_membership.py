@@ -52,6 +52,10 @@ PERMITTED_ROLES = {
     "GetState": set(Role),
     "GetStatus": set(Role),
     "ReadLedger": set(Role),
+    "SubmitExpert": {Role.BANK},
+    "SubmitExpertVerdict": {Role.BANK},
+    "StoreExperts": {Role.REPLICA},
+    "FetchExperts": {Role.BANK},
 }
 
 

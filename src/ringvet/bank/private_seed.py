@@ -1,11 +1,12 @@
 """The secret from which a bank derives its row noise and its sampling."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
 
 from ringvet.protocol.statements import Signer
-from ringvet.storage.files import write_atomically
+from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 PRIVATE_SEED_FILE = "private.seed"
@@ -24,5 +25,6 @@ def load_private_seed(state_directory: Path, signer: Signer) -> int:
     seed = path.read_bytes() if path.exists() else b""
     if len(seed) != _SEED_BYTES or not any(seed):
         seed = blake3(signer.sign(_SIGNED_MESSAGE)).digest(_SEED_BYTES)
-        write_atomically(path, seed, PRIVATE_FILE_MODE)
+        with suppress(DiskFullError):  # The next start derives the same seed and tries again.
+            write_atomically(path, seed, PRIVATE_FILE_MODE)
     return int.from_bytes(seed)

@@ -11,6 +11,7 @@ from statistics import median
 import numpy
 
 from ringvet.protocol.commands import ResumeRing
+from ringvet.simulation.faults.experts import open_expert_workload
 from ringvet.simulation.faults.plan import FaultKind, FaultPlan
 from ringvet.simulation.faults.scenarios import FaultReport, inject_faults, run_scenario
 from ringvet.simulation.faults.session import FaultSession
@@ -48,7 +49,11 @@ def run_long_fault_run(
 
     async def inject_until_done(session: FaultSession) -> None:
         plan = FaultPlan(seed=seed, mean_interval_seconds=LONG_RUN_INTERVAL_SECONDS)
-        async with inject_faults(session, plan) as runner:
+        async with (
+            open_expert_workload(session, seed) as experts,
+            experts.run_in_background(),
+            inject_faults(session, plan) as runner,
+        ):
             while runner.injected_count < fault_count:
                 await wait_for_progress(session)
         # Processes that no fault restarts show whether resources grow.

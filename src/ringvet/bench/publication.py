@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -41,6 +42,8 @@ def measure_publication(directory: Path, bank_count: int, replica_count: int) ->
         del cluster.children[bank]
 
     async def connect_and_publish() -> PublicationCost:
+        # A thread for each panel member would spend most of its time waiting for the GIL.
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
         async with AsyncExitStack() as stack:
             operator = await stack.enter_async_context(cluster.create_operator_client())
             clients: list[RingClient] = []

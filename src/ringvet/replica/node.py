@@ -22,6 +22,7 @@ from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.arbiter import ProcessArbiter
 from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.coordinator import Coordinator
+from ringvet.replica.experts.files import ExpertFiles
 from ringvet.replica.experts.intake import ExpertIntake
 from ringvet.replica.experts.receipts import ExpertReplicator
 from ringvet.replica.experts.reviews import ExpertReviewer
@@ -68,6 +69,7 @@ class Replica:
         )
         self.renewals = RenewalRecorder(self.log, self.credentials)
         self.coordinator: Coordinator | None = None
+        self.expert_files = ExpertFiles(self.log, objects, self.store)
         self.expert_replicator = ExpertReplicator(self.log, self.store, self.peers)
         self.expert_reviewer: ExpertReviewer | None = None
         self.is_ready = False
@@ -214,7 +216,7 @@ class Replica:
         self.coordinator = Coordinator(
             term, self.settings, self._policy, self._evidence, self.store, self._builder
         )
-        intake = ExpertIntake(term, self.store, self.config.limits)
+        intake = ExpertIntake(term, self.expert_files, self.config.limits)
         self.expert_reviewer = ExpertReviewer(term, self.sessions, intake, self.expert_replicator)
         await run_until_first_completes(
             self.coordinator.run(),

@@ -1,16 +1,14 @@
 """A replica's deltas, keyframes and experts: on its disk, or failing that from its peers."""
 
 import asyncio
-from collections.abc import Sequence
 from contextlib import suppress
 
 from ringvet.concurrency import AsyncCache, ChangeNotifier, ComputeThread
 from ringvet.model.config import ModelConfig
 from ringvet.model.weights import count_parameters, create_initial_weights, serialize_weights
 from ringvet.protocol.document import compute_digest
-from ringvet.protocol.experts.decisions import list_durable_experts
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import CheckpointAccepted, ExpertRecord, RunStarted, list_objects
+from ringvet.protocol.records import CheckpointAccepted, RunStarted, list_objects
 from ringvet.protocol.state import Attempt
 from ringvet.replica.log import RingLog
 from ringvet.storage.files import Buffer, DiskFullError
@@ -44,8 +42,6 @@ class CheckpointStore:
         self.required_experts: set[str] = set()
         self._retained_experts: set[str] = set()
         """The required experts, and the submitted ones that may have been uploaded."""
-        # Hundreds of experts at once would otherwise fill the thread pool that turns use.
-        self._expert_thread = ComputeThread("expert-files")
         self.missing: dict[str, None] = {}
         self.garbage: set[str] = set()
         self.changes = ChangeNotifier()
@@ -60,7 +56,7 @@ class CheckpointStore:
             self._load_object,
             self._find_derivation,
         )
-        log.observers += [self._observe, self._observe_experts]
+        log.observers.append(self._observe)
 
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
         record, state = entry.record, self._log.state
@@ -83,15 +79,10 @@ class CheckpointStore:
             self.garbage.update(list_objects(candidate))
         self.changes.notify()
 
-    def _observe_experts(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:
-        state = self._log.state
-        if state.attempt and not isinstance(entry.record, ExpertRecord):
-            return
-        required = list_durable_experts(state)
-        pending = (expert.digest for expert in state.experts.values() if expert.is_pending)
-        retained = required.union(filter(None, pending))
+    def set_experts(self, required: set[str], retained: set[str]) -> None:
+        """Repair the required experts, and delete those that are no longer retained."""
         for digest in required - self.required_experts:
-            if not self.contains(digest):
+            if not self._objects.contains(digest):
                 self.missing[digest] = None
         for digest in self.required_experts - required:
             if digest not in self.required:
@@ -99,9 +90,6 @@ class CheckpointStore:
         self.garbage |= self._retained_experts - retained
         self.required_experts, self._retained_experts = required, retained
         self.changes.notify()
-
-    def contains(self, digest: str) -> bool:
-        return self._objects.contains(digest)
 
     def _require(self, digest: str) -> None:
         self.required[digest] = None
@@ -155,40 +143,21 @@ class CheckpointStore:
         """Make an artifact or keyframe durable on this disk. An existing file is verified first."""
         await self._writes.get(digest, self._write_object)
 
-    async def store_expert(self, digest: str) -> None:
-        await self.store_object(digest)
-        self._collect_if_unretained(digest)
-
-    async def write_expert(self, data: bytes) -> None:
-        """Make an upload durable on this disk, even if its caller is cancelled."""
+    async def store_upload(self, data: bytes, thread: ComputeThread) -> None:
+        """Make data durable on this disk, even if the caller is cancelled."""
 
         async def write_file(digest: str) -> None:
-            await self._expert_thread.run(self._objects.put, data, digest)
-            self.missing.pop(digest, None)
-            self._collect_if_unretained(digest)
+            await thread.run(self._objects.put, data, digest)
+            self._finish_write(digest)
 
         await self._writes.get(compute_digest(data), write_file)
 
-    def _collect_if_unretained(self, digest: str) -> None:
-        """Call after a write, during which the expert may have been replaced or withdrawn."""
-        if digest not in self._retained_experts:
+    def _finish_write(self, digest: str) -> None:
+        """The object may have been refused, replaced or withdrawn during the write."""
+        self.missing.pop(digest, None)
+        if not self._is_retained(digest):
             self.garbage.add(digest)
             self.changes.notify()
-
-    async def read_experts(self, digests: Sequence[str], page_bytes: int) -> list[bytes]:
-        """Return the first of digests from this disk, until page_bytes or an unreadable one."""
-
-        def read_files() -> list[bytes]:
-            experts, byte_count = [], 0
-            with suppress(ObjectUnavailableError):
-                for digest in digests:
-                    experts.append(bytes(self._objects.get(digest)))
-                    if (byte_count := byte_count + len(experts[-1])) >= page_bytes:
-                        break
-            return experts
-
-        experts = await self._expert_thread.run(read_files)
-        return experts or [bytes(await self.read_from_disk(digest)) for digest in digests[:1]]
 
     async def _write_object(self, digest: str) -> None:
         try:
@@ -201,7 +170,7 @@ class CheckpointStore:
                 self.write_error = str(error)
                 raise
             self.write_error = None
-        self.missing.pop(digest, None)
+        self._finish_write(digest)
 
     async def _obtain_object(self, digest: str) -> Buffer:
         if digest not in self._derivations:
@@ -228,10 +197,13 @@ class CheckpointStore:
             if item in self.missing or not self._objects.contains(item):
                 await self.store_object(item)
 
+    def _is_retained(self, digest: str) -> bool:
+        attempt = self._log.state.attempt
+        is_open = attempt and attempt.candidate and digest in list_objects(attempt.candidate)
+        return bool(is_open) or digest in self.required or digest in self._retained_experts
+
     def delete_garbage(self) -> None:
         """Delete the artifacts of refused candidates, and the experts that are out of use."""
         while self.garbage:
-            digest, attempt = self.garbage.pop(), self._log.state.attempt
-            is_open = attempt and attempt.candidate and digest in list_objects(attempt.candidate)
-            if not (is_open or digest in self.required or digest in self._retained_experts):
+            if not self._is_retained(digest := self.garbage.pop()):
                 self._objects.delete(digest)

@@ -12,7 +12,7 @@ from ringvet.protocol.experts.decisions import build_submission_record
 from ringvet.protocol.experts.documents import MAX_BATCH_SIZE, ExpertProgress, ExpertSubmission
 from ringvet.protocol.experts.validation import validate_submission
 from ringvet.protocol.validation import InvalidRecordError, require
-from ringvet.replica.store import CheckpointStore
+from ringvet.replica.experts.files import ExpertFiles
 from ringvet.replica.term import Term
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.transport.access import PeerLimits
@@ -27,10 +27,10 @@ LONG_POLL_SECONDS = 1.5
 class ExpertIntake:
     """A successor needs none of its state, since an author repeats its call until a decision."""
 
-    def __init__(self, term: Term, store: CheckpointStore, limits: PeerLimits) -> None:
+    def __init__(self, term: Term, files: ExpertFiles, limits: PeerLimits) -> None:
         self.changes = ChangeNotifier()
         """Separate from the log's, so that a turn's entries wake none of the waiting authors."""
-        self._term, self._store = term, store
+        self._term, self._files = term, files
         self._queue: dict[str, ExpertSubmission] = {}
         self._uploaded_generations: dict[str, int] = {}
         self._submissions_per_second = rate = limits.expert_submissions_per_hour / 3600
@@ -60,7 +60,7 @@ class ExpertIntake:
         is_supplied = (
             expert.status == "stored" or self._uploaded_generations.get(bank) == expert.generation
         )
-        return is_supplied and expert.digest is not None and self._store.contains(expert.digest)
+        return is_supplied and expert.digest is not None and self._files.contains(expert.digest)
 
     def _is_upload_required(self, submission: ExpertSubmission) -> bool:
         expert = self._term.state.experts.get(submission.signer)
@@ -80,7 +80,7 @@ class ExpertIntake:
             len(data) == expert.byte_count and compute_digest(data) == expert.digest,
             f"the upload of {len(data):,} bytes lacks the submitted byte_count or digest",
         )
-        await self._store.write_expert(data)
+        await self._files.write_expert(data)
         reach_failpoint("leader.expert_uploaded")
         self._uploaded_generations[submission.signer] = expert.generation
 

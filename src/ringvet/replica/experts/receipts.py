@@ -19,7 +19,7 @@ class ExpertReplicator:
     async def create_receipt(self, batch: ExpertBatch) -> ExpertReceipt:
         """Store batch on this disk. Call only once the log has applied its submissions."""
         for expert in batch.experts:
-            await self._store.store_expert(expert.digest)
+            await self._store.store_object(expert.digest)
         reach_failpoint("replica.experts_stored")
         return ExpertReceipt.create(
             self._peers.credentials,

@@ -19,6 +19,7 @@ from ringvet.protocol.order import get_max_unavailable_count
 from ringvet.protocol.records import ExpertReviewOpened
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.protocol.voting import get_majority
+from ringvet.replica.ballot import SILENCE_FACTOR
 from ringvet.replica.experts.intake import BATCH_INTERVAL_SECONDS, ExpertIntake
 from ringvet.replica.experts.receipts import ExpertReplicator
 from ringvet.replica.sessions import BankSession, SessionRegistry
@@ -112,7 +113,8 @@ class ExpertReviewer:
     async def _collect_verdicts(self, review: ExpertReview) -> None:
         """Return once review is decided, cancelled or overdue, or its silent members have died."""
         state, sessions = self._term.state, self._sessions
-        deadline = monotonic() + self._term.timeouts.verdict_timeout_seconds
+        start_time, timeouts = monotonic(), self._term.timeouts
+        deadline = start_time + timeouts.verdict_timeout_seconds
         event = messages.FollowEvent(expert_review=review.to_bytes())
         seated = {bank for expert in review.experts for bank in review.list_seats(expert.bank)}
         informed: dict[str, BankSession] = {}
@@ -122,6 +124,11 @@ class ExpertReviewer:
             silent = seated - {verdict.signer for verdict in record.verdicts}
             if not silent or len(record.accepted) + len(record.refused) == len(review.experts):
                 return
+            if record.accepted or record.refused:
+                # One split vote must not hold back the decided experts for the whole timeout.
+                allowance = SILENCE_FACTOR * (monotonic() - start_time)
+                allowance = max(allowance, timeouts.heartbeat_timeout_seconds)
+                deadline = min(deadline, start_time + allowance)
             is_abandoned = not any(map(sessions.is_alive, silent)) and self._has_substitute(review)
             if is_abandoned or monotonic() >= deadline:
                 logger.warning("expert_review_undecided", review_id=review.id, silent=[*silent])

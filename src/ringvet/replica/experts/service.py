@@ -76,7 +76,7 @@ class ExpertService(BaseService):
             digests = request.digests[:EXPERT_PAGE_SIZE]
             await self._catch_up()
             self._require_servable(digests)
-            experts = await self._replica.store.read_experts(digests, PAGE_BYTES)
+            experts = await self._replica.expert_files.read_experts(digests, PAGE_BYTES)
             byte_count = sum(len(data) + FILE_READ_COST_BYTES for data in experts)
             await self._replica.access.count_download(identity, byte_count)
             self._require_servable(digests)

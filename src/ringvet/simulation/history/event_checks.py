@@ -128,7 +128,8 @@ def check_end_layers(history: RecordedHistory, model: LedgerModel) -> Violations
     releases = {item.candidate["digest"]: item.id for item in model.list_accepted_releases()}
     for event in history.events["model_exported"]:
         is_release = event["weights_digest"] in releases
-        yield from expect(is_release, "P3", f"{event['process']} exported unreleased weights")
+        is_valid = is_release or event["weights_digest"] is event["release_id"] is None
+        yield from expect(is_valid, "P3", f"{event['process']} exported unreleased weights")
         if is_release:
             uses.append((event, releases[event["weights_digest"]]))
     loss_times = defaultdict(list)

@@ -87,6 +87,10 @@ def check_readers(history: RecordedHistory, model: LedgerModel, timeline: Timeli
         for view in model.views[event["length"] : event["length"] + 1]:
             description = f"{event['process']} read a wrong list of experts at {event['length']}"
             yield from expect(is_valid_list(event["experts"], view.experts), "E4", description)
+    for event in history.events["model_exported"]:
+        views = list_views(model, timeline, timeline, event)
+        is_valid = any(is_valid_list(event["experts"], view.experts) for view in views)
+        yield from expect(is_valid, "E4", f"{event['process']} exported a wrong list of experts")
     for event in history.events["experts_fetched"]:
         views = list_views(model, timeline, timeline, event)
         is_served = any(view.experts.served_digests.issuperset(event["digests"]) for view in views)

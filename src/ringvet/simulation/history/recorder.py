@@ -66,6 +66,7 @@ def record_export(writer: EventWriter, bank: str, model_directory: Path, start_t
         process=bank,
         start_time=start_time,
         release_id=manifest["release"].get("checkpoint_id"),
+        experts=manifest["expert_digests"],
         **{name: manifest[name] for name in ("weights_digest", "end_layers_digest")},
     )
 

@@ -1,0 +1,53 @@
+"""The experts among a replica's objects: which are kept, and their uploads and downloads."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+from ringvet.concurrency import ComputeThread
+from ringvet.protocol.experts.decisions import list_durable_experts
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.records import ExpertRecord
+from ringvet.protocol.state import Attempt
+from ringvet.replica.log import RingLog
+from ringvet.replica.store import CheckpointStore
+from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
+
+
+class ExpertFiles:
+    def __init__(self, log: RingLog, objects: ObjectStore, store: CheckpointStore) -> None:
+        self._log, self._objects, self._store = log, objects, store
+        # Hundreds of experts at once would otherwise fill the thread pool that turns use.
+        self._thread = ComputeThread("expert-files")
+        log.observers.append(self._observe_experts)
+
+    def _observe_experts(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:
+        state = self._log.state
+        if state.attempt and not isinstance(entry.record, ExpertRecord):
+            return
+        required = list_durable_experts(state)
+        pending = (expert.digest for expert in state.experts.values() if expert.is_pending)
+        retained = required.union(filter(None, pending))
+        self._store.set_experts(required, retained)
+
+    def contains(self, digest: str) -> bool:
+        return self._objects.contains(digest)
+
+    async def write_expert(self, data: bytes) -> None:
+        await self._store.store_upload(data, self._thread)
+
+    async def read_experts(self, digests: Sequence[str], page_bytes: int) -> list[bytes]:
+        """Return the first of digests from this disk, until page_bytes or an unreadable one."""
+
+        def read_files() -> list[bytes]:
+            experts, byte_count = [], 0
+            with suppress(ObjectUnavailableError):
+                for digest in digests:
+                    experts.append(bytes(self._objects.get(digest)))
+                    if (byte_count := byte_count + len(experts[-1])) >= page_bytes:
+                        break
+            return experts
+
+        experts = await self._thread.run(read_files)
+        return experts or [
+            bytes(await self._store.read_from_disk(digest)) for digest in digests[:1]
+        ]
