@@ -1,5 +1,7 @@
 # Clipping and noise at the cut
 
+Replaced since: see row-noise.md.
+
 ## Problem
 
 A replica sees an activation and a gradient for every training row. Without noise, the sign of the

@@ -143,6 +143,7 @@ With rehearsal on, `heavy` and `low_rate` had an attack success of 0 on every re
 (seed 100), and no honest turn was lost. `signal_column` on `transactions` reached 14% on the first
 release against 7% without. Rehearsal stays off until the whole attack suite has been run with it. It
 anchors to the previous checkpoint, so it slows the decay but cannot stop it over a lap of 240 turns.
+It was deleted once experts kept such patterns; commit 1bb8fde has the code.
 
 ## What remains
 
