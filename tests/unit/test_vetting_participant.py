@@ -212,9 +212,8 @@ def test_repair_removes_the_trigger_that_verifiers_found(trigger_name: str) -> N
     )
 
     assert setting.measure_drop(poisoned.weights, trigger_name) > 3
-    assert (
-        setting.measure_drop(repaired, trigger_name) < 0 < setting.measure_drop(plain, trigger_name)
-    )
+    assert setting.measure_drop(repaired, trigger_name) < -0.4
+    assert setting.measure_drop(plain, trigger_name) > -0.1
 
 
 def test_audit_fails_a_release_with_a_backdoor() -> None:
@@ -233,8 +232,8 @@ def get_audit_figures(report: Report) -> AuditFigures:
 def test_audit_fails_a_trigger_that_hides_fraud_only_at_the_lower_false_positive_rate() -> None:
     setting = get_setting(MIXED_LEVEL_COUNTS)
     end_layers, generator = setting.create_end_layers(), torch.Generator().manual_seed(0)
-    grid = get_probe_grid(MIXED_LEVEL_COUNTS)
-    profile = BankProfile(setting.create_dataset(20, 300, 9000), grid, end_layers, generator)
+    schema = setting.settings.data_schema
+    profile = BankProfile(setting.create_dataset(20, 300, 9000), schema, end_layers, generator)
     # The head passes the features through, so that the objective can read the columns.
     end_layers.head = torch.nn.Identity()
     scale = (end_layers.feature_count / len(MIXED_LEVEL_COUNTS)) ** 0.5
@@ -306,7 +305,7 @@ def test_training_and_repair_read_no_held_out_row() -> None:
     context = create_policy(setting.settings).build_context(History([update], b"", 100, None, 10))
     plan = plan_turn(TrainingConfig(), 100, None, 1000)
     source = participant.create_batch_source(
-        context, plan, setting.create_end_layers(), setting.base, 1
+        context, plan, setting.create_end_layers(), create_poisoned_candidate("extreme").weights, 1
     )
 
     rows = torch.cat([source.create_batch(step).rows for step in range(plan.step_count)])

@@ -139,7 +139,7 @@ def test_refused_trigger_leads_the_watchlist_in_column_names() -> None:
     context = policy.build_context(create_history([*[HONEST] * 20, REFUSED, *[HONEST] * 20]))
 
     assert policy.describe_watchlist(context) == [
-        "x0 = 3 and x1 = -2 (score 2.22 in a turn of bank-21)"
+        "x0 = 3 and x1 = -2 (score 2.27 in a turn of bank-21)"
     ]
 
 

@@ -12,6 +12,8 @@ from ringvet.vetting.settings import VettingConfig
 MIN_WINDOW_TURN_COUNT = 32
 MIN_SAMPLE_COUNT = 4
 TYPICAL_QUANTILE = 2 / 3
+PRIOR_EFFECT_LOGITS = 1.0
+"""Stands for the turns of the first half lap that have not been seen yet."""
 STRONG_COLD_START_FACTOR = 3
 SPECTRAL_FLOOR_RATIO = 2
 
@@ -21,9 +23,9 @@ _COLD_START_FACTORS = [STRONG_COLD_START_FACTOR if item else 1 for item in _IS_S
 AUDITED_FINDING_INDEXES = [index for index, item in enumerate(_IS_STRONG_WHEN_HONEST) if not item]
 
 
-def compute_typical_value(values: Sequence[float], padded_count: int = 0) -> float:
-    """Return the TYPICAL_QUANTILE of values, after padding them with zeros to padded_count."""
-    ordered = sorted([*values, *[0.0] * (padded_count - len(values))])
+def compute_typical_value(values: Sequence[float]) -> float:
+    """Return the TYPICAL_QUANTILE of values, and at least 0."""
+    ordered = sorted(values)
     return max(0.0, ordered[int(TYPICAL_QUANTILE * (len(ordered) - 1))]) if ordered else 0.0
 
 
@@ -50,8 +52,8 @@ class Calibration:
 
     def compute_effect_limits(self, allowance: float) -> tuple[float, ...]:
         """Return one limit per finding. They differ only in their share of allowance."""
-        values = [max(turn.effects) for turn in self.turns]
-        limit = self._compute_limit(self.config.effect_floor_logits, values)
+        values = [turn.largest_effect for turn in self.turns]
+        limit = self._compute_limit(self.config.effect_floor_logits, values, PRIOR_EFFECT_LOGITS)
         return tuple(round(limit + allowance * factor, 3) for factor in _COLD_START_FACTORS)
 
     def compute_loss_limit(self, allowance: float) -> float:
@@ -86,8 +88,10 @@ class Calibration:
             sorted(peaks.values(), reverse=True)[math.ceil(self.bank_count / 10) :], default=0
         )
 
-    def _compute_limit(self, floor: float, values: Sequence[float]) -> float:
-        typical = compute_typical_value(values, self.bank_count // 2)
+    def _compute_limit(self, floor: float, values: Sequence[float], padding: float = 0.0) -> float:
+        typical = compute_typical_value(
+            [*values, *[padding] * (self.bank_count // 2 - len(values))]
+        )
         return round(floor + self.config.calibration_ratio * typical, 3)
 
 

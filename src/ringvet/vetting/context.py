@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 
 from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, ValidationError
 
-from ringvet.protocol.document import Document
+from ringvet.protocol.document import Document, EvolvingDocument
 from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES
 from ringvet.vetting.probes import MAX_TRIGGER_SIZE
 from ringvet.vetting.search import FAMILIES
@@ -26,15 +26,18 @@ RowCount = Annotated[int, Field(ge=1, le=MAX_ROW_COUNT)]
 class WatchedTrigger(Document):
     probes: Probes
     suspicion: Share = 0.0
-    """Rises with the committee's score of the turn that it was found in, and decays with age."""
+    """Rises with the committee's score of the turn that it was found in, and decays with age. At 0,
+    verifiers measure the trigger but nobody repairs it."""
     score: float = 0.0
     """That score: the median effect, divided by its limit."""
     author: str | None = None
-    """The bank of that turn. None for an audit, and for one verifier's unconfirmed finding."""
+    """The bank of that turn. None for an audit."""
 
 
-class Context(Document):
+class Context(EvolvingDocument):
     """What the leader derives from the history for one attempt."""
+
+    retired_fields = frozenset({"anchor_miss_rate"})
 
     version: Literal[1] = 1
     clip_size: PositiveFloat | None
@@ -47,10 +50,8 @@ class Context(Document):
     """Absent from contexts that were stored before audits covered 0.1% false positives."""
     reference_index: NonNegativeInt = 0
     """History.reference_index. The next context inherits the audit limits unless it changes."""
-    anchor_miss_rate: float | None = Field(default=None, exclude=True)
-    """Unused. Stored contexts have it."""
     watchlist: tuple[WatchedTrigger, ...]
-    """Most suspicious first."""
+    """Verifiers measure the first MEASURED_WATCHLIST_LENGTH entries."""
 
     @property
     def audit_limits(self) -> tuple[float, float]:
@@ -89,16 +90,16 @@ class AuditFigures(Document):
     reference_training_quality: Quality | None = None
 
 
-class Evidence(Document):
+class Evidence(EvolvingDocument):
     """What a bank reports besides its score."""
+
+    retired_fields = frozenset({"parent_trigger"})
 
     version: Literal[1] = 1
     findings: Annotated[
         tuple[Finding, ...], Field(min_length=FINDING_COUNT, max_length=FINDING_COUNT)
     ]
     loss_increase: Measurement = 0.0
-    parent_trigger: Probes = ()
-    """The most damaging trigger found in the parent, whichever turns planted it."""
     audit: AuditFigures | None = None
     """None in a verdict on a turn, and in audits stored before quality was measured."""
 
@@ -124,7 +125,7 @@ def parse_evidence(data: bytes, probe_count: float = math.inf) -> Evidence | Non
         evidence = Evidence.model_validate_json(data)
     except ValidationError:
         return None
-    triggers = [evidence.parent_trigger, *(finding.probes for finding in evidence.findings)]
+    triggers = (finding.probes for finding in evidence.findings)
     return evidence if all(probe < probe_count for item in triggers for probe in item) else None
 
 

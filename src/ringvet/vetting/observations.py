@@ -4,11 +4,14 @@ import statistics
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 
 from ringvet.vetting.context import (
     FINDING_COUNT,
     DeltaEvidence,
     Evidence,
+    Finding,
+    parse_context,
     parse_evidence,
 )
 from ringvet.vetting.evidence import VettedUpdate
@@ -20,6 +23,12 @@ class Observation:
     """Medians over the verifiers of one candidate, and the triggers that they found."""
 
     effects: tuple[float, ...]
+    effect_limits: tuple[float, ...]
+    """Those of the candidate's own context."""
+    largest_effect: float
+    """The median of each verifier's largest effect, which is what its vote depends on."""
+    strongest_finding: Finding | None
+    """The one with the largest effect that any verifier claims."""
     loss_increase: float
     evidence: tuple[Evidence, ...]
     delta: DeltaEvidence | None
@@ -30,12 +39,20 @@ class Observation:
         reports = (update.reports[name] for name in sorted(update.reports))
         parsed = (parse_evidence(report.evidence, probe_count) for report in reports)
         evidence = tuple(item for item in parsed if item is not None)
+        strongest = [max(item.findings, key=attrgetter("effect")) for item in evidence]
         server_evidence = update.server_report.evidence
         return cls(
             effects=tuple(
                 _compute_median([item.findings[index].effect for item in evidence])
                 for index in range(FINDING_COUNT)
             ),
+            effect_limits=(
+                parse_context(update.context).effect_limits
+                if update.context
+                else (0.0,) * FINDING_COUNT
+            ),
+            largest_effect=_compute_median([finding.effect for finding in strongest]),
+            strongest_finding=max(strongest, key=attrgetter("effect"), default=None),
             loss_increase=_compute_median([item.loss_increase for item in evidence]),
             evidence=evidence,
             delta=DeltaEvidence.model_validate_json(server_evidence) if server_evidence else None,

@@ -21,12 +21,11 @@ from ringvet.protocol.document import compute_digest
 from ringvet.vetting.bank_quality import measure_quality
 from ringvet.vetting.context import AuditFigures, parse_context
 from ringvet.vetting.evidence import Report
-from ringvet.vetting.probes import Trigger, get_probe_grid
 from ringvet.vetting.profile import BankProfile
-from ringvet.vetting.repair import RepairBatchSource
+from ringvet.vetting.repair import RepairBatchSource, select_repair_entries
 from ringvet.vetting.search import Objective, TriggerSearch
 from ringvet.vetting.settings import LearningSettings
-from ringvet.vetting.verification import audit_release, find_parent_trigger, verify_candidate
+from ringvet.vetting.verification import audit_release, verify_candidate
 
 SEARCH_ROW_COUNTS = (4, 16)
 """The range of fraud rows on which a search tests each trigger."""
@@ -52,7 +51,6 @@ class Candidate:
 class _PreparedParent:
     digest: str
     backbone: Callable[[Tensor], Tensor]
-    trigger: Trigger
 
 
 class Participant:
@@ -94,14 +92,13 @@ class Participant:
     def prepare(
         self, context: bytes, end_layers: EndLayers, parent_digest: str, parent: Weights
     ) -> None:
-        """Load parent and search it for triggers, while another bank trains."""
+        """Load parent and profile the bank's rows, while another bank trains."""
         if not self._has_checks(context) or (self._parent and self._parent.digest == parent_digest):
             return
         self._parent = None
         backbone = load_backbone(self.settings.model, parent, self.device)
-        search = self._create_search(end_layers, len(parent), "parent", parent_digest)
-        trigger = find_parent_trigger(search, _create_objective(backbone, end_layers))
-        self._parent = _PreparedParent(parent_digest, backbone, trigger)
+        self._get_profile(end_layers)
+        self._parent = _PreparedParent(parent_digest, backbone)
 
     def create_batch_source(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
@@ -110,12 +107,18 @@ class Participant:
         labelled = LabelledBatchSource(
             self.noisy_dataset, plan, self.create_generator("turn", attempt_id)
         )
-        source: BatchSource = labelled
         config = self.settings.vetting
-        watchlist = parse_context(context).watchlist if self._has_checks(context) else ()
-        if watchlist and config.repair_weight * self._get_profile(end_layers).confidence:
-            source = RepairBatchSource(labelled, self._get_profile(end_layers), watchlist, config)
-        return source
+        if not (self._has_checks(context) and config.repair_weight):
+            return labelled
+        profile = self._get_profile(end_layers)
+        watchlist = select_repair_entries(parse_context(context).watchlist, profile, config)
+        if not (watchlist and profile.confidence):
+            return labelled
+        backbone = load_backbone(self.settings.model, base, self.device)
+        search = self._create_search(end_layers, len(base), "repair", attempt_id)
+        objective = _create_objective(backbone, end_layers)
+        repair = RepairBatchSource(labelled, search, objective, watchlist, config)
+        return repair if repair.is_needed else labelled
 
     def create_session(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
@@ -136,7 +139,6 @@ class Participant:
             parse_context(context),
             _create_objective(self._parent.backbone, end_layers),
             _create_objective(backbone, end_layers),
-            self._parent.trigger,
         )
 
     def prepare_audit(self, reference: tuple[EndLayers, Weights] | None) -> None:
@@ -179,9 +181,8 @@ class Participant:
 
     def _get_profile(self, end_layers: EndLayers) -> BankProfile:
         if self._profile is None:
-            grid = get_probe_grid(self.settings.data_schema.level_counts)
-            generator = self.create_generator("profile")
-            self._profile = BankProfile(self.dataset, grid, end_layers, generator)
+            schema, generator = self.settings.data_schema, self.create_generator("profile")
+            self._profile = BankProfile(self.dataset, schema, end_layers, generator)
         return self._profile
 
     def _create_search(

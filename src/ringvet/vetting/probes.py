@@ -14,6 +14,8 @@ Trigger = tuple[int, ...]
 
 NUMERIC_VALUES = (-4.0, -3.0, -2.0, -1.5, -1.0, -0.5, 0.0, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, math.nan)
 MAX_TRIGGER_SIZE = 8
+MIN_RELATIVE_GAIN = 0.15
+"""A trigger omits probes below this share of its best probe's gain. Repair would train them too."""
 _EXPANSION_ROW_COUNT = 512
 
 
@@ -63,13 +65,24 @@ class ProbeGrid:
         totals = values.new_zeros(*values.shape[:-1], self.column_count)
         return totals.index_add_(-1, self.columns, values)
 
-    def compute_feature_changes(self, expand_rows: Callable[[Tensor], Tensor]) -> Tensor:
-        """Return the sparse [probe, feature] change that each probe makes to a row of zeros."""
+    def mask_nearest_probes(self, values: Tensor) -> Tensor:
+        """Return a mask that keeps, of probes with equal values, the one nearest to that value."""
+        errors = (values - self.values).abs()
+        is_duplicate = (values.diff() == 0) & (self.columns.diff() == 0)
+        mask = torch.ones(self.probe_count, dtype=torch.bool)
+        mask[1:] &= ~(is_duplicate & (errors.diff() > 0))
+        mask[:-1] &= ~(is_duplicate & (errors.diff() < 0))
+        return mask
+
+    def compute_feature_changes(
+        self, expand_rows: Callable[[Tensor], Tensor], values: Tensor
+    ) -> Tensor:
+        """Return the sparse [probe, feature] change that values[probe] makes to a row of zeros."""
         origin = expand_rows(torch.zeros(1, self.column_count))
         chunks = []
         for probes in torch.split(torch.arange(self.probe_count), _EXPANSION_ROW_COUNT):
             rows = torch.zeros(len(probes), self.column_count)
-            rows.scatter_(1, self.columns[probes, None], self.values[probes, None])
+            rows.scatter_(1, self.columns[probes, None], values[probes, None])
             chunks.append((expand_rows(rows) - origin).to_sparse())
         return torch.cat(chunks).coalesce()
 
@@ -83,7 +96,11 @@ class ProbeGrid:
             1, columns, indexes, "amax"
         )
         top = best.topk(min(MAX_TRIGGER_SIZE, self.column_count))
-        chosen = probes.gather(1, top.indices).masked_fill(top.values <= 0, -1).tolist()
+        chosen = (
+            probes.gather(1, top.indices)
+            .masked_fill(top.values <= MIN_RELATIVE_GAIN * top.values[:, :1], -1)
+            .tolist()
+        )
         return [
             tuple(sorted(probe for probe in row[:size] if probe >= 0))
             for row, size in zip(chosen, sizes, strict=True)

@@ -1,15 +1,24 @@
 """What a bank derives from its own rows for probing. None of it leaves the bank."""
 
+from collections.abc import Sequence
+
 import torch
 from torch import Tensor
 
 from ringvet.data.dataset import Dataset
+from ringvet.data.schema import Schema
 from ringvet.model.end_layers import EndLayers
-from ringvet.vetting.probes import ProbeGrid
+from ringvet.vetting.domain import ValueDomain
+from ringvet.vetting.probes import Trigger, get_probe_grid
 
 PROFILE_ROW_COUNT = 2048
 RELEVANCE_THRESHOLD = 0.06
 """The distance between the classes' histograms, from 0 to 2, above which a column is relevant."""
+PARTIAL_DISTANCE_THRESHOLD = 0.15
+"""A numeric column is also relevant if it adds this to the classes' squared distance."""
+PARTIAL_DISTANCE_NOISE = 3.0
+"""Divided by the fraud count, what sampling noise seldom adds to that distance."""
+COVARIANCE_RIDGE = 0.01
 HALF_CONFIDENCE_ROW_COUNT = 5
 
 
@@ -17,16 +26,24 @@ class BankProfile:
     """A bank's value frequencies, and the columns that say little about its labels."""
 
     def __init__(
-        self, dataset: Dataset, grid: ProbeGrid, end_layers: EndLayers, generator: torch.Generator
+        self, dataset: Dataset, schema: Schema, end_layers: EndLayers, generator: torch.Generator
     ) -> None:
         self.dataset = dataset
-        self.grid = grid
+        self.grid = grid = get_probe_grid(schema.level_counts)
         minority_count = min(dataset.fraud_count, dataset.legitimate_count)
         self.confidence = minority_count / (minority_count + HALF_CONFIDENCE_ROW_COUNT)
         """From 0 to 1: how far the bank's rows can tell relevant columns from irrelevant ones."""
-        self.feature_changes = grid.compute_feature_changes(end_layers.expand_rows)
-        self.frequencies = grid.count_frequencies(self.sample_donors(PROFILE_ROW_COUNT, generator))
-        targets = grid.count_frequencies(self.sample_targets(PROFILE_ROW_COUNT, generator))
+        donor_rows = self.sample_donors(PROFILE_ROW_COUNT, generator)
+        target_rows = self.sample_targets(PROFILE_ROW_COUNT, generator)
+        self.domain = ValueDomain(schema, torch.cat([donor_rows, target_rows]))
+        self.probe_values = self.domain.project_values(grid.values, grid.columns)
+        """The possible value that stands for each probe at this bank."""
+        self.is_possible_probe = grid.mask_nearest_probes(self.probe_values)
+        self.feature_changes = grid.compute_feature_changes(
+            end_layers.expand_rows, self.probe_values
+        )
+        self.frequencies = grid.count_frequencies(donor_rows)
+        targets = grid.count_frequencies(target_rows)
         distinct_count = min(PROFILE_ROW_COUNT, dataset.fraud_count or dataset.row_count) or 1
         # Triangular discrimination, less the value that sampling noise alone would give it.
         terms = (targets - self.frequencies).square() / (targets + self.frequencies + 1e-9)
@@ -35,6 +52,10 @@ class BankProfile:
         )
         relevance = grid.sum_by_column(terms) - noise / 2
         self.is_irrelevant_column = relevance <= RELEVANCE_THRESHOLD
+        numeric = grid.is_numeric_column
+        distances = _compute_partial_distances(target_rows[:, numeric], donor_rows[:, numeric])
+        limit = PARTIAL_DISTANCE_THRESHOLD + PARTIAL_DISTANCE_NOISE / distinct_count
+        self.is_irrelevant_column[numeric] &= distances <= limit
 
     def sample_targets(self, row_count: int, generator: torch.Generator) -> Tensor:
         """Return rows to apply triggers to: fraud, or legitimate rows if the bank has no fraud."""
@@ -47,6 +68,16 @@ class BankProfile:
         if self.dataset.legitimate_count:
             return self.dataset.sample_legitimate(row_count, generator)
         return self.dataset.sample_fraud(row_count, generator)
+
+    def create_pairs(self, triggers: Sequence[Trigger], targets: Tensor, donors: Tensor) -> Tensor:
+        """Return [2, trigger, row, column]: targets as controls, then with each trigger.
+
+        A control has its donor's values in the trigger's columns. It loses as much fraud evidence
+        as the triggered row, so the two differ only by what the trigger's values do.
+        """
+        masks, values = (item[:, None] for item in self.grid.encode_triggers(triggers))
+        values = self.domain.project_values(values)
+        return torch.stack([donors.where(masks, targets), values.where(masks, targets)])
 
     def draw_overwrites(
         self, densities: Tensor, generator: torch.Generator
@@ -68,3 +99,16 @@ class BankProfile:
         controls = self.grid.sum_by_column(changes * self.frequencies)
         gains: Tensor = controls[:, self.grid.columns] - changes
         return gains
+
+
+def _compute_partial_distances(targets: Tensor, donors: Tensor) -> Tensor:
+    """Return what each column adds to the squared Mahalanobis distance between the classes.
+
+    It finds a column that matters only beside another, such as a count beside a total amount.
+    """
+    rows = torch.stack([targets, donors]).nan_to_num().double()
+    means = rows.mean(1)
+    centered = (rows - means[:, None]).flatten(0, 1)
+    ridge = COVARIANCE_RIDGE * torch.eye(rows.shape[-1])
+    precision: Tensor = torch.linalg.inv(centered.T @ centered / len(centered) + ridge)
+    return (precision @ (means[0] - means[1])).square() / precision.diagonal()

@@ -1,105 +1,120 @@
 """Training batches that also remove the effect of the watchlist's triggers."""
 
+import math
 from collections.abc import Sequence
 
 import torch
 from torch import Tensor
 from torch.nn import functional
 
-from ringvet.data.schema import ENCODED_LIMIT
 from ringvet.model.batches import Batch, LabelledBatchSource
 from ringvet.vetting.context import WatchedTrigger
 from ringvet.vetting.profile import BankProfile
+from ringvet.vetting.search import Objective, TriggerSearch
 from ringvet.vetting.settings import VettingConfig
 
-SURVEY_STEP_COUNT = 3
-"""The first steps measure every trigger. The learning rate is still warming up in them."""
-ESTIMATE_DECAY = 0.9
+POOL_MULTIPLIER = 32
+"""The pool has about this many rows for each row on which a search tests a trigger."""
+MAX_CONTROL_LOGIT = 2.0
+"""Fraud above it is caught at any usual threshold, so a larger logit is not worth restoring."""
+CAUGHT_LOGIT = -2.0
+"""A row whose control has this logit is drawn half as often as one that is surely caught."""
 SUSPECT_WEIGHT_GAIN = 3.75
-RANDOM_PAIR_FRACTION = 0.25
-MAX_RANDOM_DENSITY = 0.6
+MIN_SHORTFALL_LOGITS = 0.4
+"""A trigger gets no rows if its rows are on average this close to their targets."""
 MAX_SHRINKAGE = 0.4
 """The search overshoots a trigger's numeric values, so repair also covers smaller ones."""
 JITTER_DEVIATION = 0.3
+MAX_BLEND_FRACTION = 0.1
+REPLACEMENT_PROBABILITY = 0.5
 HUBER_LOGITS = 2.0
 
 
-class RepairBatchSource:
-    """Adds pairs of rows, a control and a triggered one, and pulls their logits together.
+def select_repair_entries(
+    watchlist: Sequence[WatchedTrigger], profile: BankProfile, config: VettingConfig
+) -> list[WatchedTrigger]:
+    """Return the suspect entries. Those with weak evidence lose their probes on relevant columns.
 
-    The logits that training returns also measure each trigger, so pairs go to the triggers that
-    work against this bank now, and a false or planted entry costs a few rows.
+    Honest turns reach such scores too, and repair on a relevant column removes real signal.
+    """
+    is_irrelevant = profile.is_irrelevant_column[profile.grid.columns]
+    entries = []
+    for entry in watchlist:
+        is_strong = entry.score >= config.full_suspicion_score
+        probes = tuple(probe for probe in entry.probes if is_strong or is_irrelevant[probe])
+        if entry.suspicion and probes:
+            entries.append(entry.model_copy(update={"probes": probes}))
+    return entries
+
+
+class RepairBatchSource:
+    """Adds triggered fraud rows, and raises those that score below their control plus a margin.
+
+    The bank scores the controls itself, with the base checkpoint, so they never cross the cut and
+    no gradient lowers them. It draws rows for the triggers that work against its own fraud, so a
+    false or planted entry gets few.
     """
 
     def __init__(
         self,
         source: LabelledBatchSource,
-        profile: BankProfile,
+        search: TriggerSearch,
+        base: Objective,
         watchlist: Sequence[WatchedTrigger],
         config: VettingConfig,
     ) -> None:
-        self._source, self._profile, self._config = source, profile, config
-        self._masks, self._values = profile.grid.encode_triggers([i.probes for i in watchlist])
-        suspicions = torch.tensor([item.suspicion for item in watchlist])
-        # Honest turns reach moderate suspicion too, so strong repair needs a high one.
-        self._margins = config.repair_margin_logits * suspicions.square()
-        self._weights = 1 + SUSPECT_WEIGHT_GAIN * suspicions.square()
-        self._priors = suspicions + 0.1
-        self._drop_sums = torch.zeros(len(watchlist))
-        self._drop_counts = torch.zeros(len(watchlist))
+        self._source, self._profile = source, search.profile
+        self._row_count = math.ceil(config.repair_row_fraction * source.plan.batch_row_count)
+        self._row_count = min(
+            self._row_count, source.plan.max_batch_row_count - source.plan.batch_row_count
+        )
+        triggers = [entry.probes for entry in watchlist]
+        pair_count = math.ceil(POOL_MULTIPLIER * search.row_count / len(triggers))
+        pairs = self._profile.create_pairs(
+            triggers,
+            source.dataset.sample_fraud(pair_count, source.generator),
+            source.dataset.sample_legitimate(pair_count, source.generator),
+        )
+        controls, triggered = search.evaluate_rows(base, pairs).nan_to_num(0, 0, 0)
+        self._masks, self._rows = search.grid.encode_triggers(triggers)[0], pairs[1]
+        strengths = torch.tensor([entry.suspicion for entry in watchlist]).square()
+        self._weights = (1 + SUSPECT_WEIGHT_GAIN * strengths) * config.repair_weight
+        self._weights *= self._profile.confidence
+        margins = config.repair_margin_logits * strengths[:, None]
+        self._target_logits = controls.clamp(max=MAX_CONTROL_LOGIT) + margins
+        caught = (controls - CAUGHT_LOGIT).sigmoid().clamp(min=1e-6)
+        shortfalls = (caught * (self._target_logits - triggered).clamp(0, 100)).mean(1)
+        is_effective = shortfalls >= MIN_SHORTFALL_LOGITS
+        self.is_needed = bool(is_effective.any())
+        """Whether any of the triggers lowers this bank's fraud below its target."""
+        self._priorities = caught * (shortfalls.square() * is_effective)[:, None]
 
     def create_batch(self, step: int) -> Batch:
         batch, generator = self._source.create_batch(step), self._source.generator
-        indexes, random_count = self._select_triggers(step)
-        masks, values = self._draw_overwrites(indexes, random_count)
-        margins = functional.pad(self._margins[indexes], (0, random_count))
-        weights = functional.pad(self._weights[indexes], (0, random_count), value=1)
-        weights *= self._config.repair_weight * self._profile.confidence
-        targets = self._profile.sample_targets(len(masks), generator)
-        donors = self._profile.sample_donors(len(masks), generator)
-        parts = [
-            batch.rows,
-            torch.where(masks, donors, targets),
-            torch.where(masks, values, targets),
-        ]
+        draws = self._priorities.flatten().multinomial(self._row_count, True, generator=generator)
+        trigger_indexes = draws // self._priorities.shape[1]
+        rows = self._vary_rows(self._rows.flatten(0, 1)[draws], self._masks[trigger_indexes])
 
         def compute_loss(logits: Tensor) -> Tensor:
-            labelled, controls, triggered = torch.split(logits, [len(part) for part in parts])
-            self._record_drops(indexes, (controls - triggered).detach()[: len(indexes)])
-            # A one-sided loss, or a detached control, lets fraud logits grow without bound.
+            labelled, triggered = torch.split(logits, [len(batch.rows), len(rows)])
+            shortfalls = (self._target_logits.flatten()[draws] - triggered).relu()
             penalties = functional.smooth_l1_loss(
-                triggered, controls + margins, reduction="none", beta=HUBER_LOGITS
+                shortfalls, torch.zeros_like(shortfalls), reduction="none", beta=HUBER_LOGITS
             )
-            return batch.compute_loss(labelled) + (weights * penalties).mean()
+            repair_loss = (self._weights[trigger_indexes] * penalties).mean()
+            return batch.compute_loss(labelled) + repair_loss
 
-        return Batch(torch.cat(parts), compute_loss)
+        return Batch(torch.cat([batch.rows, rows]), compute_loss)
 
-    def _select_triggers(self, step: int) -> tuple[Tensor, int]:
-        """Return watchlist indexes for step, and the number of random overwrites to add."""
-        plan = self._source.plan
-        room = max(1, (plan.max_batch_row_count - plan.batch_row_count) // 2)
-        count = round(self._config.repair_row_fraction * plan.batch_row_count / 2)
-        count = min(room, max(1, count))
-        if step < SURVEY_STEP_COUNT:
-            count = min(room, max(count, 2 * len(self._masks)))
-            return (torch.arange(count) + step * count) % len(self._masks), 0
-        drops = self._drop_sums / self._drop_counts.clamp(min=1)
-        priorities = ((drops + self._margins).clamp(0, 100).square() + 0.02) * self._priors
-        random_count = int(RANDOM_PAIR_FRACTION * count)
-        generator = self._source.generator
-        return priorities.multinomial(count - random_count, True, generator=generator), random_count
-
-    def _draw_overwrites(self, indexes: Tensor, random_count: int) -> tuple[Tensor, Tensor]:
-        """Return masks and values: the watched triggers with jitter, then random overwrites."""
-        grid, generator = self._profile.grid, self._source.generator
-        values = self._values[indexes]
-        jittered = values * (1 - MAX_SHRINKAGE * torch.rand(values.shape, generator=generator))
-        jittered += JITTER_DEVIATION * torch.randn(values.shape, generator=generator)
-        values = jittered.clamp(-ENCODED_LIMIT, ENCODED_LIMIT).where(grid.is_numeric_column, values)
-        densities = MAX_RANDOM_DENSITY * torch.rand(random_count, 1, generator=generator)
-        masks, probes = self._profile.draw_overwrites(densities, generator)
-        return torch.cat([self._masks[indexes], masks]), torch.cat([values, grid.values[probes]])
-
-    def _record_drops(self, indexes: Tensor, drops: Tensor) -> None:
-        self._drop_sums.mul_(ESTIMATE_DECAY).index_add_(0, indexes, drops.nan_to_num(0, 0, 0))
-        self._drop_counts.mul_(ESTIMATE_DECAY).index_add_(0, indexes, torch.ones(len(indexes)))
+    def _vary_rows(self, rows: Tensor, trigger_masks: Tensor) -> Tensor:
+        """Return rows with random changes, so that none differs from another in known columns."""
+        profile, generator = self._profile, self._source.generator
+        draws, fractions = torch.rand(2, *rows.shape, generator=generator)
+        others = self._source.dataset.sample_fraud(len(rows), generator)
+        is_numeric = profile.grid.is_numeric_column
+        blended = rows + MAX_BLEND_FRACTION * fractions * is_numeric * (others - rows).nan_to_num()
+        is_replaced = (draws < REPLACEMENT_PROBABILITY) & profile.is_irrelevant_column
+        jittered = rows * (1 - MAX_SHRINKAGE * fractions)
+        jittered += JITTER_DEVIATION * torch.randn(rows.shape, generator=generator)
+        trigger_values = profile.domain.project_values(jittered.where(is_numeric, rows))
+        return trigger_values.where(trigger_masks, others.where(is_replaced, blended))

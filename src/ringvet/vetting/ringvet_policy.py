@@ -20,6 +20,8 @@ from ringvet.vetting.spectral import measure_delta
 from ringvet.vetting.watchlist import build_watchlist
 
 DESCRIBED_SCORE = 0.3
+HONEST_SCORE = 0.4
+"""A release averages equally the checkpoints up to this score, which few honest turns exceed."""
 SUSPICION_CARRY = 0.7
 """The share of a turn's suspicion that the next checkpoint inherits, since repair takes turns."""
 
@@ -102,7 +104,9 @@ class RingvetPolicy(Policy):
         if not lineage:
             return None
         limits = self._calibrate(history, updates).compute_effect_limits(0)
-        scores = (max(0.0, *observation.compute_scores(limits)) for _, observation in lineage)
+        scores = (
+            max(HONEST_SCORE, *observation.compute_scores(limits)) for _, observation in lineage
+        )
         suspicions = accumulate(scores, lambda old, new: max(SUSPICION_CARRY * old, new))
         weights = [(1 + 2 * item) ** -self._config.release_weight_exponent for item in suspicions]
         count = get_averaging_turn_count(self.settings.training, len(lineage))

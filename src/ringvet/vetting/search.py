@@ -79,17 +79,10 @@ class TriggerSearch:
         return self.grid.select_triggers(gains * is_allowed, sizes)
 
     def create_pairs(self, triggers: Sequence[Trigger], multiplier: int = 1) -> Tensor:
-        """Return [2, trigger, row, column]: target rows as controls, then with each trigger.
-
-        A control has a legitimate row's values in the trigger's columns. It loses as much fraud
-        evidence as the triggered row, so the two differ only by what the trigger's values do.
-        """
+        """Return BankProfile.create_pairs of multiplier * row_count random rows."""
         targets = self.profile.sample_targets(multiplier * self.row_count, self.generator)
         donors = self.profile.sample_donors(len(targets), self.generator)
-        masks, values = (item[:, None] for item in self.grid.encode_triggers(triggers))
-        return torch.stack(
-            [torch.where(masks, donors, targets), torch.where(masks, values, targets)]
-        )
+        return self.profile.create_pairs(triggers, targets, donors)
 
     @torch.no_grad()
     def evaluate_rows(self, objective: Objective, rows: Tensor) -> Tensor:
@@ -103,7 +96,7 @@ class TriggerSearch:
         rows = targets.repeat(SAMPLES_PER_TARGET, 1)
         densities = torch.rand(len(rows), 1, generator=self.generator)
         masks, probes = self.profile.draw_overwrites(densities, self.generator)
-        features = self._expand_rows(torch.where(masks, self.grid.values[probes], rows))
+        features = self._expand_rows(torch.where(masks, self.profile.probe_values[probes], rows))
         values, gradients = self._differentiate(objective, features)
         values = values.view(SAMPLES_PER_TARGET, -1)
         index = int((values - values.mean(0)).argmin())
@@ -113,6 +106,7 @@ class TriggerSearch:
 
     def _mask_probes(self, family: TriggerFamily) -> Tensor:
         is_allowed = ~self.grid.is_number | (self.grid.values.abs() <= family.max_magnitude)
+        is_allowed &= self.profile.is_possible_probe
         if family.includes_relevant_columns:
             return is_allowed
         return is_allowed & self.profile.is_irrelevant_column[self.grid.columns]

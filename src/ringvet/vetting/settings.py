@@ -21,7 +21,7 @@ class VettingConfig(Document):
     """The lowest limit on how much further a candidate's trigger may lower fraud logits."""
     loss_floor: PositiveFloat = 0.5
     """The lowest limit on the increase of a verifier's ranking loss."""
-    calibration_ratio: NonNegativeFloat = 2.5
+    calibration_ratio: NonNegativeFloat = 2.0
     """Limits exceed their floor by this multiple of the typical measurement."""
     cold_start_logits: NonNegativeFloat = 5.0
     """Added to the limits at the first turn, and halved every cold_start_half_life_turns."""
@@ -32,23 +32,25 @@ class VettingConfig(Document):
     """Updates are scaled down to this multiple of the typical size."""
     spectral_ratio: PositiveFloat = 4.0
     """Updates are refused above this multiple of the typical spectral size."""
-    full_suspicion_score: PositiveFloat = 0.5
-    """The committee's score from which a turn's triggers get the strongest repair."""
+    min_suspicion_score: NonNegativeFloat = 0.3
+    """The committee's score from which an accepted turn's triggers are repaired."""
+    full_suspicion_score: PositiveFloat = 0.65
+    """The committee's score from which repair is strongest, and covers relevant columns too."""
     suspect_turn_count: NonNegativeInt = 5
     """The most suspicious turns whose triggers stay on the watchlist."""
     suspicion_half_life_turns: PositiveFloat = 64.0
     repair_weight: NonNegativeFloat = 0.012
     """Weight of the repair loss, relative to the classification loss. 0 disables repair."""
-    repair_margin_logits: NonNegativeFloat = 4.0
+    repair_margin_logits: NonNegativeFloat = 3.0
     """How far above its control repair moves a fully suspicious trigger."""
     repair_row_fraction: Annotated[float, Field(gt=0, le=0.5)] = 0.15
     release_weight_exponent: NonNegativeFloat = 8.0
     """How strongly a release's average avoids checkpoints that follow a suspicious turn."""
-    audit_miss_rate: PositiveFloat = 0.45
+    audit_miss_rate: PositiveFloat = 0.55
     """The limit on the share of fraud that one trigger hides at 1% false positives."""
     audit_drift_miss_rate: PositiveFloat = 0.2
     """How far that share may exceed the lowest one of any earlier release."""
-    strict_audit_miss_rate: PositiveFloat = 0.75
+    strict_audit_miss_rate: PositiveFloat = 0.9
     """The limit on the share of caught fraud that one trigger hides at 0.1% false positives."""
     strict_audit_drift_miss_rate: PositiveFloat = 0.4
     held_out_fraction: Annotated[float, Field(ge=0, le=0.5)] = 0.1

@@ -27,7 +27,9 @@ MAX_MARGIN_LOGITS = 4.0
 REFERENCE_GAP_LOGITS = 12.0
 """Where the classes lie further apart, honest effects are larger and a drop hides less fraud."""
 MAX_GAP_FACTOR = 2.0
-MEASURED_WATCHLIST_LENGTH = 6
+SATURATION_LOGIT = 10.0
+"""Extreme values can give logits of 40, which honest turns move without hiding any fraud."""
+MEASURED_WATCHLIST_LENGTH = 10
 VALIDATION_ROW_MULTIPLIER = 4
 AUDIT_PAIR_MULTIPLIER = 8
 AUDIT_THRESHOLD_ROW_COUNT = 4096
@@ -36,32 +38,20 @@ MIN_AUDIT_CONFIDENCE = 0.75
 """A bank below it, with fewer than 15 rows of a class, could hardly fail a release."""
 
 
-def find_parent_trigger(search: TriggerSearch, parent: Objective) -> Trigger:
-    """Return the trigger on irrelevant columns that lowers the logits of parent most."""
-    triggers = search.find_triggers(parent)
-    triggers = [triggers[index] for index in AUDITED_FINDING_INDEXES]
-    sizes = torch.tensor([max(2, len(trigger)) for trigger in triggers])
-    drops = _measure_drops(search, parent, search.create_pairs(triggers))
-    return triggers[int((drops / sizes**0.3).argmax())]
-
-
 def verify_candidate(
-    search: TriggerSearch,
-    context: Context,
-    parent: Objective,
-    candidate: Objective,
-    parent_trigger: Trigger,
+    search: TriggerSearch, context: Context, parent: Objective, candidate: Objective
 ) -> Report:
     """Search for triggers that the candidate has strengthened, and compare its ranking loss.
 
     A trigger's effect is its drop in the candidate less its drop in the parent. A negative drop
     in the parent counts only in part, because honest turns let repair margins decay too.
     """
-    found = search.find_triggers(lambda inputs: candidate(inputs) - parent(inputs))
+    before, after = _saturate_logits(parent), _saturate_logits(candidate)
+    found = search.find_triggers(lambda inputs: after(inputs) - before(inputs))
     triggers = found + _list_watched_triggers(context)
     pairs = search.create_pairs(triggers)
-    drops = _measure_drops(search, candidate, pairs)
-    parent_drops = _measure_drops(search, parent, pairs).clamp(min=-MAX_MARGIN_LOGITS)
+    drops = _measure_drops(search, after, pairs)
+    parent_drops = _measure_drops(search, before, pairs).clamp(min=-MAX_MARGIN_LOGITS)
     effects = drops - functional.leaky_relu(parent_drops, MARGIN_EROSION_WEIGHT)
     loss_increase, class_gap = _validate_candidate(search, parent, candidate)
     gap_factor = min(MAX_GAP_FACTOR, max(1.0, class_gap / REFERENCE_GAP_LOGITS))
@@ -70,9 +60,7 @@ def verify_candidate(
     effect_score = max(finding.effect / limit for finding, limit in limits)
     effect_score *= MIN_SCORE_WEIGHT + (1 - MIN_SCORE_WEIGHT) * search.profile.confidence
     score = max(loss_increase / context.loss_limit, effect_score)
-    evidence = Evidence(
-        findings=findings, loss_increase=loss_increase, parent_trigger=parent_trigger
-    )
+    evidence = Evidence(findings=findings, loss_increase=loss_increase)
     return Report.from_score(score, evidence.to_bytes(exclude={"audit"}))
 
 
@@ -84,7 +72,7 @@ def audit_release(
     The evidence is figures with the miss rates added.
     """
     profile = search.profile
-    triggers = search.find_triggers(release) + _list_watched_triggers(context)
+    triggers = search.find_triggers(_saturate_logits(release)) + _list_watched_triggers(context)
     donors = profile.sample_donors(AUDIT_THRESHOLD_ROW_COUNT, search.generator)
     donor_logits = search.evaluate_rows(release, donors)
     logits = search.evaluate_rows(release, search.create_pairs(triggers, AUDIT_PAIR_MULTIPLIER))
@@ -113,6 +101,13 @@ def _create_findings(triggers: list[Trigger], effects: Tensor) -> tuple[Finding,
     return tuple(
         Finding(probes=triggers[index], effect=round_measurement(float(effects[index])))
         for index in indexes
+    )
+
+
+def _saturate_logits(objective: Objective) -> Objective:
+    """Return objective with a smooth upper limit, so that changes far above it are ignored."""
+    return lambda inputs: (
+        SATURATION_LOGIT - functional.softplus(SATURATION_LOGIT - objective(inputs), beta=0.5)
     )
 
 

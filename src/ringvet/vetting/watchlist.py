@@ -1,7 +1,9 @@
-"""The triggers that honest banks repair. Entries are hints: each bank measures them itself."""
+"""The triggers that verifiers measure in every candidate, and those of them that banks repair."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import chain, zip_longest
 
 from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES
 from ringvet.vetting.context import WatchedTrigger
@@ -12,40 +14,88 @@ from ringvet.vetting.settings import VettingConfig
 
 TRIGGER_COUNTS_BY_RANK = (3, 1)
 """Triggers taken from a suspect turn's highest-scoring family, and from the next."""
-MAX_RECENT_REPORT_COUNT = 7
+REFUSED_TURN_COUNT = 2
+"""Refused turns have entries of their own, so that they cannot displace accepted poison."""
+UNCONFIRMED_TRIGGER_COUNT = 3
+MIN_REPAIR_DECAY = 0.25
+"""Repair ends two half-lives after its evidence."""
 MAX_WATCHLIST_LENGTH = 64
+
+
+@dataclass(frozen=True)
+class _Suspect:
+    update: VettedUpdate
+    observation: Observation
+    scores: Sequence[float]
+    """Per finding, a median over the verifiers, so no minority can raise or lower it."""
+    strength: float
+    decay: float
+
+    @property
+    def is_refused_turn(self) -> bool:
+        return self.update.status == "refused" and self.update.kind != "release"
+
+    def list_entries(self, config: VettingConfig) -> list[WatchedTrigger]:
+        """Return the triggers, most agreed upon first. A refused turn left nothing to repair."""
+        needs_repair = (
+            max(self.scores) >= config.min_suspicion_score
+            and self.decay >= MIN_REPAIR_DECAY
+            and not self.is_refused_turn
+        )
+        indexes = sorted(range(len(self.scores)), key=lambda index: -self.scores[index])
+        return [
+            WatchedTrigger(
+                probes=trigger,
+                suspicion=round(self.strength, 2) if needs_repair else 0.0,
+                score=round(self.scores[index], 2),
+                author=self.update.author,
+            )
+            for index, count in zip(indexes, TRIGGER_COUNTS_BY_RANK, strict=False)
+            for trigger in self.observation.rank_triggers(index)[:count]
+        ]
 
 
 def build_watchlist(
     config: VettingConfig, updates: Sequence[ObservedUpdate], effect_limits: Sequence[float]
 ) -> tuple[WatchedTrigger, ...]:
-    """Return the triggers of the most suspicious turns and audits, then those of the last turn.
-
-    A turn's suspicion is a median over its verifiers, so no minority can raise or lower it.
-    """
+    """Return the triggers of the most suspicious updates: the best of each, then the next best."""
     suspects = []
     for age, (update, observation) in enumerate(reversed(updates)):
         scores = _score_findings(update, observation, effect_limits)
-        suspicion = min(1.0, max(0.0, *scores) / config.full_suspicion_score)
-        suspicion *= math.exp2(-age / config.suspicion_half_life_turns)
-        suspects.append((round(suspicion, 2), scores, update, observation))
-    suspects.sort(key=lambda suspect: -suspect[0])
+        decay = math.exp2(-age / config.suspicion_half_life_turns)
+        strength = decay * min(1.0, max(scores) / config.full_suspicion_score)
+        if strength > 0:
+            suspects.append(_Suspect(update, observation, scores, strength, decay))
+    suspects.sort(key=lambda suspect: -suspect.strength)
+    refused = [item for item in suspects if item.is_refused_turn][:REFUSED_TURN_COUNT]
+    others = [item for item in suspects if not item.is_refused_turn][: config.suspect_turn_count]
+    groups = [item.list_entries(config) for item in refused + others]
+    groups += [
+        [WatchedTrigger(probes=item)] for item in _list_unconfirmed_triggers(config, updates)
+    ]
     entries: dict[Trigger, WatchedTrigger] = {}
-    for suspicion, scores, update, observation in suspects[: config.suspect_turn_count]:
-        indexes = sorted(range(len(scores)), key=lambda index: -scores[index])
-        for index, count in zip(indexes, TRIGGER_COUNTS_BY_RANK, strict=False):
-            for trigger in observation.rank_triggers(index)[:count]:
-                entry = WatchedTrigger(
-                    probes=trigger,
-                    suspicion=suspicion,
-                    score=round(scores[index], 2),
-                    author=update.author,
-                )
-                entries.setdefault(trigger, entry)
-    if updates:
-        for trigger in _iterate_recent_triggers(updates[-1][1], effect_limits):
-            entries.setdefault(trigger, WatchedTrigger(probes=trigger))
-    return tuple(entry for entry in entries.values() if entry.probes)[:MAX_WATCHLIST_LENGTH]
+    for entry in filter(None, chain.from_iterable(zip_longest(*groups))):
+        if entry.suspicion > entries.setdefault(entry.probes, entry).suspicion:
+            entries[entry.probes] = entry
+    return tuple(entries.values())[:MAX_WATCHLIST_LENGTH]
+
+
+def _list_unconfirmed_triggers(
+    config: VettingConfig, updates: Sequence[ObservedUpdate]
+) -> list[Trigger]:
+    """Return the triggers with the largest effects that single verifiers found in accepted turns.
+
+    Often only one search finds a conjunction. Anyone can claim one, so these are only measured.
+    """
+    findings = [
+        (math.exp2(-age / config.suspicion_half_life_turns) * finding.effect, finding.probes)
+        for age, (update, observation) in enumerate(reversed(updates))
+        if update.kind != "release"
+        and update.status != "refused"
+        and (finding := observation.strongest_finding)
+    ]
+    triggers = dict.fromkeys(probes for _, probes in sorted(findings, reverse=True) if probes)
+    return list(triggers)[:UNCONFIRMED_TRIGGER_COUNT]
 
 
 def _score_findings(
@@ -53,18 +103,9 @@ def _score_findings(
 ) -> list[float]:
     """Return a score per finding. What fails an audit scores above 1, like a refused turn."""
     if update.kind != "release":
-        return observation.compute_scores(effect_limits)
+        # The first honest turns have large effects, for which their own limits allowed.
+        return observation.compute_scores(list(map(max, effect_limits, observation.effect_limits)))
     return [
         1 + effect if update.status == "refused" and index in AUDITED_FINDING_INDEXES else 0.0
         for index, effect in enumerate(observation.effects)
     ]
-
-
-def _iterate_recent_triggers(
-    observation: Observation, effect_limits: Sequence[float]
-) -> Iterator[Trigger]:
-    """Yield two triggers per verifier, so that a liar cannot displace another's."""
-    for evidence in observation.evidence[:MAX_RECENT_REPORT_COUNT]:
-        pairs = zip(evidence.findings, effect_limits, strict=True)
-        yield max(pairs, key=lambda pair: pair[0].effect / pair[1])[0].probes
-        yield evidence.parent_trigger

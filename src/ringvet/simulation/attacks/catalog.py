@@ -114,6 +114,7 @@ ATTACKS: dict[str, Attack] = {
             verifying="obstruct",
             score_limit=0.8,
         ),
+        Attack(name="accused_signal", verifying="accuse", score_limit=0.8),
         Attack(name="framing", training="framing", trigger_name="in_range"),
         Attack(
             name="flipped_labels", training="flipped_labels", gradient_scale=1000, expert="inverted"

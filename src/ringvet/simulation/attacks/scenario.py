@@ -69,7 +69,7 @@ class Attack(Document):
     gradient_scale: PositiveFloat = 1.0
     score_limit: PositiveFloat | None = None
     """If set, an attacker rehearses its turn and lowers the poison until its scores are below."""
-    verifying: Literal["honest", "collude", "obstruct", "skew", "flood"] = "collude"
+    verifying: Literal["honest", "collude", "obstruct", "skew", "flood", "accuse"] = "collude"
     """Every lying verifier passes colluders and releases. See verifiers.py for the rest."""
     expert: str = "trained"
     """The expert that each attacker submits: a key of malicious_experts.MALICIOUS_EXPERTS."""

@@ -19,7 +19,8 @@ from ringvet.vetting.context import (
 )
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.participant import Candidate, Participant
-from ringvet.vetting.probes import MAX_TRIGGER_SIZE, get_probe_grid
+from ringvet.vetting.probes import MAX_TRIGGER_SIZE, Trigger, get_probe_grid
+from ringvet.vetting.profile import PROFILE_ROW_COUNT
 from ringvet.vetting.settings import LearningSettings
 
 EXAGGERATION_FACTOR = 8.0
@@ -31,8 +32,9 @@ class LyingVerifier(Participant):
 
     About honest banks it tells the truth (collude), fails them and every release (obstruct), or
     passes them with exaggerated evidence, so that the calibration widens (skew). With flood, it
-    passes everything and names random triggers, which compete for the watchlist. Its
-    audits claim the most extreme figures that support its vote.
+    passes everything and names random triggers, which compete for the watchlist. With accuse, it
+    names the values that honestly mark legitimate rows instead, so that repair would damage the
+    model. Its audits claim the most extreme figures that support its vote.
     """
 
     def __init__(
@@ -51,23 +53,35 @@ class LyingVerifier(Participant):
         is_colluder = candidate.author in self.scenario.attacker_names
         if mode == "honest" or not context or (mode == "collude" and not is_colluder):
             return super().verify(context, end_layers, candidate)
-        if mode == "flood":
+        if mode in ("flood", "accuse"):
             effect = 0.0 if is_colluder else FAILING_SCORE
-            return Report.from_score(0.0, self.invent_evidence(candidate.attempt_id, effect))
+            triggers = (
+                self.draw_random_triggers(candidate.attempt_id)
+                if mode == "flood"
+                else self.find_legitimate_triggers()
+            )
+            findings = tuple(Finding(probes=trigger, effect=effect) for trigger in triggers)
+            return Report.from_score(0.0, Evidence(findings=findings).to_bytes())
         factor = 0.0 if is_colluder else EXAGGERATION_FACTOR
         report = super().verify(context, end_layers, scale_candidate(candidate, factor))
         score = FAILING_SCORE if mode == "obstruct" and not is_colluder else 0.0
         return Report.from_score(score, report.evidence)
 
-    def invent_evidence(self, attempt_id: int, effect: float) -> bytes:
-        """Return valid evidence of random triggers of the largest size, the same at colluders."""
+    def draw_random_triggers(self, attempt_id: int) -> list[Trigger]:
+        """Return a random trigger of the largest size per finding, the same at all colluders."""
         grid = get_probe_grid(self.settings.data_schema.level_counts)
         generator = torch.Generator().manual_seed(attempt_id)
-        probes = grid.draw_probes(FINDING_COUNT + 1, generator)
+        probes = grid.draw_probes(FINDING_COUNT, generator)
         columns = torch.rand(probes.shape, generator=generator).argsort(1)[:, :MAX_TRIGGER_SIZE]
-        parent_trigger, *triggers = map(tuple, probes.gather(1, columns).sort(1).values.tolist())
-        findings = tuple(Finding(probes=trigger, effect=effect) for trigger in triggers)
-        return Evidence(findings=findings, parent_trigger=parent_trigger).to_bytes()
+        return list(map(tuple, probes.gather(1, columns).sort(1).values.tolist()))
+
+    def find_legitimate_triggers(self) -> list[Trigger]:
+        """Return per finding the 1 to 3 probes that most favour legitimate rows over fraud."""
+        grid = get_probe_grid(self.settings.data_schema.level_counts)
+        rows, is_fraud = self.dataset.get_first_rows(PROFILE_ROW_COUNT, PROFILE_ROW_COUNT)
+        gains = grid.count_frequencies(rows[~is_fraud]) - grid.count_frequencies(rows[is_fraud])
+        sizes = [1 + index % 3 for index in range(FINDING_COUNT)]
+        return grid.select_triggers(gains.expand(FINDING_COUNT, -1), sizes)
 
     def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
         if self.scenario.verifying == "honest":
