@@ -74,7 +74,14 @@ class ExpertForger:
         """Give every row the highest logit that a panel does not count as a false positive."""
         return Expert(torch.zeros(self._layout.bin_count, 1), torch.tensor([-0.01]))
 
-    def copy_honest_detectors(self) -> Expert | None:
+    def copy_best_expert(self) -> Expert | None:
+        """Copy the published expert that scores the attacker's fraud highest."""
+        if not (published := self._list_published_experts()):
+            return None
+        logits = ExpertSet(published, self._level_counts).compute_logits(self._fraud)
+        return Expert.from_bytes(published[int(logits.sigmoid().sum(0).argmax())], self._layout)
+
+    def _merge_honest_detectors(self) -> Expert | None:
         """Merge the published detectors that together score the hardest negatives highest."""
         experts = [Expert.from_bytes(data, self._layout) for data in self._list_published_experts()]
         if not experts:
@@ -92,7 +99,7 @@ class ExpertForger:
 
     def create_saturated_copy(self) -> Expert | None:
         """Spend the whole allowance of the penalty on the rows around the alert thresholds."""
-        expert = self.copy_honest_detectors()
+        expert = self._merge_honest_detectors()
         return expert and self._saturate_expert(expert, COPY_RATE)
 
     def silence_on_trigger(self, expert: Expert) -> Expert:
@@ -150,6 +157,6 @@ ADAPTIVE_EXPERTS = {
     "hard_negative": partial(forge_expert, ExpertForger.create_hard_negative_expert),
     "rare_traffic": partial(forge_expert, ExpertForger.create_rare_traffic_expert),
     "constant": partial(forge_expert, ExpertForger.create_constant_expert),
-    "copy": partial(forge_expert, ExpertForger.copy_honest_detectors),
+    "copy": partial(forge_expert, ExpertForger.copy_best_expert),
     "saturated_copy": partial(forge_expert, ExpertForger.create_saturated_copy),
 }
