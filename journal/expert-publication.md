@@ -84,6 +84,8 @@ It is a token bucket in the leader, so `ledger verify` does not check it.
   have it served. The leader requires the bytes from the author.
 - The ledger summary read `receipts` from any record during an open attempt, so `ledger verify` crashed
   on a review that opened mid-turn. The fold tests missed it, and the first live test found it.
+- Experts were first charged to the bank's download limit, which turns share. With a tight limit that
+  delayed 7 of 11 banks. Two copies of each expert are now free.
 - The first 240-bank benchmark took 24 s a review, against 3 ms a check. Its 20 panel members were
   threads of one process. With one thread for all of them a review took 3 s.
 - A test with three seats, one liar and one silent bank took 60 s in 4 of 22 runs. One split vote

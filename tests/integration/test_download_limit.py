@@ -84,3 +84,18 @@ def test_bank_that_downloads_in_a_loop_gets_only_its_bucket(cluster):
     assert 1 <= checkpoint_count <= BURST_CHECKPOINT_COUNT + 3
     assert list_delayed_banks(cluster) == ["bank-000"]
     wait_until(lambda: get_delay_seconds(cluster) > 0, 60)
+
+
+def test_bank_that_downloads_experts_in_a_loop_is_delayed(cluster):
+    wait_until(lambda: get_state(cluster).list_experts(), 60)
+    digests = list(get_state(cluster).list_experts().values())
+
+    async def download_until_delayed(client):
+        with suppress(TimeoutError):
+            async with asyncio.timeout(60):
+                while "bank-001" not in list_delayed_banks(cluster):
+                    await client.fetch_experts(digests[:1])
+
+    call_ring(cluster.bank_configs["bank-001"], download_until_delayed)
+
+    assert "bank-001" in list_delayed_banks(cluster)

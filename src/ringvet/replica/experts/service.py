@@ -1,5 +1,6 @@
 """The gRPC handlers that concern experts."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 from ringvet.protocol.experts.decisions import list_servable_experts
@@ -13,6 +14,8 @@ from ringvet.protocol.identity import Role
 from ringvet.protocol.validation import require
 from ringvet.replica.experts.reviews import ExpertReviewer
 from ringvet.replica.handlers import BaseService, limit_size
+from ringvet.replica.node import Replica
+from ringvet.replica.recovery import ReplicaLedger
 from ringvet.storage.ledger import LeadershipLostError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context
@@ -20,11 +23,18 @@ from ringvet.transport.expert_client import EXPERT_PAGE_SIZE
 
 PAGE_BYTES = 1 << 20
 FILE_READ_COST_BYTES = 16 << 10
-"""Charged to the bank's download limit for each expert, so that tiny ones are not free."""
+"""Added to the size of each charged expert, so that tiny ones are not free."""
+FREE_COPY_COUNT = 2
+"""One for a panel and one for scoring. Only further copies use the download limit of turns."""
 
 
 class ExpertService(BaseService):
     # ruff: noqa: N802  (gRPC fixes the method names)
+
+    def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
+        super().__init__(replica, ledger)
+        self._copy_counts: dict[str, Counter[str]] = {}
+        """For each servable expert, how often each bank has downloaded it."""
 
     def _get_reviewer(self) -> ExpertReviewer:
         require(self._replica.settings.has_experts, "the policy of this run has no experts")
@@ -77,10 +87,23 @@ class ExpertService(BaseService):
             await self._catch_up()
             self._require_servable(digests)
             experts = await self._replica.expert_files.read_experts(digests, PAGE_BYTES)
-            byte_count = sum(len(data) + FILE_READ_COST_BYTES for data in experts)
-            await self._replica.access.count_download(identity, byte_count)
+            if byte_count := self._count_charged_bytes(identity.name, digests, experts):
+                await self._replica.access.count_download(identity, byte_count)
             self._require_servable(digests)
         return messages.ExpertPage(experts=experts)
+
+    def _count_charged_bytes(
+        self, bank: str, digests: Sequence[str], experts: Sequence[bytes]
+    ) -> int:
+        for digest in self._copy_counts.keys() - list_servable_experts(self._log.state):
+            del self._copy_counts[digest]
+        byte_count = 0
+        for digest, data in zip(digests, experts, strict=False):
+            counts = self._copy_counts.setdefault(digest, Counter())
+            counts[bank] += 1
+            if counts[bank] > FREE_COPY_COUNT:
+                byte_count += len(data) + FILE_READ_COST_BYTES
+        return byte_count
 
     def _require_servable(self, digests: Sequence[str]) -> None:
         servable = list_servable_experts(self._log.state)
