@@ -41,6 +41,15 @@ class Expert:
     weights: Tensor
     biases: Tensor
 
+    def compute_detector_logits(self, bins: Tensor) -> Tensor:
+        """Return the logits of rows that BinLayout has binned, as [row, detector]."""
+        weights = self.weights.float().contiguous()
+        return functional.embedding_bag(bins, weights, mode="sum").add_(self.biases)
+
+    def select_detectors(self, selection: Tensor) -> "Expert":
+        """Return the detectors that a mask or a list of indexes selects."""
+        return Expert(self.weights[:, selection], self.biases[selection])
+
     def to_bytes(self) -> bytes:
         """Return the expert in safetensors format."""
         return safetensors.torch.save(

@@ -1,14 +1,13 @@
 """The privacy accounting of expert training. docs/expert-privacy.md has the argument.
 
-Training reads rows only through sums with Gaussian noise. A row that adds a vector of norm c to a
-sum with noise of deviation s spends (c / s)^2. While every row's total stays within mu^2, all the
-sums together are mu-Gaussian differentially private, even if c and s are chosen adaptively.
+Training reads rows only through sums with Gaussian noise. A sum to which a row adds a vector of
+norm at most c, with noise of deviation s, spends (c / s)^2. Sums that spend mu^2 in all are
+together mu-Gaussian differentially private, even if each query depends on earlier answers.
 """
 
 import math
 from functools import cache
 
-import torch
 from opacus.accountants.analysis import gdp
 from scipy import optimize
 from torch import Tensor
@@ -17,7 +16,7 @@ from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.privacy import SecretGenerator
 
 ROUNDING_MARGIN = 1e-3
-"""The share of mu that is left unspent, to cover float32 rounding in norms and budgets."""
+"""The share of mu that is left unspent, to cover float32 rounding in norms and sums."""
 
 
 @cache
@@ -45,14 +44,17 @@ class GaussianMechanism:
         return noise.add_(sums).float()
 
 
-class RowBudgets:
-    """The squared norm that each row may still contribute. It is as secret as the rows."""
+class PrivacyBudget:
+    """The squared norm that each of a group of rows has contributed to noisy sums."""
 
-    def __init__(self, row_count: int, budget_share: float) -> None:
-        self._remaining = torch.full((row_count,), budget_share)
+    def __init__(self, spent_share: float) -> None:
+        self.spent_share = spent_share
 
-    def spend_norms(self, norms: Tensor) -> Tensor:
-        """Return norms, each reduced to what its row has left, and charge the rows for them."""
-        granted = torch.minimum(norms, self._remaining.sqrt())
-        self._remaining.sub_(granted.square()).clamp_(min=0)
-        return granted
+    def spend_share(self, share: float) -> float:
+        """Charge share of the budget, and return the norm that it allows each row to add."""
+        if self.spent_share + share > 1 + 1e-9:
+            raise ValueError(
+                f"share {share:g} exceeds the privacy budget: {self.spent_share:g} is spent"
+            )
+        self.spent_share += share
+        return math.sqrt(share)
