@@ -29,6 +29,7 @@ from ringvet.simulation.planning import plan_learning
 from ringvet.vetting.participant import Participant
 
 RING_KIND, BASELINE_KIND = "quality", "baselines"
+POOLED_MODEL_NAMES = ("LightGBM", "same model", "perceptron")
 GENERATOR_PREVALENCE = workload.GENERATOR_PREVALENCE
 
 
@@ -55,8 +56,7 @@ def get_baseline_experiment(experiment: Experiment) -> Experiment:
 
 def list_quality_jobs(experiments: Sequence[Experiment]) -> list[Job]:
     return [Job(RING_KIND, item, measure_quality) for item in experiments] + [
-        Job(BASELINE_KIND, get_baseline_experiment(item), measure_baselines, is_divisible=False)
-        for item in experiments
+        Job(BASELINE_KIND, get_baseline_experiment(item), measure_baselines) for item in experiments
     ]
 
 
@@ -84,14 +84,21 @@ def measure_baselines(
     plan = experiment.plan_run(load_quality_data(experiment))
     data, seed, frame = plan.data, plan.seed, pl.concat(plan.data.frames.values())
     rows, labels = encode_frame(frame, data.schema)
-    networks = {
-        "same model": train_pooled_model(plan.settings, Dataset.from_tensors(rows, labels), seed),
-        "perceptron": train_perceptron(plan.settings, rows, labels, seed),
-    }
+
+    def measure_pooled_model(name: str) -> ModelMeasurement:
+        if name == "LightGBM":
+            return measure_trees(data, frame, seed)
+        if name == "perceptron":
+            scorer = train_perceptron(plan.settings, rows, labels, seed)
+        else:
+            scorer = train_pooled_model(plan.settings, Dataset.from_tensors(rows, labels), seed)
+        return measure_model(scorer, data.holdout, {})
+
+    group_index, group_count = experiment.bank_group  # The groups divide the pooled models too.
+    pooled_names = POOLED_MODEL_NAMES[group_index::group_count]
     return BaselineResult(
         experiment=experiment,
-        pooled={"LightGBM": measure_trees(data, frame, seed)}
-        | {name: measure_model(scorer, data.holdout, {}) for name, scorer in networks.items()},
+        pooled={name: measure_pooled_model(name) for name in pooled_names},
         own={name: measure_trees(data, data.frames[name], seed) for name in plan.scoring_banks},
     )
 
