@@ -17,7 +17,6 @@ from pathlib import Path
 import torch
 
 from ringvet.bench.plain_ring import create_scorer
-from ringvet.bench.quality import GENERATOR_PREVALENCE
 from ringvet.bench.rollback import SCORING_BANK_COUNT, RollbackCase, load_case_data
 from ringvet.bench.tables import format_table
 from ringvet.bench.workers import create_worker_pool
@@ -30,6 +29,7 @@ from ringvet.protocol.document import Document
 from ringvet.protocol.order import select_verifiers
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.simulation.attacks.verifiers import invent_audit
+from ringvet.simulation.attacks.workload import GENERATOR_PREVALENCE
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.simulation.planning import plan_learning
 from ringvet.storage.files import write_atomically

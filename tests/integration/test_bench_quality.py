@@ -2,7 +2,7 @@ import pytest
 
 from ringvet.bench.jobs import run_job
 from ringvet.bench.privacy import format_privacy_table, measure_privacy
-from ringvet.bench.quality import BaselineResult, QualityCase, QualityResult, list_quality_jobs
+from ringvet.bench.quality import BaselineResult, QualityResult, list_quality_jobs
 from ringvet.bench.quality_data import create_experiment
 from ringvet.bench.quality_report import format_quality_report
 from ringvet.errors import RingvetError
@@ -24,7 +24,7 @@ def test_two_banks_with_two_columns_come_close_to_the_pooled_models(tmp_path):
 
 
 def test_privacy_attacks_succeed_without_noise():
-    result = measure_privacy(QualityCase(data="segments", bank_count=8, seed=0), 0.0)
+    result = measure_privacy(create_experiment("segments", seed=0, bank_count=8), 0.0)
 
     # So few rows turn on the regularising feature noise, which row_noise = 0 does not remove.
     assert result.measures["Features: known rows"] > 0.9
@@ -34,4 +34,4 @@ def test_privacy_attacks_succeed_without_noise():
 
 def test_privacy_benchmark_refuses_a_ring_of_victims_only():
     with pytest.raises(RingvetError, match="has 2 banks"):
-        measure_privacy(QualityCase(data="checkerboard", bank_count=2, seed=0), 0.0)
+        measure_privacy(create_experiment("checkerboard", seed=0), 0.0)

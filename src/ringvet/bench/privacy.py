@@ -17,8 +17,8 @@ from ringvet.bench.privacy_replica import (
     attack_features,
     attack_labels,
 )
-from ringvet.bench.quality import QualityCase, create_honest_ring
-from ringvet.bench.quality_data import create_experiment, load_quality_data
+from ringvet.bench.quality import create_honest_ring
+from ringvet.bench.quality_data import load_quality_data
 from ringvet.bench.tables import format_number, format_table
 from ringvet.data.dataset import Dataset, RowTransform, encode_frame
 from ringvet.errors import RingvetError
@@ -29,6 +29,7 @@ from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, train_in_process
 from ringvet.model.weights import Weights
 from ringvet.protocol.document import Document
+from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.planning import plan_learning
 from ringvet.vetting.participant import Candidate
 
@@ -41,7 +42,7 @@ ROW_NOISE_LEVELS = (0.0, TrainingConfig().row_noise, 0.1, 0.5)
 
 
 class PrivacyResult(Document):
-    case: QualityCase
+    case: Experiment
     row_noise: float
     measures: dict[str, float]
 
@@ -49,8 +50,8 @@ class PrivacyResult(Document):
 class SplitWorkload:
     """A data set's banks, where each victim's rows are split into members and non-members."""
 
-    def __init__(self, case: QualityCase) -> None:
-        data = load_quality_data(create_experiment(case.data, case.seed, case.bank_count))
+    def __init__(self, case: Experiment) -> None:
+        data = load_quality_data(case)
         self.schema, self.prevalence = data.schema, data.prevalence
         self.test_rows, self.test_labels = encode_frame(data.test_frame, self.schema)
         self.is_numeric = torch.tensor(self.schema.level_counts) == 0
@@ -60,8 +61,9 @@ class SplitWorkload:
         banks = [encode_frame(frame, self.schema) for frame in frames]
         if len(banks) <= VICTIM_COUNT or not self.is_numeric.any():
             raise RingvetError(
-                f'--data "{case.data}" has {len(banks)} banks and {int(self.is_numeric.sum())} '
-                f"numeric columns; the attacks need {VICTIM_COUNT + 1} banks and 1 numeric column"
+                f'--data "{case.data_name}" has {len(banks)} banks and '
+                f"{int(self.is_numeric.sum())} numeric columns; the attacks need "
+                f"{VICTIM_COUNT + 1} banks and 1 numeric column"
             )
         self.members = [(rows[::2], labels[::2]) for rows, labels in banks[:VICTIM_COUNT]]
         self.non_members = [(rows[1::2], labels[1::2]) for rows, labels in banks[:VICTIM_COUNT]]
@@ -85,7 +87,7 @@ def create_unkeyed_noise(deviation: float, level_counts: Sequence[int]) -> RowTr
     return lambda rows: RowNoise(next(keys), deviation, level_counts).perturb_rows(rows)
 
 
-def measure_privacy(case: QualityCase, row_noise: float) -> PrivacyResult:
+def measure_privacy(case: Experiment, row_noise: float) -> PrivacyResult:
     """Train a ring with row_noise, then attack one more turn of each victim."""
     workload = SplitWorkload(case)
     datasets, level_counts = workload.datasets, workload.schema.level_counts
@@ -142,7 +144,7 @@ def measure_privacy(case: QualityCase, row_noise: float) -> PrivacyResult:
     return PrivacyResult(case=case, row_noise=row_noise, measures={"PR-AUC": pr_auc} | measures)
 
 
-def measure_verdict_leakage(case: QualityCase) -> list[bool]:
+def measure_verdict_leakage(case: Experiment) -> list[bool]:
     """Run a vetted ring, and guess each victim's rows from its verdicts on the last turns."""
     workload = SplitWorkload(case)
     ring = create_honest_ring(case, workload.schema, workload.datasets)
@@ -175,7 +177,9 @@ def format_privacy_table(results: Sequence[PrivacyResult]) -> str:
     """Return one row per data set and noise level, with means over seeds, in percent."""
     groups: dict[tuple[str, str], list[dict[str, float]]] = {}
     for result in results:
-        groups.setdefault((result.case.data, f"{result.row_noise:g}"), []).append(result.measures)
+        groups.setdefault((result.case.data_name, f"{result.row_noise:g}"), []).append(
+            result.measures
+        )
     rows = [
         [*key, *(format_number(100 * value) for value in _average_measures(runs).values())]
         for key, runs in groups.items()

@@ -11,11 +11,10 @@ from ringvet.bench.quality_baselines import (
     train_perceptron,
     train_pooled_model,
 )
-from ringvet.bench.quality_data import create_experiment, load_quality_data
+from ringvet.bench.quality_data import load_quality_data
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.data.schema import Schema
 from ringvet.protocol.document import Document
-from ringvet.simulation.attacks import workload
 from ringvet.simulation.attacks.bank_data import BankData
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.measurement import (
@@ -30,7 +29,6 @@ from ringvet.vetting.participant import Participant
 
 RING_KIND, BASELINE_KIND = "quality", "baselines"
 POOLED_MODEL_NAMES = ("LightGBM", "same model", "perceptron")
-GENERATOR_PREVALENCE = workload.GENERATOR_PREVALENCE
 
 
 class QualityResult(Document):
@@ -103,38 +101,8 @@ def measure_baselines(
     )
 
 
-class QualityCase(Document):
-    data: str
-    """The name of a generator or of a stress case, or a data directory."""
-    bank_count: int
-    seed: int
-    lap_count: int | None = None
-    policy: str = "ringvet"
-
-
-def list_cases(
-    data_names: Sequence[str],
-    bank_counts: Sequence[int],
-    seeds: Sequence[int],
-    lap_count: int | None,
-    policy: str,
-) -> list[QualityCase]:
-    return [
-        QualityCase(data=name, bank_count=count, seed=seed, lap_count=lap_count, policy=policy)
-        for name in data_names
-        for count in bank_counts
-        for seed in seeds
-    ]
-
-
-def generate_case_data(case: QualityCase) -> tuple[Schema, list[pl.DataFrame], pl.DataFrame]:
-    """Return the schema, each bank's rows and the test rows."""
-    data = load_quality_data(create_experiment(case.data, case.seed, case.bank_count))
-    return data.schema, list(data.frames.values()), data.test_frame
-
-
 def create_honest_ring(
-    case: QualityCase, schema: Schema, datasets: Sequence[Dataset]
+    case: Experiment, schema: Schema, datasets: Sequence[Dataset]
 ) -> InProcessRing:
     """Return a ring with the settings that `ringvet simulate` would choose."""
     settings, rules = plan_learning(

@@ -6,19 +6,19 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
-import torch
 from torch import Tensor
 
 from ringvet.bench.plain_ring import create_scorer
-from ringvet.bench.quality import GENERATOR_PREVALENCE, QualityCase, generate_case_data
+from ringvet.bench.quality_data import create_experiment
 from ringvet.bench.tables import format_table
 from ringvet.data.dataset import Dataset, encode_frame
-from ringvet.data.loading import iterate_batches
 from ringvet.data.schema import Schema, load_schema
 from ringvet.model.metrics import compute_pr_auc, compute_recall
 from ringvet.protocol.commands import Action, FlagBanks, FlagCheckpoint
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Role
+from ringvet.simulation.attacks.bank_data import load_bank_data
+from ringvet.simulation.attacks.workload import GENERATOR_PREVALENCE
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.simulation.planning import plan_learning
 from ringvet.vetting.participant import Participant
@@ -51,31 +51,20 @@ class ReleaseQuality(Document):
     """Active banks without a turn in the release, the flagged turn's author excepted."""
 
 
-def read_rows(path: Path, schema: Schema) -> Rows:
-    batches = list(iterate_batches(path, schema, require_label=True))
-    labels = [labels for _, labels in batches if labels is not None]
-    return torch.cat([rows for rows, _ in batches]), torch.cat(labels)
-
-
 def load_case_data(case: RollbackCase) -> tuple[Schema, list[Rows], Rows]:
     """Return the schema, each bank's rows and the test rows. Files are split to make more banks."""
     if case.schema_path is None:
-        quality_case = QualityCase(data=case.data, bank_count=case.bank_count, seed=case.seed)
-        schema, frames, test_frame = generate_case_data(quality_case)
-        return (
-            schema,
-            [encode_frame(item, schema) for item in frames],
-            encode_frame(test_frame, schema),
-        )
-    schema, directory = load_schema(case.schema_path), Path(case.data)
-    files = [read_rows(path, schema) for path in sorted(directory.glob("banks/*.parquet"))]
+        data = create_experiment(case.data, case.seed, case.bank_count).load_data()
+    else:
+        data = load_bank_data(Path(case.data), load_schema(case.schema_path))
+    files = [encode_frame(frame, data.schema) for frame in data.frames.values()]
     stride = math.ceil(case.bank_count / len(files))
     banks = [
         (rows[start::stride], labels[start::stride])
         for rows, labels in files
         for start in range(stride)
     ]
-    return schema, banks[: case.bank_count], read_rows(directory / "test.parquet", schema)
+    return data.schema, banks[: case.bank_count], encode_frame(data.test_frame, data.schema)
 
 
 def measure_rollback(case: RollbackCase, is_control: bool) -> ReleaseQuality:

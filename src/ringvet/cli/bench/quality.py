@@ -1,6 +1,5 @@
 """`ringvet bench quality`, `ringvet bench rollback` and `ringvet bench privacy`."""
 
-from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Annotated, get_args
 
@@ -74,7 +73,7 @@ def measure_rollback(
     from ringvet.simulation.generators import GENERATORS
 
     if schema is None:
-        _select_names("without --schema, --data", [data], GENERATORS)
+        require_choice("without --schema, --data", data, GENERATORS)
     cases = [
         rollback.RollbackCase(
             data=data,
@@ -108,13 +107,18 @@ def measure_privacy(
     workers: Workers = None,
 ) -> None:
     """Measure what a curious replica and a curious bank recover, for each noise level."""
-    from ringvet.bench import privacy, quality
+    from ringvet.bench import privacy
+    from ringvet.bench.quality_data import create_experiment
     from ringvet.bench.workers import create_worker_pool
     from ringvet.simulation.generators import GENERATORS
 
     names = data or list(GENERATORS)
     levels = row_noise or privacy.ROW_NOISE_LEVELS
-    cases = quality.list_cases(names, [banks], seed or REPORT_SEEDS, laps, "ringvet")
+    cases = [
+        create_experiment(name, item, banks, lap_count=laps)
+        for name in names
+        for item in seed or REPORT_SEEDS
+    ]
     with create_worker_pool(workers) as pool:
         games = pool.map(privacy.measure_verdict_leakage, cases)
         futures = [
@@ -123,9 +127,3 @@ def measure_privacy(
         typer.echo(privacy.format_privacy_table([future.result() for future in futures]))
         outcomes = [outcome for game in games for outcome in game]
     typer.echo(f"\nVerdicts that identify the verifier's rows: {sum(outcomes)} of {len(outcomes)}")
-
-
-def _select_names(option: str, names: Names, choices: Collection[str]) -> Sequence[str]:
-    for name in names or []:
-        require_choice(option, name, choices)
-    return names or list(choices)

@@ -83,8 +83,8 @@ class BankData:
         return {name: datasets[id(frame)] for name, frame in frames.items()}
 
 
-def load_bank_data(directory: Path, label: str) -> BankData:
-    """Read directory's banks/* and test.*, with the default inferred schema of the banks' files."""
+def load_bank_data(directory: Path, schema_or_label: Schema | str) -> BankData:
+    """Read directory's banks/* and test.*. Given a label, infer the banks' default schema."""
     test_paths = list(directory.glob("test.*"))
     if len(test_paths) != 1 or not (directory / "banks").is_dir():
         raise RingvetError(
@@ -92,7 +92,8 @@ def load_bank_data(directory: Path, label: str) -> BankData:
             "named test.csv or test.parquet."
         )
     paths = find_bank_files(directory / "banks")
-    schema = infer_schema(list(paths.values()), label).schema
+    if isinstance(schema := schema_or_label, str):
+        schema = infer_schema(list(paths.values()), label=schema).schema
     frames = {name: _read_frame(path, schema) for name, path in paths.items()}
     return BankData(schema, frames, _read_frame(test_paths[0], schema))
 
