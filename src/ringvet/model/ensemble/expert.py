@@ -24,10 +24,10 @@ MAX_WEIGHT = 1000.0
 MAX_DETECTOR_LOGIT = 60.0
 """Detector logits are clamped to this magnitude, so their exponentials are normal float32."""
 
-_GROUP_WIDTH = 16
 _TILE_WIDTH = 64
 """Detectors are scored in tiles whose weights fit in a core's cache."""
-_BATCH_ROW_COUNT = 4096
+_BATCH_ROW_COUNT = 2000
+"""Not a power of two, whose stride would make transposed tiles collide in the cache."""
 
 
 class InvalidExpertError(RingvetError):
@@ -80,29 +80,21 @@ class ExpertSet:
 
     def __init__(self, experts: Sequence[bytes], level_counts: Sequence[int]) -> None:
         self._layout = BinLayout(level_counts)
-        self._expert_count = len(experts)
-        groups = [
-            (index, weights, biases)
-            for index, expert in enumerate(
-                Expert.from_bytes(data, self._layout) for data in experts
-            )
-            for weights, biases in zip(
-                torch.split(expert.weights, _GROUP_WIDTH, 1),
-                torch.split(expert.biases, _GROUP_WIDTH),
-                strict=True,
-            )
-        ]
-        self._group_experts = torch.tensor([index for index, _, _ in groups])
-        tile_count = math.ceil(len(groups) * _GROUP_WIDTH / _TILE_WIDTH)
+        parsed = [Expert.from_bytes(data, self._layout) for data in experts]
+        detector_counts = torch.tensor([0] + [len(expert.biases) for expert in parsed])
+        self._first_detectors = detector_counts.cumsum(0)[:-1]
+        self._detectors = torch.arange(int(detector_counts.sum()))
+        tile_count = math.ceil(len(self._detectors) / _TILE_WIDTH)
         self._weights = torch.zeros(tile_count, self._layout.bin_count, _TILE_WIDTH)
-        self._biases = torch.full((tile_count, 1, _TILE_WIDTH), -MAX_DETECTOR_LOGIT)
-        for index, (_, weights, biases) in enumerate(groups):
-            tile, start = divmod(index * _GROUP_WIDTH, _TILE_WIDTH)
-            self._weights[tile, :, start : start + len(biases)] = weights
-            self._biases[tile, :, start : start + len(biases)] = biases
+        self._biases = torch.zeros(tile_count, 1, _TILE_WIDTH)
+        for first_detector, expert in zip(self._first_detectors, parsed, strict=True):
+            detectors = first_detector + torch.arange(len(expert.biases))
+            tiles, offsets = detectors // _TILE_WIDTH, detectors % _TILE_WIDTH
+            self._weights[tiles, :, offsets] = expert.weights.T.float()
+            self._biases[tiles, 0, offsets] = expert.biases.float()
 
     def __len__(self) -> int:
-        return self._expert_count
+        return len(self._first_detectors)
 
     def compute_logits(self, rows: Tensor) -> Tensor:
         """Estimate log(p(row | fraud) / p(row | legitimate)), as a finite [row, expert]."""
@@ -117,19 +109,22 @@ class ExpertSet:
         # A small batch takes several tiles per call, since the calls' overhead dominates there.
         tile_count = min(_BATCH_ROW_COUNT // len(bins), len(self._weights))
         tiled_bins = bins + self._layout.bin_count * torch.arange(tile_count).int()[:, None, None]
-        group_odds = []
-        for weights, biases in zip(
+        odds = torch.empty(len(self._weights), _TILE_WIDTH, len(bins))
+        for weights, biases, tile_odds in zip(
             torch.split(self._weights, tile_count),
             torch.split(self._biases, tile_count),
+            torch.split(odds, tile_count),
             strict=True,
         ):
             sums = functional.embedding_bag(
                 tiled_bins[: len(weights)].flatten(0, 1), weights.flatten(0, 1), mode="sum"
             ).view(len(weights), len(bins), _TILE_WIDTH)
-            odds = sums.add_(biases).clamp_(-MAX_DETECTOR_LOGIT, MAX_DETECTOR_LOGIT).exp_()
-            group_odds.append(odds.view(*odds.shape[:2], -1, _GROUP_WIDTH).sum(3).mT)
-        odds = torch.cat(group_odds).flatten(0, 1)[: len(self._group_experts)]
-        return torch.zeros(len(self), len(bins)).index_add_(0, self._group_experts, odds).log_().T
+            sums.add_(biases).clamp_(-MAX_DETECTOR_LOGIT, MAX_DETECTOR_LOGIT)
+            tile_odds.copy_(sums.exp_().mT)
+        totals = functional.embedding_bag(
+            self._detectors, odds.flatten(0, 1), self._first_detectors, mode="sum"
+        )
+        return totals.log_().T
 
 
 def validate_expert(data: bytes, level_counts: Sequence[int]) -> None:

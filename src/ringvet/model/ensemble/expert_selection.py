@@ -15,8 +15,9 @@ MIN_SUPPORT_DEVIATIONS, HALVING_SUPPORT_DEVIATIONS = 1.5, 2.5
 """The supports at which a detector is kept and has its logits halved, in deviations of noise."""
 NEUTRAL_LOGIT = -3.0
 """A detector with little support is mostly noise, so its logits are scaled towards this."""
-TAIL_LOGIT, MAX_TAIL_FRACTION = 3.0, 0.01
-TAIL_SHIFTS = (0.0, 1.0, 2.0, 4.0, 8.0)
+MAX_POSITIVE_FRACTION = 0.1
+"""The share of legitimate rows with a positive logit, divided equally among the detectors."""
+SHIFTS = (0.0, 1.0, 2.0, 4.0, 8.0)
 
 
 def select_detectors(rows: PrivateRows, trained: Expert, previous: Expert | None) -> Expert:
@@ -30,10 +31,12 @@ def select_detectors(rows: PrivateRows, trained: Expert, previous: Expert | None
         find_highest_detectors, len(trained.biases) + 1, is_fraud=True, share=SUPPORT_SHARE
     )
     supports = counts[:-1] / deviation
+    # Every replacement would otherwise add a few detectors whose support is only noise.
+    min_support = MIN_SUPPORT_DEVIATIONS * (1 if previous is None else 2)
     scales = 1 / (1 + HALVING_SUPPORT_DEVIATIONS / supports.clamp(min=1))
     expert = Expert(
         scales * trained.weights, scales * (trained.biases - NEUTRAL_LOGIT) + NEUTRAL_LOGIT
-    ).select_detectors(supports >= supports.max().clamp(max=MIN_SUPPORT_DEVIATIONS))
+    ).select_detectors(supports >= supports.max().clamp(max=min_support))
     if previous is not None:
         expert = Expert(
             torch.cat([previous.weights, expert.weights], 1),
@@ -45,20 +48,21 @@ def select_detectors(rows: PrivateRows, trained: Expert, previous: Expert | None
 
 
 def _limit_false_positives(rows: PrivateRows, expert: Expert) -> Expert:
-    """Lower each detector that puts over MAX_TAIL_FRACTION of legitimate rows above TAIL_LOGIT."""
-    shifts = torch.tensor(TAIL_SHIFTS)
+    """Lower each detector that leads on more than its share of positive legitimate rows."""
+    shifts = torch.tensor(SHIFTS)
 
     def find_tail_cells(bins: Tensor) -> Tensor:
-        logits, detectors = expert.compute_detector_logits(bins).max(1, keepdim=True)
-        return detectors * len(shifts) + torch.bucketize(logits, TAIL_LOGIT + shifts[:-1])
+        logits = expert.compute_detector_logits(bins)
+        intervals = torch.bucketize(logits.logsumexp(1, keepdim=True), shifts[:-1])
+        return logits.argmax(1, keepdim=True) * len(shifts) + intervals
 
     counts, deviation = rows.release_histogram(
         find_tail_cells, len(expert.biases) * len(shifts), is_fraud=False, share=TAIL_SHARE
     )
     tail_counts = counts.view(-1, len(shifts))[:, 1:].flip(1).cumsum(1).flip(1)
     # The margin keeps noise from lowering a detector a little at each replacement.
-    is_excessive = tail_counts > MAX_TAIL_FRACTION * rows.legitimate_count + 6 * deviation
-    return Expert(expert.weights, expert.biases - shifts[is_excessive.cumprod(1).sum(1)])
+    limit = MAX_POSITIVE_FRACTION * rows.legitimate_count / len(expert.biases) + 6 * deviation
+    return Expert(expert.weights, expert.biases - shifts[(tail_counts > limit).cumprod(1).sum(1)])
 
 
 def _merge_closest_detectors(expert: Expert) -> Expert:
