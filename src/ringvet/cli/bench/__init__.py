@@ -2,7 +2,7 @@
 
 import typer
 
-from ringvet.cli.bench import defence, faults, publication, quality, speed
+from ringvet.cli.bench import defence, faults, membership, publication, quality, speed
 
 app = typer.Typer(help="Reproduce the figures in the documentation.", no_args_is_help=True)
 app.command("defence")(defence.measure_defence)
@@ -17,3 +17,4 @@ app.command("quality")(quality.measure_quality)
 app.command("rollback")(quality.measure_rollback)
 app.command("privacy")(quality.measure_privacy)
 app.command("publication")(publication.measure_publication)
+app.command("membership")(membership.measure_membership)
