@@ -24,7 +24,7 @@ a hundred times, each time with new noise, and a replica could average that away
 The noise was the suspect, but gradient clipping costs a point on both sets. The likely cause: once most
 rows are easy, a batch's root-mean-square norm is small, and the limit cuts the few hard rows.
 
-None of the four protected anything. With all on, labels were recovered at 100%, and 1,000 known rows
+None of the four stopped an attack. With all on, labels were recovered at 100%, and 1,000 known rows
 explained 98% of the columns' variance. Activation clipping left the results of three sets identical to
 four digits. Gradient noise is free, but the outputs and the noisy gradient together give every label.
 All four are deleted.
@@ -66,6 +66,14 @@ unkeyed noise, on both generators.
 The key cannot come from the rows, which change, or the end-layer seed, which all banks have. A random
 file would be lost with the disk, and a derivation from the signing key with a rotation. The bank
 therefore derives it once and stores it, which survives either event.
+
+## The rotation hides less than was thought
+
+The attack with unpaired rows of other banks explains 4 to 6% of the variance on the generators, so the
+rotation looked sound. On the third-party sets, where it had never been run, it explains 72% (Handbook)
+and 61% (Sparkov), on seeds 100 to 102. With the former four settings and 8 ramps it explained 46% and
+54%, in one turn of three banks. Most of the weakness is therefore old, but the changes to noise and
+ramps together added to it; they were not measured apart. Row noise 0.1 leaves 70% and 57%.
 
 ## Stored charters
 
