@@ -1,5 +1,7 @@
 # Repairing poison that passes every check
 
+`repair-on-evidence.md` replaces the always-on repair and the paired loss chosen here.
+
 Tuning runs use seeds 0-9 and the small model, in one process. Cells are one or two seeds, and noise
 is about 1 point of PR-AUC and several points of attack success. `poison-detection.md` covers the
 search that finds the triggers.

@@ -17,11 +17,11 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, train_in_process
 from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
-from ringvet.vetting.context import AuditFigures, Evidence, parse_context
+from ringvet.vetting.context import AuditFigures, Evidence, WatchedTrigger, parse_context
 from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES, History, Report, VettedUpdate
 from ringvet.vetting.participant import Candidate, Participant
 from ringvet.vetting.policies import create_policy
-from ringvet.vetting.probes import get_probe_grid
+from ringvet.vetting.probes import NUMERIC_VALUES, get_probe_grid
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.search import TriggerSearch
 from ringvet.vetting.settings import LearningSettings
@@ -313,3 +313,39 @@ def test_training_and_repair_read_no_held_out_row() -> None:
     assert len(rows) > 1.1 * plan.step_count * plan.batch_row_count
     assert len(held_out_rows) > 200
     assert not (rows[:, None, 1:3] == held_out_rows[:, 1:3]).all(-1).any()
+
+
+def collect_repair_rows(values: dict[int, float], score: float, weights: Weights) -> Tensor:
+    """Return the rows that a turn adds for a watched trigger on numeric columns."""
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    probes = tuple(i * len(NUMERIC_VALUES) + NUMERIC_VALUES.index(v) for i, v in values.items())
+    watchlist = (WatchedTrigger(probes=probes, suspicion=score, score=score),)
+    context = parse_context(setting.build_context()).model_copy(update={"watchlist": watchlist})
+    participant = Participant("author", setting.settings, setting.create_dataset(20), 0)
+    source = participant.create_batch_source(
+        context.to_bytes(), PLAN, setting.create_end_layers(), weights, 1
+    )
+    return torch.cat([source.create_batch(step).rows[PLAN.batch_row_count :] for step in range(16)])
+
+
+def test_weak_evidence_starts_no_repair_on_a_relevant_column() -> None:
+    base = get_setting(MIXED_LEVEL_COUNTS).base
+
+    assert len(collect_repair_rows({0: -4.0}, 0.5, base)) == 0
+
+
+def test_trigger_that_hides_none_of_the_banks_fraud_gets_no_rows() -> None:
+    weights = create_poisoned_candidate("extreme").weights
+
+    assert len(collect_repair_rows({8: 4.0, 9: -4.0}, 0.35, weights)) > 0
+    assert len(collect_repair_rows({1: 0.0}, 0.35, weights)) == 0
+
+
+def test_repair_sends_no_control_and_no_two_rows_that_agree_outside_the_trigger() -> None:
+    weights = create_poisoned_candidate("extreme").weights
+
+    rows = collect_repair_rows({8: 4.0, 9: -4.0}, 1.0, weights)
+
+    assert len(rows) > 300
+    assert (rows[:, 8] > 1).all() and (rows[:, 9] < -1).all()
+    assert len(rows[:, :8].unique(dim=0)) == len(rows)

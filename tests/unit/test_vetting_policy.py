@@ -17,6 +17,7 @@ from ringvet.model.delta import decode_delta
 from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.vetting.context import (
     FINDING_COUNT,
+    AuditFigures,
     Context,
     DeltaEvidence,
     Evidence,
@@ -27,6 +28,7 @@ from ringvet.vetting.evidence import MAX_CONTEXT_BYTES, History, Report, VettedU
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.probes import NUMERIC_VALUES, Trigger
 from ringvet.vetting.settings import LearningSettings
+from ringvet.vetting.verification import MEASURED_WATCHLIST_LENGTH
 
 SCHEMA = Schema(label="label", columns=tuple(NumericColumn(name=f"x{i}") for i in range(8)))
 SETTINGS = LearningSettings(data_schema=SCHEMA, model=MODEL_PRESETS["tiny"])
@@ -151,6 +153,73 @@ def test_lying_verifiers_do_not_displace_a_trigger_from_the_watchlist() -> None:
     context = build_context([*[flooded] * 20, refused, *[flooded] * 20])
 
     assert context.watchlist[0].probes == TRIGGER
+
+
+def list_repaired_triggers(updates: Sequence[VettedUpdate]) -> list[Trigger]:
+    return [entry.probes for entry in build_context(updates).watchlist if entry.suspicion]
+
+
+def test_accepted_poison_is_repaired_for_two_half_lives() -> None:
+    updates = [*[HONEST] * 40, POISONED]
+    turn_count = int(2 * SETTINGS.vetting.suspicion_half_life_turns)
+
+    assert list_repaired_triggers([*updates, *[HONEST] * turn_count]) == [TRIGGER]
+    assert list_repaired_triggers([*updates, *[HONEST] * (turn_count + 1)]) == []
+
+
+def test_honest_and_refused_turns_start_no_repair() -> None:
+    assert list_repaired_triggers([*[HONEST] * 40, REFUSED]) == []
+
+
+def test_refused_turns_do_not_displace_accepted_poison() -> None:
+    decoys = [create_update([create_report(9, (i,))] * 7, status="refused") for i in range(8)]
+
+    assert list_repaired_triggers([*[HONEST] * 40, POISONED, *decoys, REFUSED]) == [TRIGGER]
+
+
+def test_claim_of_a_minority_is_measured_but_not_repaired() -> None:
+    accused = create_update([create_report(0.1)] * 4 + [create_report(9999, TRIGGER)] * 3)
+
+    watchlist = build_context([accused] * 40).watchlist
+
+    assert TRIGGER in [entry.probes for entry in watchlist[:MEASURED_WATCHLIST_LENGTH]]
+    assert list_repaired_triggers([accused] * 40) == []
+
+
+def test_first_turn_is_scored_against_its_own_limits() -> None:
+    context = create_policy(SETTINGS).build_context(create_history([]))
+    first = create_update([create_report(2, TRIGGER)] * 7, context=context)
+
+    assert list_repaired_triggers([first, *[HONEST] * 40]) == []
+
+
+@pytest.mark.parametrize(("failing_count", "expected"), [(3, []), (8, [TRIGGER])])
+def test_refused_release_starts_repair_only_if_most_auditors_found_a_trigger(
+    failing_count: int, expected: list[Trigger]
+) -> None:
+    findings = (Finding(probes=TRIGGER, effect=0.5),) * FINDING_COUNT
+    evidence = Evidence(findings=findings, audit=AuditFigures(miss_rates=(0.5, 0.5))).to_bytes()
+    reports = [Report.from_score(float(index < failing_count), evidence) for index in range(15)]
+    audit = create_update(reports, kind="release", status="refused")
+
+    assert list_repaired_triggers([*[HONEST] * 40, audit]) == expected
+
+
+def test_limits_cover_verifiers_whose_largest_effects_are_in_different_families() -> None:
+    reports = []
+    for family_index in range(7):
+        effects = [3.0 * (index == family_index) for index in range(FINDING_COUNT)]
+        findings = tuple(Finding(probes=TRIGGER, effect=effect) for effect in effects)
+        reports.append(Report.from_score(0, Evidence(findings=findings).to_bytes()))
+
+    assert min(build_context([create_update(reports)] * 40).effect_limits) > 3
+
+
+def test_stored_evidence_with_a_parent_trigger_still_counts() -> None:
+    stored = json.loads(create_report(5, TRIGGER).evidence) | {"parent_trigger": [40, 60]}
+    update = create_update([Report.from_score(0, json.dumps(stored).encode())] * 7)
+
+    assert list_repaired_triggers([*[HONEST] * 40, update]) == [TRIGGER]
 
 
 def test_large_update_is_clipped_and_a_far_larger_one_refused() -> None:

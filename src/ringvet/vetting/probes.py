@@ -107,10 +107,14 @@ class ProbeGrid:
         ]
 
     def describe_trigger(self, schema: Schema, trigger: Trigger) -> str:
-        return " and ".join(
-            schema.describe_value(int(self.columns[probe]), float(self.values[probe]))
-            for probe in trigger
-        )
+        return " and ".join(self._describe_probe(schema, probe) for probe in trigger)
+
+    def _describe_probe(self, schema: Schema, probe: int) -> str:
+        column, value = schema.columns[int(self.columns[probe])], float(self.values[probe])
+        # In a non-negative column, banks use 0 for the first probe below it.
+        if self.is_number[probe] and value < column.encode_value(0) < self.values[probe + 1]:
+            return f"{column.name} <= 0"
+        return column.describe_value(value)
 
 
 @cache

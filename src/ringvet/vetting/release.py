@@ -6,7 +6,7 @@ from itertools import takewhile
 
 from ringvet.vetting.context import AUDIT_FALSE_POSITIVE_RATES, Context, parse_context
 from ringvet.vetting.evidence import History, Report, VettedUpdate
-from ringvet.vetting.panel import Panel
+from ringvet.vetting.panel import Panel, parse_figures
 from ringvet.vetting.quality import find_quality_loss, summarize_quality
 from ringvet.vetting.settings import VettingConfig
 
@@ -26,6 +26,18 @@ def list_failed_audits(history: History) -> list[VettedUpdate]:
         if update.kind == "release" and update.attempt_id > history.reference_index
     )
     return list(takewhile(lambda update: update.status == "refused", audits))[::-1]
+
+
+def is_refused_for_trigger(audit: VettedUpdate) -> bool:
+    """Return False for an audit that passed, and for one that failed on quality alone."""
+    if audit.status != "refused":
+        return False
+    votes = [
+        report.passed
+        for report in audit.reports.values()
+        if (figures := parse_figures(report.evidence)) and figures.miss_rates
+    ]
+    return 2 * sum(votes) <= len(votes)
 
 
 def compute_audit_limits(config: VettingConfig, history: History) -> tuple[float, float]:

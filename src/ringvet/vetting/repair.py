@@ -64,10 +64,9 @@ class RepairBatchSource:
         config: VettingConfig,
     ) -> None:
         self._source, self._profile = source, search.profile
-        self._row_count = math.ceil(config.repair_row_fraction * source.plan.batch_row_count)
-        self._row_count = min(
-            self._row_count, source.plan.max_batch_row_count - source.plan.batch_row_count
-        )
+        plan = source.plan
+        room = plan.max_batch_row_count - plan.batch_row_count
+        self._row_count = min(room, math.ceil(config.repair_row_fraction * plan.batch_row_count))
         triggers = [entry.probes for entry in watchlist]
         pair_count = math.ceil(POOL_MULTIPLIER * search.row_count / len(triggers))
         pairs = self._profile.create_pairs(

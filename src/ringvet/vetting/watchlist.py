@@ -10,6 +10,7 @@ from ringvet.vetting.context import WatchedTrigger
 from ringvet.vetting.evidence import VettedUpdate
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.probes import Trigger
+from ringvet.vetting.release import is_refused_for_trigger
 from ringvet.vetting.settings import VettingConfig
 
 TRIGGER_COUNTS_BY_RANK = (3, 1)
@@ -105,7 +106,8 @@ def _score_findings(
     if update.kind != "release":
         # The first honest turns have large effects, for which their own limits allowed.
         return observation.compute_scores(list(map(max, effect_limits, observation.effect_limits)))
+    is_refused = is_refused_for_trigger(update)
     return [
-        1 + effect if update.status == "refused" and index in AUDITED_FINDING_INDEXES else 0.0
+        1 + effect if is_refused and index in AUDITED_FINDING_INDEXES else 0.0
         for index, effect in enumerate(observation.effects)
     ]
