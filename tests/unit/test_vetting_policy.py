@@ -167,14 +167,17 @@ def test_accepted_poison_is_repaired_for_two_half_lives() -> None:
     assert list_repaired_triggers([*updates, *[HONEST] * (turn_count + 1)]) == []
 
 
-def test_honest_and_refused_turns_start_no_repair() -> None:
-    assert list_repaired_triggers([*[HONEST] * 40, REFUSED]) == []
+def test_honest_turns_start_no_repair() -> None:
+    assert list_repaired_triggers([HONEST] * 40) == []
 
 
 def test_refused_turns_do_not_displace_accepted_poison() -> None:
     decoys = [create_update([create_report(9, (i,))] * 7, status="refused") for i in range(8)]
 
-    assert list_repaired_triggers([*[HONEST] * 40, POISONED, *decoys, REFUSED]) == [TRIGGER]
+    watchlist = build_context([*[HONEST] * 40, POISONED, *decoys, REFUSED]).watchlist
+
+    suspicions = {entry.probes: entry.suspicion for entry in watchlist if entry.suspicion}
+    assert suspicions == {TRIGGER: 0.91, (7,): 0.3}
 
 
 def test_claim_of_a_minority_is_measured_but_not_repaired() -> None:

@@ -23,8 +23,8 @@ class Observation:
     """Medians over the verifiers of one candidate, and the triggers that they found."""
 
     effects: tuple[float, ...]
-    effect_limits: tuple[float, ...]
-    """Those of the candidate's own context."""
+    min_effect_limit: float
+    """The lowest limit in the candidate's own context."""
     largest_effect: float
     """The median of each verifier's largest effect, which is what its vote depends on."""
     strongest_finding: Finding | None
@@ -40,17 +40,14 @@ class Observation:
         parsed = (parse_evidence(report.evidence, probe_count) for report in reports)
         evidence = tuple(item for item in parsed if item is not None)
         strongest = [max(item.findings, key=attrgetter("effect")) for item in evidence]
+        limits = parse_context(update.context).effect_limits if update.context else ()
         server_evidence = update.server_report.evidence
         return cls(
             effects=tuple(
                 _compute_median([item.findings[index].effect for item in evidence])
                 for index in range(FINDING_COUNT)
             ),
-            effect_limits=(
-                parse_context(update.context).effect_limits
-                if update.context
-                else (0.0,) * FINDING_COUNT
-            ),
+            min_effect_limit=min(limits, default=0.0),
             largest_effect=_compute_median([finding.effect for finding in strongest]),
             strongest_finding=max(strongest, key=attrgetter("effect"), default=None),
             loss_increase=_compute_median([item.loss_increase for item in evidence]),

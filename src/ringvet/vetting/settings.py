@@ -39,7 +39,7 @@ class VettingConfig(Document):
     suspect_turn_count: NonNegativeInt = 5
     """The most suspicious turns whose triggers stay on the watchlist."""
     suspicion_half_life_turns: PositiveFloat = 64.0
-    repair_weight: NonNegativeFloat = 0.012
+    repair_weight: NonNegativeFloat = 0.008
     """Weight of the repair loss, relative to the classification loss. 0 disables repair."""
     repair_margin_logits: NonNegativeFloat = 3.0
     """How far above its control repair moves a fully suspicious trigger."""

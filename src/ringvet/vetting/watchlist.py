@@ -17,6 +17,8 @@ TRIGGER_COUNTS_BY_RANK = (3, 1)
 """Triggers taken from a suspect turn's highest-scoring family, and from the next."""
 REFUSED_TURN_COUNT = 2
 """Refused turns have entries of their own, so that they cannot displace accepted poison."""
+REFUSED_SUSPICION = 0.3
+"""A refused turn planted nothing, but shows a trigger in use. It gets almost no margin."""
 UNCONFIRMED_TRIGGER_COUNT = 3
 MIN_REPAIR_DECAY = 0.25
 """Repair ends two half-lives after its evidence."""
@@ -37,17 +39,15 @@ class _Suspect:
         return self.update.status == "refused" and self.update.kind != "release"
 
     def list_entries(self, config: VettingConfig) -> list[WatchedTrigger]:
-        """Return the triggers, most agreed upon first. A refused turn left nothing to repair."""
-        needs_repair = (
-            max(self.scores) >= config.min_suspicion_score
-            and self.decay >= MIN_REPAIR_DECAY
-            and not self.is_refused_turn
-        )
+        """Return the triggers, most agreed upon first."""
+        suspicion = round(self.strength * (REFUSED_SUSPICION if self.is_refused_turn else 1), 2)
+        if max(self.scores) < config.min_suspicion_score or self.decay < MIN_REPAIR_DECAY:
+            suspicion = 0.0
         indexes = sorted(range(len(self.scores)), key=lambda index: -self.scores[index])
         return [
             WatchedTrigger(
                 probes=trigger,
-                suspicion=round(self.strength, 2) if needs_repair else 0.0,
+                suspicion=suspicion,
                 score=round(self.scores[index], 2),
                 author=self.update.author,
             )
@@ -105,7 +105,8 @@ def _score_findings(
     """Return a score per finding. What fails an audit scores above 1, like a refused turn."""
     if update.kind != "release":
         # The first honest turns have large effects, for which their own limits allowed.
-        return observation.compute_scores(list(map(max, effect_limits, observation.effect_limits)))
+        limits = [max(limit, observation.min_effect_limit) for limit in effect_limits]
+        return observation.compute_scores(limits)
     is_refused = is_refused_for_trigger(update)
     return [
         1 + effect if is_refused and index in AUDITED_FINDING_INDEXES else 0.0
