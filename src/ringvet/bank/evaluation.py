@@ -7,7 +7,7 @@ from torch import Tensor
 
 from ringvet.data.options import InputOptions
 from ringvet.model.metrics import compute_pr_auc, compute_recall, compute_threshold
-from ringvet.model.predict import DEFAULT_MISMATCH_POLICY, MismatchPolicy, iterate_checked_rows
+from ringvet.model.predict import DEFAULT_MISMATCH_POLICY, MismatchPolicy, iterate_scores
 from ringvet.model.scoring import PartScores, ScoringModel
 from ringvet.protocol.document import Document
 
@@ -72,9 +72,11 @@ def _score_file(
 ) -> tuple[PartScores, Tensor]:
     score_batches = [model.compute_part_scores(torch.empty(0, len(model.schema.columns)))]
     label_batches = [torch.empty(0, dtype=torch.bool)]
-    for rows, labels in iterate_checked_rows(model, path, options, policy, require_label=True):
+    for _, labels, batch in iterate_scores(
+        model, model.compute_part_scores, path, options, policy, require_label=True
+    ):
         assert labels is not None
-        score_batches.append(model.compute_part_scores(rows))
+        score_batches.append(batch)
         label_batches.append(labels.bool())
     columns = zip(*score_batches, strict=True)
     scores = PartScores._make(None if item[0] is None else torch.cat(item) for item in columns)

@@ -4,6 +4,7 @@ import warnings
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 import polars as pl
 import torch
@@ -16,10 +17,14 @@ from ringvet.data.options import InputOptions
 from ringvet.errors import RingvetError
 from ringvet.model.flooding import FloodDetector
 from ringvet.model.scoring import PartScores, ScoringModel
+from ringvet.model.threads import map_batches
 from ringvet.storage.files import open_atomically
 
 SCORE_COLUMN = "fraud_score"
 PART_COLUMNS = tuple(f"{name}_score" for name in PartScores._fields)
+_BATCH_ROW_COUNT = 8192
+
+Scores = TypeVar("Scores")
 
 
 class PredictionError(RingvetError):
@@ -52,21 +57,28 @@ class MismatchPolicy:
 DEFAULT_MISMATCH_POLICY = MismatchPolicy()
 
 
-def iterate_checked_rows(
+def iterate_scores(
     model: ScoringModel,
+    score_rows: Callable[[Tensor], Scores],
     path: Path,
     options: InputOptions,
     policy: MismatchPolicy,
     require_label: bool,
-) -> Iterator[tuple[Tensor, Tensor | None]]:
-    """Yield (encoded rows, labels) in file order. They are valid only once the iteration ends.
+) -> Iterator[tuple[Tensor, Tensor | None, Scores]]:
+    """Yield (encoded rows, labels, scores) in file order. They are valid once the iteration ends.
 
     The whole file is judged, after its last batch, because a sorted file starts untypically.
     """
     reader = CheckedReader(path, model.schema, options)
-    for frame, labels in reader.iterate_frames(require_label):
-        rows = torch.from_numpy(encode_features(frame, model.schema))
-        yield rows, None if labels is None else torch.from_numpy(labels)
+
+    def iterate_batches() -> Iterator[tuple[Tensor, Tensor | None]]:
+        for frame, labels in reader.iterate_frames(require_label):
+            rows = torch.from_numpy(encode_features(frame, model.schema))
+            for start in range(0, len(rows), _BATCH_ROW_COUNT):
+                batch = slice(start, start + _BATCH_ROW_COUNT)
+                yield rows[batch], None if labels is None else torch.from_numpy(labels[batch])
+
+    yield from map_batches(lambda batch: (*batch, score_rows(batch[0])), iterate_batches())
     policy.enforce(str(path), reader.list_findings(model.profile))
 
 
@@ -91,14 +103,15 @@ def write_scores(
     options = options or model.input_options
     names, row_count = PART_COLUMNS if with_parts else (SCORE_COLUMN,), 0
     detector = FloodDetector(model)
+
+    def score_rows(rows: Tensor) -> PartScores | tuple[Tensor]:
+        return model.compute_part_scores(rows) if with_parts else (model.compute_scores(rows),)
+
     with open_atomically(output_path) as file:
         file.write(f"{','.join(names)}\n".encode())
-        for rows, _ in iterate_checked_rows(
-            model, input_path, options, policy, require_label=False
+        for rows, _, columns in iterate_scores(
+            model, score_rows, input_path, options, policy, require_label=False
         ):
-            columns = (
-                model.compute_part_scores(rows) if with_parts else (model.compute_scores(rows),)
-            )
             detector.count_alerts(rows, columns[0])
             frame = pl.DataFrame(
                 {
