@@ -22,7 +22,9 @@ GUESS_COUNT = 512
 
 def compute_roc_auc(positives: Tensor, negatives: Tensor) -> float:
     """Return the probability that a positive outranks a negative. Chance is 0.5."""
-    return float((positives[:, None] - negatives).sign().mean() + 1) / 2
+    ordered = negatives.sort().values
+    ranks = [torch.searchsorted(ordered, positives, side=side) for side in ("left", "right")]
+    return float(torch.cat(ranks).double().mean()) / len(negatives)
 
 
 def infer_membership(parent: Scorer, candidate: Scorer, members: Tensor, others: Tensor) -> float:
