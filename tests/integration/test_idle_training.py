@@ -15,6 +15,7 @@ import structlog
 from ringvet.bank import calibration_cache, release_download
 from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model
 from ringvet.bank.privacy_budget import BUDGET_DIRECTORY
+from ringvet.bank.private_seed import PRIVATE_SEED_FILE
 from ringvet.bank.serving import load_release
 from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.model.export import load_manifest
@@ -154,6 +155,18 @@ def test_backup_gives_the_same_scores_without_the_data_file(cluster, tmp_path):
 
     assert "the backbone scores alone" in output and data_path.name in output
     assert scores == expected
+
+
+def test_restore_replaces_a_lost_private_seed_and_keeps_an_intact_one(cluster, tmp_path):
+    path = cluster.get_state_directory(SCORING_BANK) / PRIVATE_SEED_FILE
+    seed, other_seed = path.read_bytes(), bytes(range(32))
+    run_as_bank(cluster, SCORING_BANK, "backup", tmp_path)
+
+    for content, expected in [(other_seed, other_seed), (bytes(32), seed), (None, seed)]:
+        path.unlink() if content is None else path.write_bytes(content)
+        run_as_bank(cluster, SCORING_BANK, "restore", tmp_path)
+        assert path.read_bytes() == expected
+    assert all(item.stat().st_mode & 0o077 == 0 for item in (path, tmp_path / PRIVATE_SEED_FILE))
 
 
 def test_local_model_and_budget_are_private_and_reach_no_replica(cluster):

@@ -1,4 +1,4 @@
-"""Backups of what only a bank has: end layers, profiles, local model and spent privacy budget."""
+"""Backups of a bank's end layers, profiles, local model, spent privacy budget and private seed."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -10,6 +10,7 @@ from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
 from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model, store_local_model
 from ringvet.bank.privacy_budget import BUDGET_DIRECTORY, ENTRY_PATTERN
 from ringvet.bank.private_files import is_intact
+from ringvet.bank.private_seed import PRIVATE_SEED_FILE, read_private_seed, store_private_seed
 from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.documents import load_document, save_document
@@ -39,6 +40,7 @@ class EndLayerBackup(Document):
     profile_digests: dict[ProfileName, Digest] = Field(default_factory=dict)
     budget_digests: dict[BudgetName, Digest] = Field(default_factory=dict)
     local_model_digest: Digest | None = None
+    private_seed_digest: Digest | None = None
 
 
 def _read_versions(directory: Path) -> dict[str, bytes]:
@@ -66,8 +68,10 @@ def back_up_end_layers(config: BankConfig, output_directory: Path) -> EndLayerBa
     profiles = ProfileStore(config).collect_version_files()
     budget = _read_intact_files(config.state_directory / BUDGET_DIRECTORY, ENTRY_PATTERN)
     local_model = _read_intact_files(config.state_directory, LOCAL_MODEL_FILE)
+    seed = read_private_seed(config.state_directory)
+    seed_file = {PRIVATE_SEED_FILE: seed} if seed else {}
     create_directory(output_directory, 0o700)
-    for name, data in (versions | profiles | budget | local_model).items():
+    for name, data in (versions | profiles | budget | local_model | seed_file).items():
         write_atomically(output_directory / name, data, PRIVATE_FILE_MODE)
     manifest = EndLayerBackup(
         bank=credentials.identity.name,
@@ -76,6 +80,7 @@ def back_up_end_layers(config: BankConfig, output_directory: Path) -> EndLayerBa
         profile_digests=_compute_digests(profiles),
         budget_digests=_compute_digests(budget),
         local_model_digest=_compute_digests(local_model).get(LOCAL_MODEL_FILE),
+        private_seed_digest=compute_digest(seed) if seed else None,
     )
     save_document(manifest, output_directory / _MANIFEST_FILE)
     return manifest
@@ -98,16 +103,18 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> int:
     versions = _read_verified_files(backup_directory, manifest.digests)
     profiles = _read_verified_files(backup_directory, manifest.profile_digests)
     budget = _read_verified_files(backup_directory, manifest.budget_digests)
-    digest = manifest.local_model_digest
-    local_model = _read_verified_files(
-        backup_directory, {LOCAL_MODEL_FILE: digest} if digest else {}
+    local_model = _read_optional_file(
+        backup_directory, LOCAL_MODEL_FILE, manifest.local_model_digest
     )
+    seed = _read_optional_file(backup_directory, PRIVATE_SEED_FILE, manifest.private_seed_digest)
     create_directory(config.state_directory, 0o700)
     create_directory(config.state_directory / BUDGET_DIRECTORY, 0o700)
     for name, data in budget.items():  # A name includes its checksum, so this can only repair.
         write_atomically(config.state_directory / BUDGET_DIRECTORY / name, data, PRIVATE_FILE_MODE)
     if local_model and load_local_model(config) is None:
-        store_local_model(config, local_model[LOCAL_MODEL_FILE])
+        store_local_model(config, local_model)
+    if seed and read_private_seed(config.state_directory) is None:
+        store_private_seed(config.state_directory, seed)
     _add_missing_files(config.state_directory / PROFILE_DIRECTORY, profiles)
     return _add_missing_files(config.state_directory / END_LAYER_DIRECTORY, versions)
 
@@ -118,6 +125,10 @@ def _read_verified_files(directory: Path, digests: dict[str, str]) -> dict[str, 
         if compute_digest(data) != digests[name]:
             raise BackupError(f"{directory / name} is damaged. Use another backup.")
     return files
+
+
+def _read_optional_file(directory: Path, name: str, digest: str | None) -> bytes | None:
+    return _read_verified_files(directory, {name: digest})[name] if digest else None
 
 
 def _add_missing_files(directory: Path, files: dict[str, bytes]) -> int:

@@ -15,16 +15,25 @@ _SIGNED_MESSAGE = b"ringvet private seed v1"
 """No statement has this payload, so its Ed25519 signature is deterministic and never published."""
 
 
+def read_private_seed(state_directory: Path) -> bytes | None:
+    """Return the stored seed, or None if it is missing, truncated or zeroed."""
+    path = state_directory / PRIVATE_SEED_FILE
+    seed = path.read_bytes() if path.exists() else b""
+    return seed if len(seed) == _SEED_BYTES and any(seed) else None
+
+
+def store_private_seed(state_directory: Path, seed: bytes) -> None:
+    write_atomically(state_directory / PRIVATE_SEED_FILE, seed, PRIVATE_FILE_MODE)
+
+
 def load_private_seed(state_directory: Path, signer: Signer) -> int:
-    """Return the stored seed. If it is missing, truncated or zeroed, derive it from signer.
+    """Return the stored seed, or else derive it from signer.
 
     Each new seed gives a replica one more independent draw of every row's noise. The file
     preserves the seed across a key rotation, and the derivation across the loss of state_directory.
     """
-    path = state_directory / PRIVATE_SEED_FILE
-    seed = path.read_bytes() if path.exists() else b""
-    if len(seed) != _SEED_BYTES or not any(seed):
+    if (seed := read_private_seed(state_directory)) is None:
         seed = blake3(signer.sign(_SIGNED_MESSAGE)).digest(_SEED_BYTES)
         with suppress(DiskFullError):  # The next start derives the same seed and tries again.
-            write_atomically(path, seed, PRIVATE_FILE_MODE)
+            store_private_seed(state_directory, seed)
     return int.from_bytes(seed)

@@ -159,7 +159,7 @@ def back_up_end_layers(
     output_directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
     config: ConfigOption = None,
 ) -> None:
-    """Copy the end layers, profiles, local model and spent privacy budget. The bank may run."""
+    """Copy the end layers, profiles, local model, spent budget and seed. The bank may run."""
     from ringvet.bank import backup
 
     manifest = backup.back_up_end_layers(load_config(config), output_directory)
