@@ -99,6 +99,16 @@ def test_appended_copies_train_with_their_own_labels(bank):
     assert bank.class_counts[1] == count_classes(copies)
 
 
+@pytest.mark.parametrize("is_shuffled", [False, True], ids=["newest_first", "shuffled"])
+def test_old_label_never_trains_again_in_place_of_a_new_copy(bank, is_shuffled):
+    frame, copies = OLD_ROWS, OLD_ROWS.with_columns(fraud=False)
+    for seed in range(3):
+        frame = pl.concat([copies, frame])
+        bank.load_rows(frame.sample(fraction=1, shuffle=True, seed=seed) if is_shuffled else frame)
+
+    assert bank.class_counts[1:] == 3 * [count_classes(copies)]
+
+
 def test_few_new_rows_keep_their_budget_until_there_are_enough(bank):
     bank.load_rows(OLD_ROWS, NEW_ROWS.head(MIN_UNSPENT_ROW_COUNT - 1))
     assert bank.latest.generation == 1

@@ -18,7 +18,7 @@ from ringvet.data.dataset import Dataset
 from ringvet.data.errors import DataError
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
-from ringvet.data.split import hash_rows, number_copies
+from ringvet.data.split import hash_rows
 from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.protocol.document import compute_digest
 from ringvet.vetting.settings import LearningSettings
@@ -51,13 +51,14 @@ def create_budget_entry(
     """
     schema, encoding_key = settings.data_schema, compute_encoding_key(config.input)
     source_key = compute_source_key(config, schema)
-    row_hashes, is_fraud = _hash_file(config, schema)
+    hashes, is_fraud = _hash_file(config, schema)
     budget = PrivacyBudget(config.state_directory)
-    is_unspent = budget.find_unspent(row_hashes)
+    rows = budget.match_rows(hashes, is_fraud)
+    is_unspent = rows.is_unspent
     if not budget.is_complete(latest, encoding_key):
         header = EntryHeader(base=None, submission=latest, encoding_key=encoding_key)
-        return BudgetEntry(header, row_hashes) if len(row_hashes) else None
-    required_count = max(MIN_UNSPENT_ROW_COUNT, MIN_UNSPENT_FRACTION * len(row_hashes))
+        return BudgetEntry(header, rows.row_hashes, rows.labelled_hashes) if len(hashes) else None
+    required_count = max(MIN_UNSPENT_ROW_COUNT, MIN_UNSPENT_FRACTION * len(hashes))
     if latest.generation and is_unspent.sum() < required_count:
         return None
     dataset = open_bank_dataset(config, schema)
@@ -69,16 +70,15 @@ def create_budget_entry(
         generation=latest.generation + 1, digest=None if expert is None else compute_digest(expert)
     )
     header = EntryHeader(base=latest, submission=submission, encoding_key=encoding_key)
-    return BudgetEntry(header, row_hashes[is_unspent], expert)
+    return BudgetEntry(
+        header, rows.row_hashes[is_unspent], rows.labelled_hashes[is_unspent], expert
+    )
 
 
 def _hash_file(config: BankConfig, schema: Schema) -> tuple[NDArray[np.uint64], NDArray[np.bool_]]:
-    """Return each row's hash and whether it is fraud, in file order.
-
-    A Dataset is ordered by label, so labels would decide which copy of a repeated row is new.
-    """
+    """Return each row's hash and whether it is fraud, in file order."""
     hashes, is_fraud = [np.empty(0, np.uint64)], [np.empty(0, np.bool_)]
     for rows, labels in FileReader(config.data_path, schema, config.input).iterate_labelled_rows():
         hashes.append(hash_rows(rows))
         is_fraud.append(labels == 1)
-    return number_copies(np.concatenate(hashes)), np.concatenate(is_fraud)
+    return np.concatenate(hashes), np.concatenate(is_fraud)
