@@ -14,7 +14,9 @@ from ringvet.data.schema import NumericColumn, Schema
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.vetting.settings import LearningSettings
 
-SCHEMA = Schema(label="fraud", columns=(NumericColumn(name="x"), NumericColumn(name="y")))
+SCHEMA = Schema(
+    label="fraud", columns=(NumericColumn(name="x", center=0.5, scale=0.3), NumericColumn(name="y"))
+)
 SETTINGS = LearningSettings(data_schema=SCHEMA, model=MODEL_PRESETS["tiny"])
 
 
@@ -81,6 +83,13 @@ def test_the_same_rows_get_no_new_budget(bank, frame, name):
     bank.load_rows(frame, name=name)
 
     assert bank.latest.generation == len(bank.class_counts) == 1
+
+
+def test_conversion_to_float32_gives_old_rows_no_new_budget(bank):
+    frame = pl.concat([OLD_ROWS, NEW_ROWS]).cast({pl.Float64: pl.Float32})
+    bank.load_rows(frame, name="bank.parquet")
+
+    assert bank.class_counts[1] == count_classes(NEW_ROWS)
 
 
 def test_each_row_trains_one_expert_even_if_it_leaves_the_file_and_returns(bank):

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 import numpy as np
+import polars as pl
 from numpy.typing import NDArray
 
 from ringvet.bank.data_file import compute_source_key, open_bank_dataset
@@ -15,6 +16,7 @@ from ringvet.bank.privacy_budget import (
 )
 from ringvet.consortium.config import BankConfig
 from ringvet.data.dataset import Dataset
+from ringvet.data.encoding import encode_features
 from ringvet.data.errors import DataError
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
@@ -76,9 +78,16 @@ def create_budget_entry(
 
 
 def _hash_file(config: BankConfig, schema: Schema) -> tuple[NDArray[np.uint64], NDArray[np.bool_]]:
-    """Return each row's hash and whether it is fraud, in file order."""
+    """Return each row's hash and whether it is fraud, in file order.
+
+    Numbers are rounded to float32 before encoding, so a file's float type does not affect a hash.
+    """
     hashes, is_fraud = [np.empty(0, np.uint64)], [np.empty(0, np.bool_)]
-    for rows, labels in FileReader(config.data_path, schema, config.input).iterate_labelled_rows():
-        hashes.append(hash_rows(rows))
+    numeric_names = [column.name for column in schema.columns if column.kind == "numeric"]
+    reader = FileReader(config.data_path, schema, config.input)
+    for frame, labels in reader.iterate_frames(require_label=True):
+        assert labels is not None
+        rounded = frame.with_columns(frame[name].cast(pl.Float32) for name in numeric_names)
+        hashes.append(hash_rows(encode_features(rounded, schema)))
         is_fraud.append(labels == 1)
     return np.concatenate(hashes), np.concatenate(is_fraud)
