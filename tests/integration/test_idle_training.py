@@ -20,6 +20,7 @@ from ringvet.bank.serving import load_release
 from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.model.export import load_manifest
 from ringvet.protocol.document import compute_digest
+from ringvet.replica.recovery.operations import create_backup, request_recovery, restore_backup
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.idle_training import is_training
 from ringvet.storage.failpoints import set_failpoint_hook
@@ -241,3 +242,28 @@ def test_expert_whose_author_is_flagged_during_the_download_is_not_used(cluster,
 
     assert set(release.ensemble.experts) == set(BANKS) - {FLAGGED_BANK}
     assert release.weights is None and "only the unflagged experts" in release.warnings[0]
+
+
+def test_spent_budget_survives_a_restore_of_both_the_bank_and_the_ledger(tmp_path):
+    cluster = create_cluster(
+        tmp_path, 2, lap_count=1, replica_count=1, create_expert=create_logged_expert
+    )
+    bank, (replica,) = SCORING_BANK, cluster.replica_configs
+    replica_config = cluster.replica_configs[replica]
+    write_batches(cluster, bank, 0)
+    with cluster:
+        wait_for_training(cluster, bank)
+        run_as_bank(cluster, bank, "backup", tmp_path / "bank-backup")
+        create_backup(replica_config, tmp_path / "replica-backup")
+        write_batches(cluster, bank, 0, 1)
+        assert len(wait_for_training(cluster, bank)) == 2
+
+        with replace_disk(cluster, bank), replace_disk(cluster, replica):
+            run_as_bank(cluster, bank, "restore", tmp_path / "bank-backup")
+            restore_backup(replica_config, tmp_path / "replica-backup")
+            request_recovery(replica_config)
+        assert len(wait_for_training(cluster, bank)) == 2
+        assert get_state(cluster).get_expert_generation(bank) == 1
+
+        write_batches(cluster, bank, 0, 1, 2)
+        assert wait_for_training(cluster, bank)[2]["row_count"] == BATCH_ROW_COUNT

@@ -56,7 +56,9 @@ class Bank:
             data_path=path,
             input=InputOptions(**options),
         )
-        entry = create_budget_entry("bank", config, SETTINGS, self.latest, None, self.create_expert)
+        entry = create_budget_entry(
+            "bank", config, SETTINGS, self.latest, 0, None, self.create_expert
+        )
         if entry:
             store_entry(self.directory, entry)
             self.latest = entry.header.submission

@@ -118,7 +118,7 @@ class IdleTrainer:
         )
         is_examined = is_expert_current(self._config, source_key)
         while True:
-            state = await self._wait_for_state()
+            state, epoch = await self._wait_for_state()
             latest = _get_latest_submission(state, self._name)
             budget = await asyncio.to_thread(PrivacyBudget, directory)
             unsent = budget.find_successor(latest)
@@ -126,9 +126,9 @@ class IdleTrainer:
                 unsent = budget.find_submitted(latest)
             if unsent:
                 await self._publish_entry(unsent)
-            elif is_examined and budget.is_complete(latest, encoding_key):
+            elif is_examined and budget.is_complete(latest, encoding_key, epoch):
                 break
-            elif await self._store_next_entry(state, latest):
+            elif await self._store_next_entry(state, latest, epoch):
                 is_examined = True
             else:
                 break
@@ -136,14 +136,17 @@ class IdleTrainer:
             path = directory / EXPERT_SOURCE_FILE
             await asyncio.to_thread(write_atomically, path, source_key.encode())
 
-    async def _wait_for_state(self) -> RingState:
-        """Ask seldom, since every bank does so while the cluster starts."""
+    async def _wait_for_state(self) -> tuple[RingState, int]:
+        """Return the state and its epoch. Ask seldom: every bank asks while the cluster starts."""
         while True:
             with suppress(ClusterUnavailableError):
-                return await self._client.get_state(timeout_seconds=0)
+                state = await self._client.get_state(timeout_seconds=0)
+                entries = await self._client.read_entries(state.length - 1, limit=1)
+                if entries and entries[0].compute_hash() == state.head_hash:
+                    return state, entries[0].epoch
             await asyncio.sleep(STATE_RETRY_SECONDS)
 
-    async def _store_next_entry(self, state: RingState, latest: SubmissionId) -> bool:
+    async def _store_next_entry(self, state: RingState, latest: SubmissionId, epoch: int) -> bool:
         """Return whether there was an entry to store."""
         directory, previous = self._config.state_directory, None
         if digest := state.list_experts(None).get(self._name):
@@ -155,6 +158,7 @@ class IdleTrainer:
             self._config,
             self._settings,
             latest,
+            epoch,
             previous,
             self._create_expert,
         )
@@ -171,7 +175,7 @@ class IdleTrainer:
             logger.info("privacy_budget_spent", has_expert=entry.expert is not None, **fields)
             reach_failpoint("bank.budget_stored")
         else:
-            reason = "the record lacks a submission in the ledger, or the input options changed"
+            reason = "the record lacks a submission, or the input options or ledger epoch changed"
             logger.warning("privacy_budget_assumed_spent", reason=reason, **fields)
         return True
 

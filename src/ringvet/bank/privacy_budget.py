@@ -36,6 +36,8 @@ class EntryHeader(Document):
     """The submission that this one follows. None if the entry replaces a lost record."""
     submission: SubmissionId
     encoding_key: Digest
+    epoch: int
+    """The ledger's epoch. A forced recovery may have abandoned submissions of earlier epochs."""
 
 
 @dataclass(frozen=True)
@@ -78,12 +80,15 @@ class PrivacyBudget:
         trained = (entry for entry in self.entries if entry.header.base)
         return next((entry for entry in trained if entry.header.submission == latest), None)
 
-    def is_complete(self, latest: SubmissionId, encoding_key: str) -> bool:
-        """Return whether the entries cover every submission up to latest, under encoding_key."""
+    def is_complete(self, latest: SubmissionId, encoding_key: str, epoch: int) -> bool:
+        """Return whether entries with encoding_key and epoch cover all submissions up to latest."""
         covered: set[SubmissionId | None] = {None, SubmissionId()}
         headers = (entry.header for entry in self.entries)
         for header in sorted(headers, key=lambda item: item.submission.generation):
-            if header.base in covered and header.encoding_key == encoding_key:
+            if header.base in covered and (header.encoding_key, header.epoch) == (
+                encoding_key,
+                epoch,
+            ):
                 covered.add(header.submission)
         return latest in covered
 

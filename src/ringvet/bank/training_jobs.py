@@ -44,6 +44,7 @@ def create_budget_entry(
     config: BankConfig,
     settings: LearningSettings,
     latest: SubmissionId,
+    epoch: int,
     previous: bytes | None,
     create_expert: ExpertFactory,
 ) -> BudgetEntry | None:
@@ -57,8 +58,8 @@ def create_budget_entry(
     budget = PrivacyBudget(config.state_directory)
     rows = budget.match_rows(hashes, is_fraud)
     is_unspent = rows.is_unspent
-    if not budget.is_complete(latest, encoding_key):
-        header = EntryHeader(base=None, submission=latest, encoding_key=encoding_key)
+    if not budget.is_complete(latest, encoding_key, epoch):
+        header = EntryHeader(base=None, submission=latest, encoding_key=encoding_key, epoch=epoch)
         return BudgetEntry(header, rows.row_hashes, rows.labelled_hashes) if len(hashes) else None
     required_count = max(MIN_UNSPENT_ROW_COUNT, MIN_UNSPENT_FRACTION * len(hashes))
     if latest.generation and is_unspent.sum() < required_count:
@@ -71,7 +72,7 @@ def create_budget_entry(
     submission = SubmissionId(
         generation=latest.generation + 1, digest=None if expert is None else compute_digest(expert)
     )
-    header = EntryHeader(base=latest, submission=submission, encoding_key=encoding_key)
+    header = EntryHeader(base=latest, submission=submission, encoding_key=encoding_key, epoch=epoch)
     return BudgetEntry(
         header, rows.row_hashes[is_unspent], rows.labelled_hashes[is_unspent], expert
     )
