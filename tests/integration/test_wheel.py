@@ -25,9 +25,11 @@ def test_wheel_runs_the_demo_outside_the_checkout(tmp_path):
     assert run_python("-c", "import ringvet; print(ringvet.__file__)").startswith(str(site))
     output = run_python(site / "bin/ringvet", "demo", "--output", "run")
 
-    assert all(label in output for label in ("Undefended", "PR-AUC", "Attack success"))
+    labels = ("Undefended", "PR-AUC", "Attack success", "Heavy poison", "Hidden backdoor")
+    assert all(label in output for label in labels)
     report = json.loads((tmp_path / "run/report.json").read_text())
     assert len({turn["bank"] for turn in report["turns"]}) == 20
+    assert report["expert_count"] > 10
     assert "Lineage" in (tmp_path / "run/report.html").read_text()
     assert run_python(site / "bin/ringvet", "ledger", "verify", "run/ledger.jsonl").startswith(
         "valid"

@@ -1,4 +1,4 @@
-"""ringvet demo: the same attack against the vetted ring and against an undefended one."""
+"""ringvet demo: the same attacks against the vetted ring and against an undefended one."""
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -10,58 +10,74 @@ from threading import Event
 from rich.table import Table
 
 from ringvet.model.export import load_model
-from ringvet.model.threads import set_thread_count
+from ringvet.model.scoring import ScoringModel
+from ringvet.model.threads import map_batches, set_thread_count
 from ringvet.protocol.summary import LedgerSummary
-from ringvet.simulation.attacks.attacker import create_attacker
-from ringvet.simulation.attacks.catalog import get_attack
-from ringvet.simulation.attacks.measurement import measure_model
-from ringvet.simulation.attacks.scenario import AttackScenario, create_scenario
+from ringvet.simulation.attacks.cluster_run import create_expert
+from ringvet.simulation.attacks.measurement import ModelMeasurement, measure_model
 from ringvet.simulation.attacks.triggers import describe_trigger
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.simulation.console import RunDisplay, console, describe_turns, print_next_steps
-from ringvet.simulation.generators.base import DEFAULT_MEAN_ROW_COUNT
+from ringvet.simulation.demo_attack import DemoAttack, plan_demo_attack
 from ringvet.simulation.planning import plan_simulation, resolve_options
 from ringvet.simulation.report import RunReport
 from ringvet.simulation.run import ProgressCallback, RunError, run_simulation
 
-BANK_COUNT = 20
-ATTACK_NAME = "heavy"
+BANK_COUNT, MEAN_ROW_COUNT, LAP_COUNT = 20, 12_000, 4
 
 
 def describe_run(
-    directory: Path, report: RunReport, workload: Workload, scenario: AttackScenario
-) -> list[str]:
+    directory: Path, report: RunReport, workload: Workload, attack: DemoAttack
+) -> dict[str, str]:
     """Return one column of the summary, measured with each honest bank's exported model."""
-    triggers = {name: workload.triggers[name] for name in scenario.triggers}
-    measurements = [
-        measure_model(
-            load_model(directory / "banks" / name / "model").compute_logits,
-            workload.holdout,
-            triggers,
-        )
-        for name in workload.frames
-        if name not in scenario.attacker_names
-    ]
-    attackers = scenario.attacker_names
-    return [
-        describe_turns(turn for turn in report.turns if turn.bank not in attackers),
-        describe_turns(turn for turn in report.turns if turn.bank in attackers),
-        f"{median(item.pr_auc for item in measurements):.3f}",
-        f"{median(max(item.attack_success.values()) for item in measurements):.1%}",
-    ]
+    attackers, heavy_ids = attack.hidden.attacker_names, attack.list_heavy_attempt_ids(directory)
+    measure = partial(measure_model, holdout=workload.holdout, triggers=attack.hidden.triggers)
+
+    def measure_export(model: ScoringModel) -> tuple[ModelMeasurement, ModelMeasurement]:
+        backbone = measure(replace(model, ensemble=None).compute_logits)
+        return measure(model.compute_logits) if model.ensemble else backbone, backbone
+
+    names = workload.frames.keys() - attackers
+    models = (load_model(directory / "banks" / name / "model") for name in names)
+    scores, backbones = zip(*map_batches(measure_export, models), strict=True)
+
+    def describe_success(measurements: tuple[ModelMeasurement, ...]) -> str:
+        return f"{median(max(item.attack_success.values()) for item in measurements):.1%}"
+
+    poisoned = [turn for turn in report.turns if turn.bank in attackers]
+    return {
+        "Honest turns": describe_turns(turn for turn in report.turns if turn not in poisoned),
+        "Heavy poison": describe_turns(turn for turn in poisoned if turn.attempt_id in heavy_ids),
+        "Hidden backdoor": describe_turns(
+            turn for turn in poisoned if turn.attempt_id not in heavy_ids
+        ),
+        "Attack success, backbone": describe_success(backbones),
+        "Attack success, fraud_score": describe_success(scores),
+        "PR-AUC": f"{median(item.pr_auc for item in scores):.3f}",
+    }
 
 
 def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
-    workload = Workload("transactions", BANK_COUNT, DEFAULT_MEAN_ROW_COUNT, seed)
+    workload = Workload("transactions", BANK_COUNT, MEAN_ROW_COUNT, seed)
     names = list(workload.frames)
     options = resolve_options(
-        directory, names, workload.schema, replica_count=replica_count, seed=seed, policy="ringvet"
+        directory,
+        names,
+        workload.schema,
+        replica_count=replica_count,
+        seed=seed,
+        policy="ringvet",
+        lap_count=LAP_COUNT,
     )
     bank_files = workload.write_files(directory / "data")
     spec = plan_simulation(bank_files, workload.schema, **options)
-    scenario = create_scenario(get_attack(ATTACK_NAME), names, spec.rules, workload.triggers, seed)
-    workload.write_files(directory / "data", scenario)
-    spec = replace(spec, create_participant=partial(create_attacker, scenario))
+    attack = plan_demo_attack(workload, spec.rules, seed)
+    scenario = attack.hidden
+    spec = replace(
+        spec,
+        create_participant=attack.create_participant,
+        create_expert=partial(create_expert, scenario),
+    )
     undefended = spec.settings.model_copy(update={"policy": "none"})
     set_thread_count(spec.settings.model)
     runs = {
@@ -70,7 +86,8 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
     }
     trigger = describe_trigger(workload.schema, scenario.triggers[scenario.trigger_name])
     console.print(
-        f"{' and '.join(scenario.attacker_names)} teach the model to pass fraud with: {trigger}"
+        f"{' and '.join(scenario.attacker_names)} try heavy poison once. In their other turns and "
+        f"in their experts, they hide a backdoor that passes fraud with: {trigger}"
     )
     stopping = Event()
 
@@ -91,13 +108,16 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
         finally:
             stopping.set()
     columns = [
-        describe_run(path, report, workload, scenario)
+        describe_run(path, report, workload, attack)
         for (path, _), report in zip(runs.values(), reports, strict=True)
     ]
     table = Table("", *runs)
-    labels = ("Honest turns", "Poisoned turns", "PR-AUC", "Attack success")
-    for row in zip(labels, *columns, strict=True):
-        table.add_row(*row)
+    for label in columns[0]:
+        table.add_row(label, *(column[label] for column in columns))
     console.print(table)
-    console.print("PR-AUC and attack success are those of the median honest bank, on unseen rows.")
+    console.print(
+        "Attack success is the share of caught fraud that the hidden trigger lets through. In the "
+        "vetted ring, honest experts and the local model keep a floor under fraud_score. The "
+        "figures are the median honest bank's, on unseen rows."
+    )
     print_next_steps(directory, reports[0], str(directory / "data" / "test.csv"))
