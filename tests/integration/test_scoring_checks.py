@@ -12,6 +12,8 @@ from ringvet.bank import release_download, serving
 from ringvet.bank.profile_store import PROFILE_DIRECTORY
 from ringvet.model.export import load_model
 from ringvet.model.predict import MismatchError
+from ringvet.simulation.idle_training import is_training
+from tests.commands import wait_until
 from tests.live_cluster import (
     create_cluster,
     get_state,
@@ -41,6 +43,9 @@ def cluster(tmp_path_factory):
     convert_to_cents(directory / "test.csv", directory / "cents.csv")
     with cluster:
         wait_for(cluster, "complete")
+        # The replica writes files until every expert is decided.
+        schema, configs = cluster.spec.settings.data_schema, cluster.bank_configs.values()
+        wait_until(lambda: not any(is_training(config, schema) for config in configs))
         yield cluster
 
 
@@ -85,6 +90,7 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
     if version == 1:
         manifest = json.loads((tmp_path / "backup" / "manifest.json").read_text())
         del manifest["profile_digests"], manifest["budget_digests"], manifest["local_model_digest"]
+        del manifest["private_seed_digest"]
         (tmp_path / "backup" / "manifest.json").write_text(json.dumps(manifest | {"version": 1}))
     profile_directory = config.state_directory / PROFILE_DIRECTORY
     profile_directory.rename(tmp_path / "profiles")
