@@ -18,7 +18,7 @@ RateTable = Sequence[tuple[float, float]]
 
 SHARPNESS = 3.0
 """How near the combination is to a maximum. At 1, the backbone crowds out the floor."""
-LOCAL_SHARE = 0.35
+LOCAL_SHARE = 0.25
 """The local model's false positives, relative to those of the experts' consensus."""
 _END_OF_TABLE = ((0.02, 0.3), (1.0, 1.0))
 _CEILING_SPAN, _CEILING_RISE = 100.0, 0.2
