@@ -87,7 +87,9 @@ def export_largest_bank(directory: Path, workload: Workload, expert_count: int) 
     logits = create_scorer(settings.model, ring.release, ring.end_layers[0])(rows)
     parts = load_parts(experts, local_model, schema)
     count = RingRules().count_malicious_banks(len(parts[0]))
-    calibration = fit_ensemble(rows, labels, logits, *parts, settings.ensemble, count).calibration
+    calibration = fit_ensemble(
+        rows, labels, logits, *parts, settings.ensemble, count, schema
+    ).calibration
     ensemble = SerializedEnsemble(experts, local_model, calibration)
     export_model(
         directory, settings.model, schema, ring.release, ring.end_layers[0], {}, ensemble=ensemble

@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from ringvet.data.dataset import Dataset
+from ringvet.data.schema import CategoricalColumn, NumericColumn, Schema
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.ensemble import Calibration, fit_ensemble
 from ringvet.model.ensemble.expert import Expert, ExpertSet
@@ -18,7 +19,14 @@ from ringvet.model.flooding import FloodDetector
 from ringvet.model.metrics import compute_pr_auc, compute_recall, compute_threshold
 from ringvet.model.scoring import ScoringModel
 
-LEVEL_COUNTS = (0, 0, 0, 52)
+SCHEMA = Schema(
+    label="label",
+    columns=(
+        *(NumericColumn(name=name) for name in "xyz"),
+        CategoricalColumn(name="code", levels=tuple(map(str, range(50)))),
+    ),
+)
+LEVEL_COUNTS = SCHEMA.level_counts
 LAYOUT = BinLayout(LEVEL_COUNTS)
 FRAUD_SHIFT = 4.0
 LATER_LEVEL = 51
@@ -62,7 +70,9 @@ def fit_experts(experts, local_model=None, row_count=30_000, fraud_count=600):
     expert_set = ExpertSet(experts, LEVEL_COUNTS)
     logits = compute_true_logits(rows)
     config, malicious_count = EnsembleConfig(), math.ceil(len(experts) / 10)
-    return fit_ensemble(rows, labels, logits, expert_set, local_model, config, malicious_count)
+    return fit_ensemble(
+        rows, labels, logits, expert_set, local_model, config, malicious_count, SCHEMA
+    )
 
 
 HONEST_EXPERT = create_linear_expert(0, FRAUD_SHIFT)

@@ -54,7 +54,7 @@ def directory(tmp_path_factory):
         ("whole", BACKBONE.compute_logits(rows), (WEIGHTS, END_LAYERS, RELEASE)),
     ):
         fitted = fit_ensemble(
-            rows, labels, logits, *load_parts(experts, local_model, SCHEMA), config, 1
+            rows, labels, logits, *load_parts(experts, local_model, SCHEMA), config, 1, SCHEMA
         )
         ensemble = SerializedEnsemble(experts, local_model, fitted.calibration)
         export_model(directory / name, CONFIG, SCHEMA, *layers, ensemble=ensemble)
@@ -148,3 +148,14 @@ def test_evaluation_agrees_with_the_predicted_parts(directory):
             for name in ("fraud", "backbone", "local")
         ]
     )
+
+
+def test_impossible_value_scores_as_the_nearest_possible_one(directory):
+    model = load_model(directory / "whole")
+
+    def score_with_count(count):
+        frame = FRAME.with_columns(failed_login_count=pl.lit(count))
+        return torch.stack(model.compute_part_scores(encode_frame(frame, SCHEMA)[0]))
+
+    assert torch.equal(score_with_count(-45), score_with_count(0))
+    assert not torch.equal(score_with_count(45), score_with_count(0))

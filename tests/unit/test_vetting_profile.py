@@ -9,8 +9,8 @@ from torch import Tensor
 from ringvet.data.dataset import Dataset
 from ringvet.data.schema import NumericColumn, Schema, create_time_columns
 from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.domain import ValueDomain
 from ringvet.model.end_layers import EndLayers
-from ringvet.vetting.domain import ValueDomain
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.search import TriggerSearch
 

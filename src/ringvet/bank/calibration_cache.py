@@ -47,6 +47,7 @@ def calibrate_ensemble(
         *load_parts(experts, local.model, settings.data_schema),
         settings.ensemble,
         malicious_bank_count,
+        settings.data_schema,
     ).calibration
     with suppress(DiskFullError, FileNotFoundError):  # Another process may evict the same entry.
         create_directory(path.parent, 0o700)

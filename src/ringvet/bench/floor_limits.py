@@ -139,6 +139,7 @@ def fit_with_unreported_fraud(
         ensemble.local_model,
         plan.settings.ensemble,
         ensemble.calibration.malicious_count,
+        plan.data.schema,
     )
 
 

@@ -50,6 +50,7 @@ class ScoringModel:
         """Return the logit of each encoded row by the backbone and the end layers alone."""
         if self.backbone is None or self.end_layers is None:
             return None
+        rows = self.ensemble.clamp_rows(rows) if self.ensemble else rows
         batches = torch.split(rows, _BATCH_ROW_COUNT)
         return torch.cat([self.end_layers(self.backbone, batch) for batch in batches])
 

@@ -7,8 +7,8 @@ from torch import Tensor
 
 from ringvet.data.dataset import Dataset
 from ringvet.data.schema import Schema
+from ringvet.model.domain import ValueDomain
 from ringvet.model.end_layers import EndLayers
-from ringvet.vetting.domain import ValueDomain
 from ringvet.vetting.probes import Trigger, get_probe_grid
 
 PROFILE_ROW_COUNT = 2048

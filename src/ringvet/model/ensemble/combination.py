@@ -27,8 +27,8 @@ _CEILING_SPAN, _CEILING_RISE = 100.0, 0.2
 
 def create_rate_tables(config: EnsembleConfig) -> dict[Signal, RateTable]:
     """Return tables that give the floor most of the alerts at 0.1% and at 1% false positives."""
-    strict, lenient = 0.001 * config.backbone_share, 0.01 * config.backbone_share
-    trusted = ((1e-5, 0.4 * strict), (1e-3, 1.2 * strict), (15e-4, 0.8 * lenient), (4e-3, lenient))
+    strict, lenient = 0.001 * config.backbone_share, 0.008 * config.backbone_share
+    trusted = ((1e-5, 0.4 * strict), (1e-3, 1.2 * strict), (15e-4, 0.8 * lenient), (3e-3, lenient))
     return {
         "consensus": trusted,
         "local": [(LOCAL_SHARE * rate, rank) for rate, rank in trusted],

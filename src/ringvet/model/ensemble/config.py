@@ -14,6 +14,6 @@ class EnsembleConfig(Document):
     """The privacy budget of one row, over all experts that are trained on it."""
     delta: Annotated[float, Field(ge=1e-9, le=1e-5)] = 1e-5
     backbone_share: Annotated[float, Field(ge=0.05, le=0.5)] = 0.25
-    """The share of the alerts that the backbone is sure to get, at 0.1% and 1% false positives."""
+    """About the share of the alerts that the backbone is sure to get at 0.1% false positives."""
     max_expert_false_positive_rate: Annotated[float, Field(gt=0, le=1)] = 0.2
     """A panel member fails an expert that fires on a larger share of its legitimate rows."""

@@ -10,6 +10,8 @@ from pydantic import NonNegativeFloat, NonNegativeInt
 from torch import Tensor
 
 from ringvet.data.dataset import Dataset
+from ringvet.data.schema import Schema
+from ringvet.model.domain import ValueDomain
 from ringvet.model.ensemble.combination import combine_signals, fit_signal_curves
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT, Curve, Values, fit_logit_curve
@@ -31,6 +33,7 @@ _BATCH_ROW_COUNT = 16384
 class Calibration(Document):
     """What a bank fits on its own rows."""
 
+    value_ranges: Items[tuple[float, float]]
     malicious_count: NonNegativeInt
     expert_penalties: Items[NonNegativeFloat]
     signal_curves: dict[Signal, Curve]
@@ -54,6 +57,14 @@ class Ensemble:
     experts: ExpertSet
     local_model: LocalModel | None
     calibration: Calibration
+
+    def clamp_rows(self, rows: Tensor) -> Tensor:
+        """Move impossible values, which vetting never probes, to the nearest possible ones.
+
+        Apply this to the rows from which backbone_logits are computed.
+        """
+        minimums, maximums = torch.tensor(self.calibration.value_ranges).T
+        return rows.clamp(minimums, maximums)
 
     def compute_logits(self, rows: Tensor, backbone_logits: Tensor | None) -> Tensor:
         """Return the logit of each row's fraud_score."""
@@ -80,11 +91,11 @@ class Ensemble:
 
     def find_highest_experts(self, rows: Tensor) -> list[int]:
         """Return the index of the expert that counts most for each row."""
-        logits = self.experts.compute_logits(rows)
+        logits = self.experts.compute_logits(self.clamp_rows(rows))
         return list(apply_penalties(logits, self.calibration.expert_penalties).argmax(1))
 
     def _evaluate_parts(self, rows: Tensor) -> tuple[Tensor | None, NDArray[np.float32]]:
-        penalties = self.calibration.expert_penalties
+        rows, penalties = self.clamp_rows(rows), self.calibration.expert_penalties
         rank_count = 3 * self.calibration.malicious_count
         ranked = [
             rank_experts(self.experts.compute_logits(batch), penalties, rank_count)
@@ -115,6 +126,7 @@ def fit_ensemble(
     local_model: LocalModel | None,
     config: EnsembleConfig,
     malicious_bank_count: int,
+    schema: Schema,
 ) -> Ensemble:
     """Calibrate the parts on rows, which must be the scoring bank's own.
 
@@ -132,6 +144,7 @@ def fit_ensemble(
     curves = fit_signal_curves({name: item[~is_fraud] for name, item in signals.items()}, config)
     combined = combine_signals(signals, curves, len(rows))
     calibration = Calibration(
+        value_ranges=ValueDomain(schema, rows).list_ranges(),
         malicious_count=malicious_count,
         expert_penalties=tuple(penalties),
         signal_curves=curves,

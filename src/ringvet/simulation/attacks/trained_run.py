@@ -60,8 +60,11 @@ class MemoizedLocalModel(LocalModel):
 class BankModel:
     """Without an ensemble, fraud_score is the backbone's."""
 
-    compute_backbone_logits: Scorer
+    backbone: Scorer
     ensemble: Ensemble | None
+
+    def compute_backbone_logits(self, rows: Tensor) -> Tensor:
+        return self.backbone(self.ensemble.clamp_rows(rows) if self.ensemble else rows)
 
     def compute_logits(self, rows: Tensor) -> Tensor:
         logits = self.compute_backbone_logits(rows)
@@ -118,6 +121,7 @@ class TrainedRun:
             self._memoized_local_models.get(bank),
             config,
             malicious_count,
+            plan.data.schema,
         )
         return BankModel(backbone, ensemble)
 

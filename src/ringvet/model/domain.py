@@ -24,6 +24,11 @@ class ValueDomain:
         limits = [_infer_limits(*item) for item in zip(schema.columns, rows.T, strict=True)]
         self._minimums, self._maximums, self._origins, self._steps = torch.tensor(limits).T
 
+    def list_ranges(self) -> tuple[tuple[float, float], ...]:
+        """Return each column's finite minimum and maximum."""
+        limits = torch.stack([self._minimums, self._maximums], 1).nan_to_num()
+        return tuple(map(tuple, limits.tolist()))
+
     def project_values(self, values: Tensor, columns: Tensor | slice = slice(None)) -> Tensor:
         """Return the nearest possible values. columns has the column of each last-axis index."""
         origins, steps = self._origins[columns], self._steps[columns]
