@@ -13,8 +13,8 @@ from ringvet.model.export import load_model
 from ringvet.model.scoring import ScoringModel
 from ringvet.model.threads import map_batches, set_thread_count
 from ringvet.protocol.summary import LedgerSummary
-from ringvet.simulation.attacks.cluster_run import create_expert
 from ringvet.simulation.attacks.measurement import ModelMeasurement, measure_model
+from ringvet.simulation.attacks.multiprocess_run import create_expert
 from ringvet.simulation.attacks.triggers import describe_trigger
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.simulation.console import RunDisplay, console, describe_turns, print_next_steps

@@ -12,9 +12,9 @@ from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
 from ringvet.simulation.attacks.bank_data import BankData, load_bank_data
 from ringvet.simulation.attacks.catalog import NO_ATTACK
-from ringvet.simulation.attacks.cluster_run import run_on_cluster
 from ringvet.simulation.attacks.in_process_run import create_planned_ring, run_in_process
 from ringvet.simulation.attacks.measurement import ReleaseMeasurement
+from ringvet.simulation.attacks.multiprocess_run import run_on_cluster
 from ringvet.simulation.attacks.outcomes import TurnOutcomes, summarize_turns
 from ringvet.simulation.attacks.scenario import Attack, AttackScenario, create_scenario
 from ringvet.simulation.attacks.trained_run import RunPlan, TrainedRun
