@@ -17,6 +17,7 @@ from multiprocessing.context import ForkProcess, SpawnProcess
 from typing import Any, Self, TypeVar
 
 import psutil
+import torch
 
 from ringvet.concurrency import ComputeThread
 from ringvet.errors import RingvetError
@@ -116,6 +117,8 @@ def _run_job(parent_pid: int, job: Callable[[], object], writer: Connection) -> 
     if not bind_to_parent(parent_pid):
         return
     os.nice(NICE_INCREMENT)
+    # Low-priority threads that wait for each other made a job of seconds take minutes.
+    torch.set_num_threads(1)
     try:
         result = job()
     except (RingvetError, OSError) as error:
