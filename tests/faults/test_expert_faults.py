@@ -38,6 +38,7 @@ EVENT_ALTERATIONS = [
     ("expert_decision_received", {"status": "refused"}, "wrongly told"),
     ("expert_created", {"kind": "nan"}, "of the kind nan was accepted"),
     ("expert_created", {"kind": "valid"}, "of the kind valid was refused"),
+    ("expert_created", {"kind": "flooding"}, "has the refusal reason format"),
     ("expert_checked", {"passed": False}, "after 0 passing checks"),
     ("object_renamed", {"digest": ""}, "when 0 replicas had synced it"),
     ("state_read", {"experts": {}}, "read a wrong list"),
@@ -71,7 +72,7 @@ async def lose_power_and_the_leaders_disk(session):
 
 
 def test_experts_keep_their_promises_and_each_alteration_is_found(tmp_path):
-    withdrawn_digests = []
+    withdrawn_digests, replaced_digests = [], []
 
     async def publish_under_faults(session):
         observer = session.observer
@@ -88,6 +89,13 @@ def test_experts_keep_their_promises_and_each_alteration_is_found(tmp_path):
             await session.operator.apply_command(FlagBanks(names=(AUTHOR,)))
         length = observer.state.length
         await observer.wait_until("release", lambda: max([0, *observer.state.releases]) >= length)
+        await session.operator.pause_when_settled()
+        async with (
+            asyncio.timeout(SCENARIO_TIMEOUT_SECONDS),
+            open_expert_workload(session, seed=1) as workload,
+        ):
+            replaced_digests.append(observer.state.list_experts()[READER])
+            assert (await publish_until_decided(workload, READER)).status == "accepted"
         await session.operator.export_release(READER)
 
     report = run_scenario(tmp_path, create_workload_spec(tmp_path), publish_under_faults)
@@ -99,6 +107,12 @@ def test_experts_keep_their_promises_and_each_alteration_is_found(tmp_path):
     disks = [find_intact_objects(path) for path in tmp_path.glob("replicas/*/state")]
     assert all(disk.keys() >= set(model.experts.view.accepted.values()) for disk in disks)
     assert "0 replicas hold" in str(list(check_expert_events(history, model, [{}] * 3)))
+    # The last release still lists the expert that READER replaced after it.
+    pruned_disks = [{key: disk[key] for key in disk.keys() - replaced_digests} for disk in disks]
+    assert "0 replicas hold" in str(list(check_expert_events(history, model, pruned_disks)))
+    refusals = history.events | {"export_refused": history.events["model_exported"]}
+    violations = check_expert_events(replace(history, events=refusals), model, disks)
+    assert "could not export" in str(list(violations))
     for record_type, alter, description in RECORD_ALTERATIONS:
         entries = copy.deepcopy(history.entries)
         for entry in entries:
@@ -109,6 +123,7 @@ def test_experts_keep_their_promises_and_each_alteration_is_found(tmp_path):
     for event_type, fields, description in [
         *EVENT_ALTERATIONS,
         ("experts_fetched", late_download, "was served a withdrawn"),
+        ("model_exported", {"experts": model.experts.view.accepted}, "exported a wrong list"),
     ]:
         altered = copy.copy(history.events)
         altered[event_type] = [event | fields for event in altered[event_type]]

@@ -11,6 +11,9 @@ from ringvet.simulation.history.expert_model import ExpertView
 from ringvet.simulation.history.ledger_checks import Violations, expect
 from ringvet.simulation.history.ledger_model import LedgerModel
 
+REFUSAL_REASONS = {"flooding": "false_positives", "oversized": "oversized"}
+"""By the kind of a defective sample. The reason for any other kind is "format"."""
+
 
 def check_expert_events(
     history: RecordedHistory, model: LedgerModel, disks: Sequence[Mapping[str, Path]]
@@ -19,11 +22,12 @@ def check_expert_events(
     yield from check_authors(history, model, timeline)
     yield from check_acceptances(history, model, timeline)
     yield from check_samples(history, model)
+    yield from check_refusal_reasons(history)
     yield from check_readers(history, model, timeline)
-    for bank, digest in model.experts.view.accepted.items():
+    for digest in sorted(model.experts.view.required_digests):
         count = sum(digest in disk for disk in disks)
         yield from expect(
-            2 * count > len(disks), "E2", f"{count} replicas hold the expert of {bank}"
+            2 * count > len(disks), "E2", f"{count} replicas hold the expert {digest[:16]}"
         )
 
 
@@ -75,6 +79,19 @@ def check_samples(history: RecordedHistory, model: LedgerModel) -> Violations:
                 yield from expect(is_correct, "E3", f"an expert of the kind {kind} was {forbidden}")
 
 
+def check_refusal_reasons(history: RecordedHistory) -> Violations:
+    """The reason for a sample's refusal names its defect."""
+    kinds = {event["digest"]: event["kind"] for event in history.events["expert_created"]}
+    latest_digests: dict[str, str | None] = {}
+    for record in (entry["record"] for entry in history.entries):
+        latest_digests |= {item["signer"]: item["digest"] for item in record.get("submissions", ())}
+        for bank, refusal in record.get("refused", {}).items():
+            if kind := kinds.get(latest_digests.get(bank)):
+                reason = refusal["reason"]
+                description = f"an expert of the kind {kind} has the refusal reason {reason}"
+                yield from expect(reason == REFUSAL_REASONS.get(kind, "format"), "E3", description)
+
+
 def is_valid_list(digests: Mapping[str, str], view: ExpertView) -> bool:
     return digests.keys() <= view.listed.keys() and all(
         digests.get(bank) in allowed for bank, allowed in view.listed.items()
@@ -89,8 +106,14 @@ def check_readers(history: RecordedHistory, model: LedgerModel, timeline: Timeli
             yield from expect(is_valid_list(event["experts"], view.experts), "E4", description)
     for event in history.events["model_exported"]:
         views = list_views(model, timeline, timeline, event)
+        # If no view has the release, check_releases reports it.
+        views = [view for view in views if view.release_id == event["release_id"]] or views
         is_valid = any(is_valid_list(event["experts"], view.experts) for view in views)
         yield from expect(is_valid, "E4", f"{event['process']} exported a wrong list of experts")
+    for event in history.events["export_refused"]:
+        views = list_views(model, timeline, timeline, event)
+        description = f"{event['process']} could not export although experts were accepted"
+        yield from expect(not all(view.experts.accepted for view in views), "E4", description)
     for event in history.events["experts_fetched"]:
         views = list_views(model, timeline, timeline, event)
         is_served = any(view.experts.served_digests.issuperset(event["digests"]) for view in views)

@@ -12,8 +12,10 @@ class ExpertView:
     accepted: dict[str, str] = field(default_factory=dict)
     """Each bank's newest accepted expert that no flag has withdrawn."""
     listed: dict[str, frozenset[str | None]] = field(default_factory=dict)
-    """For each bank, what the current release may list: any expert since it became current."""
+    """For each bank, what the current release may list. See ExpertModel.apply_record."""
     served_digests: frozenset[str | None] = frozenset()
+    required_digests: frozenset[str] = frozenset()
+    """The experts that are accepted, or that a served release certainly lists."""
 
 
 class ExpertModel:
@@ -33,9 +35,12 @@ class ExpertModel:
         self.view = ExpertView()
         self._accepted: dict[str, str] = {}
         self._release_lists: dict[int, list[dict[str, str]]] = {}
-        """For each served release, the accepted experts at each time while it was current."""
+        """For each served release, every list of experts that it may have."""
 
-    def apply_record(self, index: int, record: Json, served_release_ids: list[int]) -> None:
+    def apply_record(
+        self, index: int, record: Json, served_release_ids: list[int], has_lap_count: bool
+    ) -> None:
+        """A release's list is fixed unless has_lap_count, since only such a run can be complete."""
         action = record.get("command", {}).get("action", {})
         if record["type"] == "experts_submitted":
             for submission in record["submissions"]:
@@ -46,9 +51,9 @@ class ExpertModel:
             self._close_review(index, record)
         elif action.get("type") == "flag_banks":
             self._withdraw_experts(action["names"])
-        elif served_release_ids == list(self._release_lists):
+        elif not action and served_release_ids == list(self._release_lists):
             return
-        self._update_view(served_release_ids)
+        self._update_view(served_release_ids, has_lap_count)
 
     def list_reviewed_experts(self) -> list[Json]:
         return list(self.review["experts"]) if self.review else []
@@ -83,19 +88,26 @@ class ExpertModel:
             for digests in (self._accepted, *release_lists):
                 digests.pop(bank, None)
 
-    def _update_view(self, release_ids: list[int]) -> None:
+    def _update_view(self, release_ids: list[int], has_lap_count: bool) -> None:
         is_same_release = release_ids[-1:] == list(self._release_lists)[-1:]
         self._release_lists = {item: self._release_lists.get(item, []) for item in release_ids}
         current_lists = [dict(self._accepted)]
         for release_id, lists in self._release_lists.items():
             if release_id == release_ids[-1]:
-                lists[:] = current_lists = (lists if is_same_release else []) + current_lists
+                if is_same_release:
+                    current_lists = lists + (current_lists if has_lap_count else [])
+                lists[:] = current_lists
             elif not lists:
                 lists.append(dict(self._accepted))
         served_lists = [item for items in self._release_lists.values() for item in items]
         digests = [digest for item in (self._accepted, *served_lists) for digest in item.values()]
+        certain_digests = (
+            set.intersection(*(set(item.values()) for item in lists))
+            for lists in self._release_lists.values()
+        )
         self.view = ExpertView(
             dict(self._accepted),
             {bank: frozenset(item.get(bank) for item in current_lists) for bank in self._accepted},
             frozenset(digests + [expert["digest"] for expert in self.list_reviewed_experts()]),
+            frozenset(self._accepted.values()).union(*certain_digests),
         )

@@ -132,7 +132,8 @@ class LedgerModel:
                 self.members.admit(record["certificate"])
             case "command_applied":
                 self._apply_action(record["command"]["action"], index)
-        self.experts.apply_record(index, record, self.releases[-SERVED_RELEASE_COUNT:])
+        served_release_ids = self.releases[-SERVED_RELEASE_COUNT:]
+        self.experts.apply_record(index, record, served_release_ids, self.lap_count is not None)
         self.views.append(self._create_view())
 
     def _create_view(self) -> LedgerView:
