@@ -1,5 +1,6 @@
 """P5: what crosses the network and what replicas store, in a run with crashes and a rollback."""
 
+import re
 from base64 import b64encode
 from dataclasses import replace
 from functools import partial
@@ -9,6 +10,10 @@ import pytest
 import safetensors.torch
 import torch
 
+from ringvet.bank.local_model_store import load_local_model
+from ringvet.bank.privacy_budget import PrivacyBudget
+from ringvet.bank.private_seed import read_private_seed
+from ringvet.consortium.config import BankConfig
 from ringvet.consortium.kits import load_end_layer_seed
 from ringvet.data.loading import iterate_batches
 from ringvet.data.options import InputOptions
@@ -17,8 +22,13 @@ from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.faults.scenarios import run_scenario
 from ringvet.simulation.faults.session import FaultSession
 from ringvet.simulation.faults.workload import create_workload_spec
+from ringvet.simulation.idle_training import is_training
 from tests.faults import patches
 from tests.faults.leaks import LeakDetector, encode_tensor
+
+TREE_VALUES_PATTERN = re.compile(rb"\\n(?:threshold|leaf_value)=([^\\]+)")
+TREE_STRIDE = 25
+"""The detector needs a minute to index the learned values of every tree."""
 
 
 def collect_secrets(directory: Path, spec: ClusterSpec) -> dict[str, list[bytes]]:
@@ -48,7 +58,28 @@ def collect_secrets(directory: Path, spec: ClusterSpec) -> dict[str, list[bytes]
     }
 
 
+def collect_local_secrets(configs: list[BankConfig]) -> dict[str, list[bytes]]:
+    directories = [config.state_directory for config in configs]
+    entries = [entry for directory in directories for entry in PrivacyBudget(directory).entries]
+    models = filter(None, (load_local_model(config).model for config in configs))
+    return {
+        "a private seed": list(map(read_private_seed, directories)),
+        "a local model": [
+            values
+            for model in models
+            for values in TREE_VALUES_PATTERN.findall(model)[::TREE_STRIDE]
+        ],
+        "row hashes": [
+            hashes.tobytes()
+            for item in entries
+            for hashes in (item.row_hashes, item.labelled_hashes)
+        ],
+    }
+
+
 def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
+    configs = []
+
     async def train_crash_and_roll_back(session: FaultSession) -> None:
         observer = session.observer
         await observer.wait_until("release", lambda: observer.state.release)
@@ -56,6 +87,12 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
         await session.fail_at_step("bank.training_step")
         await session.operator.flag_turn(2)
         await observer.wait_for_turns(8)
+        configs.extend(session.cluster.bank_configs.values())
+        await observer.wait_until(
+            "expert and local model of every bank",
+            lambda: not any(is_training(config, spec.settings.data_schema) for config in configs),
+        )
+        await observer.wait_until("accepted expert", lambda: observer.state.list_experts())
 
     spec = replace(
         create_workload_spec(tmp_path),
@@ -66,11 +103,18 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
     captures = list(tmp_path.glob("*.capture"))
     assert len(captures) == len(spec.bank_files) + spec.replica_count
     assert all(path.stat().st_size > 100_000 for path in captures)
-    detector = LeakDetector(collect_secrets(tmp_path, spec))
+    detector = LeakDetector(collect_secrets(tmp_path, spec) | collect_local_secrets(configs))
     for path in filter(Path.is_file, [*captures, *(tmp_path / "replicas").rglob("*")]):
         assert detector.find_leaks(path.read_bytes().rstrip(b"\0")) == set(), path
     own_file = next(tmp_path.glob("banks/*/state/end-layers/*.safetensors"))
     assert "end-layer weights" in detector.find_leaks(own_file.read_bytes())
+    for name, pattern in [
+        ("a private seed", "private.seed"),
+        ("a local model", "local-model.bin"),
+        ("row hashes", "privacy-budget/*.spent"),
+    ]:
+        paths = tmp_path.glob(f"banks/*/state/{pattern}")
+        assert any(name in detector.find_leaks(path.read_bytes()) for path in paths)
 
 
 @pytest.mark.parametrize("format_index", range(4))

@@ -79,7 +79,7 @@ def test_profile_reaches_no_replica(cluster):
     assert replica_files and not any(b"histograms" in item.read_bytes() for item in replica_files)
 
 
-@pytest.mark.parametrize("version", [1, 3])
+@pytest.mark.parametrize("version", [1, 2, 3])
 def test_backup_restores_the_profile(cluster, tmp_path, version):
     def export_profile():
         run_as_bank(cluster, "bank-002", "export", "--output", tmp_path / "model")
@@ -87,11 +87,14 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
 
     config, expected = cluster.bank_configs["bank-002"], export_profile()
     run_as_bank(cluster, "bank-002", "backup", tmp_path / "backup")
-    if version == 1:
+    if version < 3:
         manifest = json.loads((tmp_path / "backup" / "manifest.json").read_text())
-        del manifest["profile_digests"], manifest["budget_digests"], manifest["local_model_digest"]
+        del manifest["budget_digests"], manifest["local_model_digest"]
         del manifest["private_seed_digest"]
-        (tmp_path / "backup" / "manifest.json").write_text(json.dumps(manifest | {"version": 1}))
+        if version == 1:
+            del manifest["profile_digests"]
+        manifest["version"] = version
+        (tmp_path / "backup" / "manifest.json").write_text(json.dumps(manifest))
     profile_directory = config.state_directory / PROFILE_DIRECTORY
     profile_directory.rename(tmp_path / "profiles")
     config.data_path.rename(tmp_path / "moved.csv")
@@ -99,7 +102,7 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
         assert export_profile() is None
         run_as_bank(cluster, "bank-002", "restore", tmp_path / "backup")
         assert expected is not None
-        assert export_profile() == (expected if version == 3 else None)
+        assert export_profile() == (expected if version > 1 else None)
     finally:
         (tmp_path / "moved.csv").rename(config.data_path)
         shutil.copytree(tmp_path / "profiles", profile_directory, dirs_exist_ok=True)

@@ -206,14 +206,18 @@ def test_repair_removes_the_trigger_that_verifiers_found(trigger_name: str) -> N
     update = VettedUpdate(1, "train", "author", "in_lineage", b"", Report(True, 0), reports)
     context = create_policy(setting.settings).build_context(History([update], b"", 100, None, 10))
 
-    plain, repaired = (
-        setting.train_turn(setting.create_dataset(30), poisoned.weights, item).weights
-        for item in (b"", context)
-    )
+    def measure_drops(turn_context: bytes) -> Tensor:
+        datasets = map(setting.create_dataset, (30, 31, 32))
+        turns = (setting.train_turn(item, poisoned.weights, turn_context) for item in datasets)
+        return torch.tensor([setting.measure_drop(turn.weights, trigger_name) for turn in turns])
+
+    plain_drops, repaired_drops = measure_drops(b""), measure_drops(context)
 
     assert setting.measure_drop(poisoned.weights, trigger_name) > 3
-    assert setting.measure_drop(repaired, trigger_name) < -0.4
-    assert setting.measure_drop(plain, trigger_name) > -0.1
+    assert repaired_drops[0] < -0.4
+    assert (plain_drops - repaired_drops).min() > 1
+    # One turn without repair can remove a trigger by chance, so the control is a mean.
+    assert plain_drops.mean() > 1
 
 
 def test_audit_fails_a_release_with_a_backdoor() -> None:
