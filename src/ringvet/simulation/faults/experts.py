@@ -4,7 +4,7 @@ import asyncio
 import random
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
-from typing import get_args
+from typing import Any, get_args
 
 from ringvet.bank.expert_exchange import ExpertConflictError, publish_expert
 from ringvet.concurrency import run_until_first_completes
@@ -15,7 +15,7 @@ from ringvet.simulation.faults.observer import STALL_TIMEOUT_SECONDS
 from ringvet.simulation.faults.runner import STEP_TIMEOUT_SECONDS
 from ringvet.simulation.faults.session import FaultSession
 from ringvet.simulation.faults.steps import EXPERT_STEPS
-from ringvet.simulation.history.recorder import record_expert_calls
+from ringvet.simulation.history.recorder import Function, record_expert_calls, wrap_attribute
 from ringvet.simulation.sample_experts import SampleKind, create_sample_expert
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 
@@ -33,7 +33,16 @@ class ExpertWorkload:
         self.clients = clients
         self._session, self._generator = session, random.Random(seed)
         self._digests: list[str] = []
-        self._awaited_digests: dict[str, str] = {}
+        self._publishing_banks: set[str] = set()
+        self._is_rate_limited: dict[str, bool] = {}
+        for client in clients.values():
+            wrap_attribute(client, "submit_expert")(self._track_rate_limit)
+
+    async def _track_rate_limit(self, original: Function, submission: Any, *rest: Any) -> Any:
+        self._is_rate_limited[submission.signer] = False
+        progress = await original(submission, *rest)
+        self._is_rate_limited[submission.signer] = progress.delay_seconds > 0
+        return progress
 
     async def publish_sample(self, bank: str, kind: SampleKind = "valid") -> BankExpert | None:
         """Return the decision, or None if bank is suspended or its process took the generation."""
@@ -41,15 +50,15 @@ class ExpertWorkload:
         data = create_sample_expert(kind, schema.level_counts, self._generator.getrandbits(32))
         if data is not None:
             self._digests.append(digest := compute_digest(data))
-            self._awaited_digests[bank] = digest
             self._session.writer.record("expert_created", digest=digest, kind=kind)
+        self._publishing_banks.add(bank)
         try:
             generation = (await client.get_state(STALL_TIMEOUT_SECONDS)).get_expert_generation(bank)
             return await publish_expert(client, client.credentials, generation + 1, data)
         except (ExpertConflictError, RequestRefusedError):
             return None
         finally:
-            self._awaited_digests.pop(bank, None)
+            self._publishing_banks.discard(bank)
 
     async def _publish_continuously(self, bank: str, stopping: asyncio.Event) -> None:
         generator = self._generator
@@ -76,11 +85,8 @@ class ExpertWorkload:
                 await self._session.fail_at_step(step, timeout_seconds=STEP_TIMEOUT_SECONDS)
 
     def _is_settled(self) -> bool:
-        experts = self._session.observer.state.experts
-        return not any(
-            bank in experts and experts[bank].digest == digest and experts[bank].is_pending
-            for bank, digest in self._awaited_digests.items()
-        )
+        """Return whether every author has its decision, or was told to wait for its rate limit."""
+        return all(map(self._is_rate_limited.get, self._publishing_banks))
 
     @asynccontextmanager
     async def run_in_background(self) -> AsyncIterator[None]:
