@@ -356,7 +356,7 @@ banks and panels of 23.
 Two more random runs followed a change to the release check, at 58c0430. Seeds 233 (3 replicas) and 235 (5) had 604 faults,
 44 flags and no violation. Seed 233's best release had a PR-AUC of only 0.39, against 0.45 to 0.56 in other runs; the cause is unknown.
 
-`docs/fault-testing.md` has seeds 243 and 245, at 0d1f9ac, after the [change to the watch](#a-cancellation-that-grpc-dropped).
+Seeds 243 and 245 had 608 faults and 49 flags, at 0d1f9ac, after the [change to the watch](#a-cancellation-that-grpc-dropped).
 Neither the checker nor the second script found a violation. With seed 245, the release check refused ten releases in a row
 after a flag of a bank. The eleventh passed with a PR-AUC of 0.478, against 0.560 for the release before the flag.
 
@@ -381,3 +381,47 @@ I cancelled calls after 0 to 39 iterations of the event loop, 6,000 times each:
 My first guess was `write()`, but its source re-raises. A bank's two bidirectional calls each run in a task that ends at
 the first error, so they cannot loop. The hang itself was seen once and not reproduced; `test_etcd_watch.py` failed 5 of 5
 runs before the change.
+
+## A fifth review: experts
+
+The author of the experts' protocol also wrote its checks. I wrote neither, and compared the checks with P1 to P8, the
+issue and `docs/experts.md`. Seeds 253 (3 replicas) and 255 (5) ran at 8c66f6f, with 653 faults and 51 flags. Three
+checkers read both histories and found no violation: the one at that commit, the stricter one below, and a script that
+imports nothing from ringvet and is not in the repository.
+
+| Promise | What the checker missed | Now checked by |
+|---|---|---|
+| A later expert waits for the next release | It allowed any expert since the release became current | The checker, in runs without a lap count |
+| An export has its release's experts | The release and the list could come from different states | The checker |
+| An expert in use is not lost | Replaced experts that a served release lists | The checker |
+| With no release, a bank scores with the experts | It accepted a refused export | The checker |
+| A refusal has a reason | Whether the reason names the defect | The checker |
+| Every expert is decided | See below | The workload |
+| The local model is never sent | Only one test looked, in replicas' files and not in the traffic | `test_privacy.py` |
+| A row's budget is spent once | Not checked | The script: 17 trained experts, each its bank's first generation, despite old, empty and corrupt disks |
+| The panel follows its seed; replicas delete unused experts | Not checked | The script: 266 panels in the seed's order; each final disk has exactly the 11 experts in use |
+
+### An expert that stayed pending
+
+With seed 255, the script found a submission that was pending for the last 137 s, and the checker had said nothing. The
+ring had not stalled. The workload's final wait looked for pending samples in the observer's state, which got this entry
+0.10 s after its commit. The wait had returned by then, and the workload cancelled an upload that had begun at 0.03 s. The
+same wait would have passed a leader that never recorded a submission, or never told the author. It now waits for each
+author's own answer, and exempts only those that were told to wait for their rate limit.
+
+### Replaced tests
+
+- **Repair.** Its control, a turn without repair, had been relaxed from a drop over 0 to one over -0.1 logits, because one
+  data set gave -0.03. It then no longer showed that the trigger survives a plain turn. Three other data sets give 2.0 to
+  5.3. The test now trains on three: the control's mean must exceed 1, and repair must gain over 1 on each.
+- **My first version of it was not portable.** It required a drop below -0.4 on all three, which holds with AVX2 but not with
+  PyTorch's default kernels. That limit still applies to the first data set only.
+- **Repair is weaker on the `in_range` trigger.** Over four data sets and both kernels it leaves a drop of -2.8 to 0.9, against
+  -4.6 to -3.0 at 1bb8fde. The poisoned model has about 7 and the clean one 1.1, so the trigger is still removed.
+- **Backups.** The test's versions had changed from 1 and 2 to 1 and 3, which left the previous format untested. It restores.
+- **Left as they are.** Stored runs now compare `backbone_score` with the stored scores, at the same tolerance. The tests of
+  clipping, activation noise and rehearsal went with their code.
+
+My first search for local models raised a false alarm: the base64 of `003,"version":1}`, the end of the model's JSON
+envelope, also ends other documents. Indexing all 10 MB of trees took 53 s. The test now indexes every 25th line of
+thresholds or leaf values.
