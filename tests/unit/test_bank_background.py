@@ -9,6 +9,7 @@ from functools import partial
 import polars as pl
 import psutil
 import pytest
+import torch
 
 from ringvet.bank.background import NICE_INCREMENT, BackgroundWorker, JobFailedError
 from ringvet.concurrency import run_until_signalled
@@ -18,6 +19,10 @@ CONTEXT = multiprocessing.get_context("forkserver")
 CONTEXT.set_forkserver_preload(["ringvet.simulation.preload"])
 
 
+def get_thread_count():
+    return torch.get_num_threads()
+
+
 async def assert_jobs_survive_failures():
     with BackgroundWorker() as worker:
         with pytest.raises(JobFailedError, match="ZeroDivisionError"):
@@ -25,6 +30,7 @@ async def assert_jobs_survive_failures():
         with pytest.raises(JobFailedError, match="exited with code -9"):
             await worker.run_job(partial(signal.raise_signal, signal.SIGKILL))
         assert await worker.run_job(partial(os.nice, 0)) == min(19, os.nice(0) + NICE_INCREMENT)
+        assert await worker.run_job(get_thread_count) == 1
 
 
 def run_failing_jobs():
