@@ -407,7 +407,8 @@ With seed 255, the script found a submission that was pending for the last 137 s
 ring had not stalled. The workload's final wait looked for pending samples in the observer's state, which got this entry
 0.10 s after its commit. The wait had returned by then, and the workload cancelled an upload that had begun at 0.03 s. The
 same wait would have passed a leader that never recorded a submission, or never told the author. It now waits for each
-author's own answer, and exempts only those that were told to wait for their rate limit.
+author's own answer, and exempts only those that were told to wait for their rate limit. With that wait, seed 255 ran
+once more: 351 faults, 25 flags, all 273 submissions decided, and no violation from the checker or the script.
 
 ### Replaced tests
 
