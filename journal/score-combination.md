@@ -115,3 +115,21 @@ is the attacker's to take. Only a floor as good as the backbone closes it.
 Next idea: score the backbone also with a few secret groups of columns masked, and take the maximum. A
 trigger that passes vetting is a tight conjunction, so masking one column should break it, and a
 redundant trigger is what the search finds. It multiplies the backbone's scoring cost.
+
+## On the reporting seeds
+
+Quality and the floor at 200,000 rows held. Three results fell short of what seed 0 had suggested.
+
+| Result | Measured | Goal | What I would try |
+|---|---|---|---|
+| `hidden_wide` on `segments`, 240 x 6,000, added at 1% | 6.4 in the worst seed, 9.6 beside hard-negative experts, 11.5 on real processes | 5 | See below |
+| One bank's pattern on `segments`, 240 x 20,000 | 71, 39 and 84% | 60% | See below |
+| The `amt` 649 file, hidden at 0.1% | 14.6 to 20.0%, of which about 9 without any poison | 15% | The local logit added to the consensus, where it helps on the bank's rows (2.5 points on the merchant file); a lower `backbone_share` |
+
+At 6,000 rows a pattern is known to fewer than k experts, so the consensus is nearly useless: `floor_score` keeps
+12% of recall on seed 0. It still gets a third of the alerts at 1%. Its share should follow its measured worth, which,
+unlike the local model's, a bank can judge fairly on its own fraud. A signal over the ranks between 2 and k, with the
+minority's ceiling, might give small banks something at 0.1%. Neither is tried.
+
+The real-process runs also found a defect that every in-process run hid: background jobs started a PyTorch thread for
+each core, because their server forks before the bank sets its thread count. On 8 cores, no run had finished after 10 minutes.
