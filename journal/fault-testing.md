@@ -426,3 +426,9 @@ once more: 351 faults, 25 flags, all 273 submissions decided, and no violation f
 My first search for local models raised a false alarm: the base64 of `003,"version":1}`, the end of the model's JSON
 envelope, also ends other documents. Indexing all 10 MB of trees took 53 s. The test now indexes every 25th line of
 thresholds or leaf values.
+
+## A paused ring is not a still ledger
+
+A short scenario once reported "entry 45, seen by replica-0, is lost". All three replicas had applied that entry, an
+expert's decision, with the same hash. The scenario had paused the ring and exported 45 entries just before it, and
+experts are published during a pause too. Settling now also waits for each live bank's expert. The checker is unchanged.

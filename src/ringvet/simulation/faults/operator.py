@@ -96,7 +96,7 @@ class RingOperator:
                     await client.submit_attestation(verdict, STALL_TIMEOUT_SECONDS)
 
     async def pause_when_settled(self) -> None:
-        """Pause the ring with no attempt open or turn to retrain, and let replicas catch up."""
+        """Pause the ring with no open attempt, expert or retraining, and let replicas catch up."""
         observer = self._observer
         while True:
             await self.apply_command(PauseRing())
@@ -104,9 +104,19 @@ class RingOperator:
                 "decision on the open attempt", lambda: not observer.state.attempt
             )
             if not observer.state.count_retraining_turns():
+                await observer.wait_until("decision on every expert", self._are_experts_decided)
                 return await observer.wait_for_replicas(self._cluster.spec.replica_names)
             await self.submit_command(ResumeRing())
             await self.wait_for_retraining()
+
+    def _are_experts_decided(self) -> bool:
+        """Experts are published in a paused ring too, so the ledger grows until this holds."""
+        state, cluster = self._observer.state, self._cluster
+        return not cluster.spec.settings.has_experts or all(
+            state.is_expert_decided(name)
+            for name in cluster.bank_configs
+            if state.is_active(name) and cluster.children[name].should_run
+        )
 
     async def wait_for_retraining(self) -> None:
         observer = self._observer
