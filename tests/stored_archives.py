@@ -44,5 +44,6 @@ def assert_same_scores(actual_path, expected_path, column="fraud_score"):
     actual, expected = read_scores(actual_path, column), read_scores(expected_path)
     if column == "backbone_score":
         # A calibrated model reads this row's amount as 0, since no bank has a negative one.
-        assert actual.pop(NEGATIVE_AMOUNT_INDEX) != expected.pop(NEGATIVE_AMOUNT_INDEX)
+        unclamped = pytest.approx(expected.pop(NEGATIVE_AMOUNT_INDEX), rel=1e-3)
+        assert actual.pop(NEGATIVE_AMOUNT_INDEX) != unclamped
     assert actual == pytest.approx(expected, rel=1e-3)

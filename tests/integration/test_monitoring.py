@@ -37,6 +37,7 @@ def cluster(tmp_path_factory):
         wait_until(lambda: fetch_state(cluster).tip.height >= 12)
         submit_command(cluster.operator_config, PauseRing(reason=MARKUP))
         wait_until(lambda: fetch_state(cluster).attempt is None)
+        wait_until(lambda: all(map(fetch_state(cluster).is_expert_decided, cluster.bank_configs)))
         yield cluster
 
 
