@@ -115,3 +115,18 @@ def test_custom_model_example_trains_and_scores(tmp_path):
     assert float(output.split()[1].rstrip(",")) > 0.6
     assert run_predict(*arguments, environment=environment).returncode == 0
     assert TRUSTED_FACTORY_VARIABLE in run_predict(*arguments).stderr
+
+
+def test_mixed_precision_model_scores_in_float32_in_any_batch(
+    model_directory, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("ringvet.model.devices.has_native_bfloat16", lambda device: True)
+    config = CONFIG.model_copy(update={"mixed_precision": True})
+    export_model(tmp_path / "mixed", config, SCHEMA, WEIGHTS, END_LAYERS, RELEASE)
+    model = load_model(tmp_path / "mixed")
+    rows = encode_frame(GENERATOR.generate_test_set(300), SCHEMA)[0]
+    expected = load_model(model_directory).compute_logits(rows)
+
+    for batch_size in (1, 7, len(rows)):
+        logits = torch.cat([model.compute_logits(batch) for batch in rows.split(batch_size)])
+        torch.testing.assert_close(logits, expected, rtol=0, atol=1e-5)

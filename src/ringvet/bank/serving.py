@@ -23,7 +23,7 @@ from ringvet.consortium.kits import load_end_layer_seed, load_settings
 from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
-from ringvet.model.backbone import load_backbone
+from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.expert import InvalidExpertError, validate_expert
 from ringvet.model.export import SerializedEnsemble, export_model
@@ -59,7 +59,7 @@ class Release:
             config,
             schema,
             self.provenance,
-            None if self.weights is None else load_backbone(config, self.weights, device),
+            None if self.weights is None else load_scoring_backbone(config, self.weights, device),
             self.end_layers,
             self.input_options,
             self.profile,

@@ -56,3 +56,11 @@ def load_backbone(
     """Return a frozen backbone for inference and input gradients. Costs one type conversion."""
     device = parse_device(device)
     return Backbone(config, convert_vector(weights, choose_compute_dtype(config, device), device))
+
+
+def load_scoring_backbone(config: ModelConfig, weights: Tensor, device: str = "cpu") -> Backbone:
+    """Return a frozen float32 backbone for calibration and scores, despite mixed_precision.
+
+    In bfloat16, a row's logit depends on the size of its batch and on the processor.
+    """
+    return Backbone(config, convert_vector(weights, torch.float32, parse_device(device)))

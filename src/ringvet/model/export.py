@@ -15,7 +15,7 @@ from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
 from ringvet.errors import RingvetError
-from ringvet.model.backbone import load_backbone
+from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.ensemble import Calibration, Ensemble
@@ -150,7 +150,7 @@ def load_model(directory: Path, device: str = "cpu") -> ScoringModel:
         end_layers = EndLayers(manifest.model, manifest.data_schema.level_counts, seed=b"").eval()
         end_layers.load_bytes(safetensors.torch.save(tensors))
         _verify_digest(path, "the end layers", end_layers.to_bytes(), manifest.end_layers_digest)
-        backbone = load_backbone(manifest.model, weights, device)
+        backbone = load_scoring_backbone(manifest.model, weights, device)
     return ScoringModel(
         manifest.model,
         manifest.data_schema,

@@ -3,7 +3,7 @@
 from functools import partial
 from pathlib import Path
 
-from ringvet.model.backbone import load_backbone
+from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.ensemble.local_model import train_local_model
 from ringvet.protocol.state import Checkpoint
 from ringvet.simulation.attacks.attacker import create_attacker
@@ -26,7 +26,7 @@ def create_backbone_scorers(
     plan: RunPlan, ring: InProcessRing, checkpoint: Checkpoint
 ) -> dict[str, Scorer]:
     """Return checkpoint through the current end layers of each scoring bank."""
-    backbone = load_backbone(plan.settings.model, ring.get_weights(checkpoint.id))
+    backbone = load_scoring_backbone(plan.settings.model, ring.get_weights(checkpoint.id))
     return {name: partial(ring.get_end_layers(name), backbone) for name in plan.scoring_banks}
 
 

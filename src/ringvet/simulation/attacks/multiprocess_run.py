@@ -7,7 +7,7 @@ from pathlib import Path
 
 from ringvet.bank.training_jobs import create_honest_expert
 from ringvet.data.dataset import Dataset
-from ringvet.model.backbone import Backbone, load_backbone
+from ringvet.model.backbone import Backbone, load_scoring_backbone
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.export import load_model
 from ringvet.model.scoring import ScoringModel
@@ -132,7 +132,7 @@ def _load_release(
 ) -> Release:
     """Return a release with the experts that it lists, through the exported end layers."""
     data, config = (directory / AUDIT_DIRECTORY / checkpoint.digest).read_bytes(), settings.model
-    backbone = load_backbone(config, deserialize_weights(data, count_parameters(config)))
+    backbone = load_scoring_backbone(config, deserialize_weights(data, count_parameters(config)))
     paths = {path.name: path for path in (directory / "replicas").rglob("*")}
     digests = sorted(state.list_experts(checkpoint.id).items())
     return Release(
