@@ -97,3 +97,18 @@ def test_bank_without_fraud_or_rows_is_split(row_count: int) -> None:
 
     assert training.row_count + held_out.row_count == row_count
     assert training.sample_fraud(4, torch.Generator()).shape == (0, 3)
+
+
+@pytest.mark.parametrize("copy_count", [2, 50])
+def test_oversampled_fraud_rows_give_the_split_of_the_original_file(copy_count):
+    fraud, legitimate = create_rows(2200)[0].split([200, 2000])
+    original, oversampled = (
+        Dataset(fraud.repeat(count, 1).numpy(), legitimate.numpy()).split_rows(FRACTION)
+        for count in (1, copy_count)
+    )
+
+    for expected, actual in zip(original, oversampled, strict=True):
+        assert actual.fraud_count == expected.fraud_count > 0
+        torch.testing.assert_close(
+            actual.get_first_rows(200, 2000), expected.get_first_rows(200, 2000), equal_nan=True
+        )

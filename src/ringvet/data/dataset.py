@@ -15,7 +15,7 @@ from ringvet.data.cache import open_cache
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
-from ringvet.data.split import split_indexes
+from ringvet.data.split import hash_rows, split_indexes
 
 _HASHED_VALUE_COUNT = 1 << 18
 
@@ -110,10 +110,19 @@ class Dataset:
         """Return the training rows and the held-out rows, without copying them.
 
         The held-out rows are ordered by hash, so their first rows are a stable random sample.
+        Copies of a fraud row are in neither (see split_indexes).
         """
-        fraud, held_out_fraud = _split_rows(self._fraud_rows, held_out_fraction)
-        legitimate, held_out_legitimate = _split_rows(self._legitimate_rows, held_out_fraction)
-        return Dataset(fraud, legitimate), Dataset(held_out_fraud, held_out_legitimate)
+        splits = split_indexes(
+            _hash_class(self._fraud_rows), _hash_class(self._legitimate_rows), held_out_fraction
+        )
+        training, held_out = (
+            Dataset(
+                _SelectedRows(self._fraud_rows, fraud_indexes),
+                _SelectedRows(self._legitimate_rows, legitimate_indexes),
+            )
+            for fraud_indexes, legitimate_indexes in zip(*splits, strict=True)
+        )
+        return training, held_out
 
     def select_rows(
         self, fraud_mask: NDArray[np.bool_], legitimate_mask: NDArray[np.bool_]
@@ -143,14 +152,13 @@ def _space_indexes(max_index_count: int, row_count: int) -> NDArray[np.int64]:
     return np.arange(index_count) * row_count // max(1, index_count)
 
 
-def _split_rows(rows: Rows, held_out_fraction: float) -> tuple[Rows, Rows]:
+def _hash_class(rows: Rows) -> NDArray[np.uint64]:
     chunk_row_count = max(1, _HASHED_VALUE_COUNT // rows[np.arange(0)].shape[1])
     chunks = (
         rows[np.arange(start, min(len(rows), start + chunk_row_count))]
         for start in range(0, len(rows), chunk_row_count)
     )
-    training, held_out = split_indexes(chunks, held_out_fraction)
-    return _SelectedRows(rows, training), _SelectedRows(rows, held_out)
+    return np.concatenate([np.empty(0, np.uint64), *map(hash_rows, chunks)])
 
 
 def _sample_rows(rows: Rows, row_count: int, generator: torch.Generator) -> Tensor:

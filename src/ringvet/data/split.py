@@ -1,7 +1,5 @@
 """Which rows a bank holds out of training. A row's values decide, so no state is stored."""
 
-from collections.abc import Iterable
-
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
@@ -10,6 +8,11 @@ from numpy.typing import NDArray
 # gives every row a new privacy budget.
 _MULTIPLIER_SEED = b"ringvet held-out rows 1"
 _OCCURRENCE_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+MAX_MEAN_COPY_COUNT = 10
+"""Above this many legitimate rows for each distinct one, values do not identify a transaction."""
+
+SplitIndexes = tuple[NDArray[np.int64], NDArray[np.int64]]
+"""The indexes of the training rows, ascending, and of the held-out rows, ordered by hash."""
 
 
 def hash_rows(rows: NDArray[np.float32]) -> NDArray[np.uint64]:
@@ -30,15 +33,33 @@ def number_copies(hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
     return numbered
 
 
-def split_indexes(
-    chunks: Iterable[NDArray[np.float32]], held_out_fraction: float
-) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """Return the indexes of the training rows, ascending, and of the held-out rows, by hash.
+def mask_first_copies(hashes: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    """Return whether each hash is the first occurrence of its value."""
+    is_first: NDArray[np.bool_] = number_copies(hashes) == hashes
+    return is_first
 
-    Reordering or appending rows moves no row to the other side.
+
+def split_indexes(
+    fraud_hashes: NDArray[np.uint64],
+    legitimate_hashes: NDArray[np.uint64],
+    held_out_fraction: float,
+) -> tuple[SplitIndexes, SplitIndexes]:
+    """Return the split of each class. Reordering or appending rows moves none to the other side.
+
+    Only the first copy of a fraud row is used, since oversampling would otherwise hold out rows
+    that are trained on. The exception is a file whose legitimate rows repeat too: its equal rows
+    are separate transactions, and holding out one value could remove a whole fraud pattern.
     """
-    # Copies of a row are numbered, or a schema of few distinct rows could lose a whole class.
-    hashes = number_copies(np.concatenate([np.empty(0, np.uint64), *map(hash_rows, chunks)]))
+    numbered = number_copies(legitimate_hashes)
+    distinct_count = np.count_nonzero(numbered == legitimate_hashes)
+    has_few_values = len(numbered) > MAX_MEAN_COPY_COUNT * distinct_count
+    is_used = mask_first_copies(fraud_hashes) | has_few_values
+    training, held_out = _split_hashes(number_copies(fraud_hashes), held_out_fraction)
+    fraud_split = training[is_used[training]], held_out[is_used[held_out]]
+    return fraud_split, _split_hashes(numbered, held_out_fraction)
+
+
+def _split_hashes(hashes: NDArray[np.uint64], held_out_fraction: float) -> SplitIndexes:
     is_held_out = hashes < np.uint64(int(held_out_fraction * 2**64))
     held_out = np.flatnonzero(is_held_out)
     return np.flatnonzero(~is_held_out), held_out[hashes[held_out].argsort()]
