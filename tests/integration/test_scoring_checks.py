@@ -9,6 +9,7 @@ import polars as pl
 import pytest
 
 from ringvet.bank import release_download, serving
+from ringvet.bank.accepted_data import get_accepted_config
 from ringvet.bank.profile_store import PROFILE_DIRECTORY
 from ringvet.model.export import load_model
 from ringvet.model.predict import MismatchError
@@ -97,14 +98,15 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
         (tmp_path / "backup" / "manifest.json").write_text(json.dumps(manifest))
     profile_directory = config.state_directory / PROFILE_DIRECTORY
     profile_directory.rename(tmp_path / "profiles")
-    config.data_path.rename(tmp_path / "moved.csv")
+    data_path = get_accepted_config(config).data_path
+    data_path.rename(tmp_path / "moved.csv")
     try:
         assert export_profile() is None
         run_as_bank(cluster, "bank-002", "restore", tmp_path / "backup")
         assert expected is not None
         assert export_profile() == (expected if version > 1 else None)
     finally:
-        (tmp_path / "moved.csv").rename(config.data_path)
+        (tmp_path / "moved.csv").rename(data_path)
         shutil.copytree(tmp_path / "profiles", profile_directory, dirs_exist_ok=True)
 
 

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import polars as pl
 import pytest
 
+from ringvet.bank.accepted_data import DataSummary
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
 from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
 from ringvet.data.checks.profile import create_file_profile
@@ -28,16 +29,20 @@ def write_data(config, factor):
     return create_file_profile(config.data_path, SCHEMA, config.input)
 
 
+def prepare_profile(store, profile):
+    store.prepare_profile(DataSummary(source_digest="0" * 64, profile=profile))
+
+
 def store_end_layers(config, attempt_id):
     (config.state_directory / END_LAYER_DIRECTORY / f"{attempt_id}.ab.pending.safetensors").touch()
 
 
 def test_replaced_file_counts_only_for_the_turns_that_trained_on_it(config):
     store, dollars = ProfileStore(config), write_data(config, 1)
-    store.prepare_profile(SCHEMA)
+    prepare_profile(store, dollars)
     store.activate_profile()
     cents = write_data(config, 100)
-    store.prepare_profile(SCHEMA)
+    prepare_profile(store, cents)
     store_end_layers(config, 7)  # This turn began before the file was replaced.
 
     assert ProfileStore(config).find_profile(SCHEMA, 7) == dollars != cents
@@ -58,7 +63,7 @@ def test_profile_that_a_full_disk_refused_is_written_before_the_next_turn(config
     store, expected = ProfileStore(config), write_data(config, 1)
     with monkeypatch.context() as patch:
         patch.setattr("ringvet.bank.profile_store.write_atomically", refuse_write)
-        store.prepare_profile(SCHEMA)
+        prepare_profile(store, expected)
     store.activate_profile()
     config.data_path.unlink()
 
@@ -69,7 +74,7 @@ def test_absent_or_damaged_profile_is_computed_from_the_data_file(config):
     store, expected = ProfileStore(config), write_data(config, 1)
     assert store.find_profile(SCHEMA, None) == expected
 
-    store.prepare_profile(SCHEMA)
+    prepare_profile(store, expected)
     (config.state_directory / PROFILE_DIRECTORY / "current.json").write_text("{")
     assert store.find_profile(SCHEMA, None) == expected
 

@@ -1,14 +1,22 @@
 """The data file that a bank's configuration names."""
 
 from ringvet.consortium.config import BankConfig
+from ringvet.data.cache import prune_cache
 from ringvet.data.dataset import Dataset, open_dataset
 from ringvet.data.schema import Schema
 from ringvet.data.tables.sources import get_source_status
 from ringvet.protocol.document import compute_digest
 
+_CACHE_DIRECTORY = "cache"
+
 
 def open_bank_dataset(config: BankConfig, schema: Schema) -> Dataset:
-    return open_dataset(config.data_path, schema, config.state_directory / "cache", config.input)
+    cache_directory = config.state_directory / _CACHE_DIRECTORY
+    return open_dataset(config.data_path, schema, cache_directory, config.input)
+
+
+def prune_bank_cache(config: BankConfig) -> None:
+    prune_cache(config.data_path, config.state_directory / _CACHE_DIRECTORY)
 
 
 def compute_source_key(config: BankConfig, schema: Schema) -> str:

@@ -1,38 +1,71 @@
-"""Loads a bank's file again when it has been replaced."""
+"""Loads a bank's rows again when its data file has been replaced by one that it accepts."""
 
 import asyncio
+import time
 from collections.abc import Callable
-from pathlib import Path
 from typing import Generic, TypeVar
 
 import structlog
 
+from ringvet.bank.accepted_data import AcceptedData, load_accepted_data
+from ringvet.bank.data_admission import admit_data_file, load_confirmation
+from ringvet.consortium.config import BankConfig
+from ringvet.data.errors import DataError
 from ringvet.data.tables.sources import SourceStatus, get_source_status
 from ringvet.errors import RingvetError
+from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
 
 Loaded = TypeVar("Loaded")
+InputStatus = tuple[SourceStatus, AcceptedData | None]
+"""The status of the data file, and the operator's confirmation."""
 
 POLL_INTERVAL_SECONDS = 2.0
+RETRY_DELAY_FACTOR = 5
+"""The delay after an I/O error, as a multiple of the duration of the attempt that failed."""
 
 
 class DataWatcher(Generic[Loaded]):
-    """Keeps latest as the result of load for the newest content of path that was valid."""
+    """Keeps latest as the result of load for the accepted data.
+
+    After each attempt, on_attempt receives latest and whether the data file was rejected.
+    """
 
     latest: Loaded
 
     def __init__(
-        self, path: Path, load: Callable[[], Loaded], on_load: Callable[[Loaded], None]
+        self,
+        config: BankConfig,
+        settings: LearningSettings,
+        load: Callable[[AcceptedData], Loaded],
+        on_attempt: Callable[[Loaded, bool], None],
     ) -> None:
-        self._path, self._load, self._on_load = path, load, on_load
-        self._attempted_status: SourceStatus | None = None
+        self._config, self._settings = config, settings
+        self._load, self._on_attempt = load, on_attempt
+        self._is_loaded = False
+        self._attempted_status: InputStatus | None = None
+        self._retry_time: float | None = None
 
     async def load_data(self) -> None:
-        """Raise whatever load raises. Call once before run."""
+        """Call once before run. That call raises the file's error if no accepted copy is intact."""
         self._attempted_status = await asyncio.to_thread(self._get_status)
-        self.latest = await asyncio.to_thread(self._load)
-        self._on_load(self.latest)
+        start_time, self._retry_time = time.monotonic(), None
+        try:
+            await asyncio.to_thread(admit_data_file, self._config, self._settings)
+            await asyncio.to_thread(self._load_accepted_data)
+        except (RingvetError, OSError) as error:
+            if not (self._is_loaded or await asyncio.to_thread(self._load_accepted_data)):
+                raise
+            # Only an error in the file's content is certain to recur until the file changes.
+            if not isinstance(error, DataError) or isinstance(error.__cause__, OSError):
+                now = time.monotonic()
+                self._retry_time = now + RETRY_DELAY_FACTOR * (now - start_time)
+            detail = "the bank keeps training on the rows that it loaded before"
+            logger.error("data_not_reloaded", error=str(error), detail=detail)
+            self._on_attempt(self.latest, True)
+        else:
+            self._on_attempt(self.latest, False)
 
     async def run(self) -> None:
         """Load each new content once it has been unchanged for one POLL_INTERVAL_SECONDS."""
@@ -40,20 +73,22 @@ class DataWatcher(Generic[Loaded]):
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             status = await asyncio.to_thread(self._get_status)
-            if status == previous_status != self._attempted_status:
-                try:
-                    await self.load_data()
-                except (RingvetError, OSError) as error:
-                    logger.error(
-                        "data_not_reloaded",
-                        error=str(error),
-                        detail="the bank keeps training on the rows that it loaded before",
-                    )
+            is_retry_due = self._retry_time is not None and time.monotonic() >= self._retry_time
+            if status == previous_status and (status != self._attempted_status or is_retry_due):
+                await self.load_data()
             previous_status = status
 
-    def _get_status(self) -> SourceStatus | None:
-        """Return None while path is absent or unreadable; load reports the cause."""
+    def _load_accepted_data(self) -> bool:
+        """Return whether there was an intact copy to load."""
+        accepted = load_accepted_data(self._config.state_directory)
+        if not (accepted and accepted.has_intact_copy(self._config.state_directory)):
+            return False
+        self.latest, self._is_loaded = self._load(accepted), True
+        return True
+
+    def _get_status(self) -> InputStatus | None:
+        """Return None while the data file is absent or unreadable; load_data reports the cause."""
         try:
-            return get_source_status(self._path)
+            return get_source_status(self._config.data_path), load_confirmation(self._config)
         except (RingvetError, OSError):
             return None

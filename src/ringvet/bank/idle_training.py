@@ -8,6 +8,7 @@ from functools import partial
 import grpc
 import structlog
 
+from ringvet.bank.accepted_data import get_accepted_config
 from ringvet.bank.background import BackgroundWorker
 from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.expert_exchange import fetch_experts, publish_expert
@@ -36,8 +37,8 @@ from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
 
-Update = Callable[[str], Awaitable[None]]
-"""Brings one model in step with the data file, given its compute_source_key."""
+Update = Callable[[BankConfig, str], Awaitable[None]]
+"""Brings one model in step with the accepted data, given its config and compute_source_key."""
 
 EXPERT_SOURCE_FILE = "expert-source.txt"
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.5, 60.0
@@ -92,7 +93,8 @@ class IdleTrainer:
             request.clear()
             try:
                 schema = self._settings.data_schema
-                await update(await asyncio.to_thread(compute_source_key, self._config, schema))
+                config = await asyncio.to_thread(get_accepted_config, self._config)
+                await update(config, await asyncio.to_thread(compute_source_key, config, schema))
                 retry_seconds = MIN_RETRY_SECONDS
             except (RingvetError, OSError, grpc.aio.AioRpcError) as error:
                 logger.warning(
@@ -103,19 +105,16 @@ class IdleTrainer:
                 request.set()
                 retry_seconds = min(2 * retry_seconds, MAX_RETRY_SECONDS)
 
-    async def _update_local_model(self, source_key: str) -> None:
+    async def _update_local_model(self, config: BankConfig, source_key: str) -> None:
         if not await asyncio.to_thread(is_local_model_current, self._config, source_key):
-            job = partial(create_local_model_file, self._config, self._settings.data_schema)
+            job = partial(create_local_model_file, config, self._settings.data_schema)
             await asyncio.to_thread(
                 store_local_model, self._config, await self._worker.run_job(job)
             )
             logger.info("local_model_stored")
 
-    async def _update_expert(self, source_key: str) -> None:
-        directory, encoding_key = (
-            self._config.state_directory,
-            compute_encoding_key(self._config.input),
-        )
+    async def _update_expert(self, config: BankConfig, source_key: str) -> None:
+        directory, encoding_key = config.state_directory, compute_encoding_key(config.input)
         is_examined = is_expert_current(self._config, source_key)
         while True:
             state, epoch = await self._wait_for_state()
@@ -128,7 +127,7 @@ class IdleTrainer:
                 await self._publish_entry(unsent)
             elif is_examined and budget.is_complete(latest, encoding_key, epoch):
                 break
-            elif await self._store_next_entry(state, latest, epoch):
+            elif await self._store_next_entry(config, state, latest, epoch):
                 is_examined = True
             else:
                 break
@@ -146,7 +145,9 @@ class IdleTrainer:
                     return state, entries[0].epoch
             await asyncio.sleep(STATE_RETRY_SECONDS)
 
-    async def _store_next_entry(self, state: RingState, latest: SubmissionId, epoch: int) -> bool:
+    async def _store_next_entry(
+        self, config: BankConfig, state: RingState, latest: SubmissionId, epoch: int
+    ) -> bool:
         """Return whether there was an entry to store."""
         directory, previous = self._config.state_directory, None
         if digest := state.list_experts(None).get(self._name):
@@ -155,7 +156,7 @@ class IdleTrainer:
             )
         arguments = (
             self._name,
-            self._config,
+            config,
             self._settings,
             latest,
             epoch,

@@ -6,6 +6,7 @@ from typing import Literal
 import torch
 from torch import Tensor
 
+from ringvet.bank.accepted_data import get_accepted_config
 from ringvet.bank.data_file import compute_source_key, open_bank_dataset
 from ringvet.bank.private_files import encode_private_file, get_bytes, read_private_file
 from ringvet.consortium.config import BankConfig
@@ -67,5 +68,5 @@ def load_local_model(config: BankConfig) -> StoredLocalModel | None:
 def load_or_train_local_model(config: BankConfig, schema: Schema) -> StoredLocalModel:
     """Return the stored local model, which may be older than the data file, or else a new one."""
     while (stored := load_local_model(config)) is None:
-        store_local_model(config, create_local_model_file(config, schema))
+        store_local_model(config, create_local_model_file(get_accepted_config(config), schema))
     return stored

@@ -6,13 +6,12 @@ from pathlib import Path
 import structlog
 from pydantic import ValidationError
 
-from ringvet.bank.data_file import compute_source_key
+from ringvet.bank.accepted_data import DataSummary, get_accepted_config
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks.profile import TrainingProfile, create_file_profile
 from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
-from ringvet.protocol.document import Digest, Document
 from ringvet.storage.files import DiskFullError, create_directory, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
@@ -20,13 +19,6 @@ logger = structlog.get_logger()
 
 PROFILE_DIRECTORY = "profiles"
 _CURRENT_FILE = "current.json"
-
-
-class StoredProfile(Document):
-    """source_digest covers the data file's status, the schema and the input options."""
-
-    source_digest: Digest
-    profile: TrainingProfile
 
 
 class ProfileStore:
@@ -38,19 +30,15 @@ class ProfileStore:
     def __init__(self, config: BankConfig) -> None:
         self._config = config
         self._directory = config.state_directory / PROFILE_DIRECTORY
-        self._prepared: StoredProfile | None = None
+        self._prepared: DataSummary | None = None
 
-    def prepare_profile(self, schema: Schema) -> None:
-        """Profile the data file unless it is unchanged. Call after each load, from any thread."""
-        config = self._config
-        source_digest = compute_source_key(config, schema)
+    def prepare_profile(self, prepared: DataSummary) -> None:
+        """Call after each load of the rows that prepared describes, from any thread."""
         current = self._load(_CURRENT_FILE)
-        if current and current.source_digest == source_digest:
+        if current == prepared:
             self._prepared = None
             return
-        profile = create_file_profile(config.data_path, schema, config.input)
-        prepared = StoredProfile(source_digest=source_digest, profile=profile)
-        if not current or current.profile == profile:
+        if not current or current.profile == prepared.profile:
             with suppress(DiskFullError):  # activate_profile then writes it before the next turn.
                 self._write_files({_CURRENT_FILE: prepared.to_bytes()})
                 self._prepared = None
@@ -71,8 +59,14 @@ class ProfileStore:
             return stored.profile
         # The bank has not run since it was upgraded or lost its disk.
         with suppress(DataError, OSError):
-            return create_file_profile(self._config.data_path, schema, self._config.input)
+            config = get_accepted_config(self._config)
+            return create_file_profile(config.data_path, schema, config.input)
         return None
+
+    def find_newest_summary(self) -> DataSummary | None:
+        names = [path.name for path in self._directory.glob("[0-9]*.json")]
+        names.sort(key=lambda name: int(name.partition(".")[0]), reverse=True)
+        return self._load(_CURRENT_FILE, *names)
 
     def collect_version_files(self) -> dict[str, bytes]:
         """Return the name and content of a profile file for each version that has a profile."""
@@ -92,11 +86,11 @@ class ProfileStore:
         )
         return [f"{Path(path.stem).stem}.json" for path in paths]
 
-    def _load(self, *names: str) -> StoredProfile | None:
+    def _load(self, *names: str) -> DataSummary | None:
         """Return the first of the named files that exists and is intact."""
         for path in (self._directory / name for name in names):
             try:
-                return StoredProfile.model_validate_json(path.read_bytes())
+                return DataSummary.model_validate_json(path.read_bytes())
             except FileNotFoundError:
                 continue
             except ValidationError:

@@ -6,6 +6,7 @@ from functools import partial
 
 import structlog
 
+from ringvet.bank.accepted_data import AcceptedData
 from ringvet.bank.agent import BankAgent
 from ringvet.bank.background import BackgroundWorker, JobLimiter
 from ringvet.bank.data_file import open_bank_dataset
@@ -63,20 +64,20 @@ async def _serve_ring(
     create_participant = create_participant or partial(Participant, device=config.device)
     profiles = ProfileStore(config)
 
-    def load_participant() -> Participant:
-        dataset = open_bank_dataset(config, settings.data_schema)
+    def load_participant(data: AcceptedData) -> Participant:
+        dataset = open_bank_dataset(data.create_config(config), settings.data_schema)
         logger.info("data_loaded", row_count=dataset.row_count, fraud_count=dataset.fraud_count)
         name = credentials.identity.name
         participant = create_participant(name, settings, dataset, private_seed)
-        profiles.prepare_profile(settings.data_schema)
+        profiles.prepare_profile(data.summary)
         return participant
 
     async def run_agent(client: RingClient, view: RingView) -> None:
-        def announce_rows(participant: Participant) -> None:
+        def announce_rows(participant: Participant, is_file_rejected: bool) -> None:
             view.announce_readiness(participant.dataset.row_count)
             trainer.request_update()
 
-        watcher = DataWatcher(config.data_path, load_participant, announce_rows)
+        watcher = DataWatcher(config, settings, load_participant, announce_rows)
         store = EndLayerStore(config.state_directory, settings, seed)
         await watcher.load_data()
         await run_until_first_completes(

@@ -154,6 +154,20 @@ def export_release(
     print(f"Exported {subject} to {output}. A later flag cannot recall this copy.")
 
 
+@app.command("confirm-data")
+def confirm_data_file(config: ConfigOption = None) -> None:
+    """Confirm that a held change of the data file is intended. The bank may run."""
+    bank_config = load_config(config)
+    from ringvet.bank import data_admission
+    from ringvet.consortium.kits import load_settings
+
+    settings, path = load_settings(bank_config.kit_directory), bank_config.data_path
+    if reasons := data_admission.confirm_data_file(bank_config, settings):
+        print(f"The bank will load the present content of {path}, although:", *reasons, sep="\n  ")
+    else:
+        print(f"{path} needs no confirmation.")
+
+
 @app.command("backup")
 def back_up_end_layers(
     output_directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],

@@ -1,20 +1,35 @@
 """`ringvet doctor`: check one member's installation."""
 
 import json
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 import typer
 
 from ringvet.cli.member_options import ConfigOption, JsonOption, load_member_config
 
+if TYPE_CHECKING:
+    from ringvet.consortium.config import ClientConfig
+    from ringvet.consortium.findings import Finding
+
 LEVEL_COLORS = {"ok": "green", "warning": "yellow", "failed": "red"}
+
+
+def iterate_findings(config: "ClientConfig") -> "Iterator[Finding]":
+    from ringvet.consortium.config import BankConfig
+    from ringvet.consortium.doctor import diagnose_member
+
+    yield from diagnose_member(config)
+    if isinstance(config, BankConfig):
+        from ringvet.bank.doctor import check_replacement
+
+        yield from check_replacement(config)
 
 
 def run_doctor(as_json: JsonOption = False, config: ConfigOption = None) -> None:
     """Check this member's kit, data and link to each replica. Exits with 1 if a check fails."""
-    from ringvet.consortium.doctor import diagnose_member
-
     findings = []
-    for finding in diagnose_member(load_member_config(config)):
+    for finding in iterate_findings(load_member_config(config)):
         findings.append(finding)
         if not as_json:
             level = typer.style(f"{finding.level:7}", fg=LEVEL_COLORS[finding.level])

@@ -87,7 +87,7 @@ def open_cache(
     status = get_source_status(path)
     reader = FileReader(path, schema, options)
     cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    cache_path = cache_directory / f"{compute_digest(os.fsencode(path.resolve()))[:16]}.rows"
+    cache_path = _get_entry_path(path, cache_directory)
     settings = schema.to_bytes() + options.to_bytes() + _READER_DIGEST
     source_digest = compute_digest(compute_source_digest(path).encode() + settings)
     with _lock_entry(cache_path):
@@ -99,6 +99,17 @@ def open_cache(
             legitimate_rows = StoredRows(file, _HEADER_BYTES, header.legitimate_count, column_count)
             offset = legitimate_rows.end_offset
             return StoredRows(file, offset, header.fraud_count, column_count), legitimate_rows
+
+
+def prune_cache(path: Path, cache_directory: Path) -> None:
+    """Delete the entries of all data files other than path. Open rows stay readable."""
+    for entry_path in cache_directory.glob("[0-9a-f]" * 16 + ".*"):
+        if entry_path.stem != _get_entry_path(path, cache_directory).stem:
+            entry_path.unlink(missing_ok=True)
+
+
+def _get_entry_path(path: Path, cache_directory: Path) -> Path:
+    return cache_directory / f"{compute_digest(os.fsencode(path.resolve()))[:16]}.rows"
 
 
 @contextmanager

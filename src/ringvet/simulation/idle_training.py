@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from ringvet.bank.accepted_data import get_accepted_config
+from ringvet.bank.data_admission import find_load_failure, is_data_file_accepted
 from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.idle_training import is_expert_current, is_local_model_current
 from ringvet.consortium.config import BankConfig
@@ -31,11 +33,20 @@ def lock_training_slot(directory: Path, bank_index: int) -> Iterator[None]:
 
 
 def is_training(config: BankConfig, schema: Schema) -> bool:
-    """Return whether a bank's expert or local model is behind its data file, if it has one."""
+    """Return whether a bank has yet to examine its data file, or to train on its accepted data."""
     with suppress(DataError, OSError):
-        key = compute_source_key(config, schema)
+        if not (is_data_file_accepted(config, schema) or find_load_failure(config, schema)):
+            return True
+        key = compute_source_key(get_accepted_config(config), schema)
         return not (is_expert_current(config, key) and is_local_model_current(config, key))
     return False
+
+
+def _print_load_failures(configs: Mapping[str, BankConfig], schema: Schema) -> None:
+    for name, config in configs.items():
+        with suppress(DataError, OSError):
+            if message := find_load_failure(config, schema):
+                print(f"warning: bank {name}: {message}", file=sys.stderr)
 
 
 async def wait_for_idle_training(
@@ -52,6 +63,7 @@ async def wait_for_idle_training(
             name for name in names if name in live_names and is_training(configs[name], schema)
         ]
         if not names:
+            _print_load_failures(configs, schema)
             return
         now = time.monotonic()
         progress_time = now if len(names) < previous_count else progress_time

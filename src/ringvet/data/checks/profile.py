@@ -93,14 +93,21 @@ class TrainingProfile(Document):
 
 def create_file_profile(path: Path, schema: Schema, options: InputOptions) -> TrainingProfile:
     """Return the profile of a labelled file; raise DataError if it is invalid."""
+    return read_profile(FileReader(path, schema, options), schema)[0]
+
+
+def read_profile(reader: FileReader, schema: Schema) -> tuple[TrainingProfile, int, int]:
+    """Return the profile, the legitimate row count and the fraud row count, from one pass."""
     legitimate, fraud = RowSampler(), RowSampler()
-    for frame, labels in FileReader(path, schema, options).iterate_frames(require_label=True):
+    row_count = fraud_count = 0
+    for frame, labels in reader.iterate_frames(require_label=True):
         assert labels is not None
         legitimate.add_rows(frame.filter(labels == 0))
         fraud.add_rows(frame.filter(labels == 1))
-    return create_profile(
-        *(compute_statistics(item.sample, schema) for item in (legitimate, fraud))
-    )
+        row_count += len(labels)
+        fraud_count += int(labels.sum())
+    statistics = (compute_statistics(item.sample, schema) for item in (legitimate, fraud))
+    return create_profile(*statistics), row_count - fraud_count, fraud_count
 
 
 def create_profile(legitimate: BatchStatistics, fraud: BatchStatistics) -> TrainingProfile:

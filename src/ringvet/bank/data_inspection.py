@@ -1,0 +1,83 @@
+"""Compares a bank's data file with the one that it accepted last. Nothing is written."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from ringvet.bank.accepted_data import AcceptedData, DataSummary, load_accepted_data
+from ringvet.bank.data_file import compute_source_key
+from ringvet.bank.profile_store import ProfileStore
+from ringvet.consortium.config import BankConfig
+from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, read_profile
+from ringvet.data.checks.reader import CheckedReader
+from ringvet.data.tables.sources import compute_source_digest
+from ringvet.vetting.settings import LearningSettings
+
+# Of the previous file's rows. A monthly export shrinks to 28/31 in February.
+MIN_ROW_FRACTION = 0.85
+MIN_CLASS_FRACTION = 0.5
+_CHUNK_BYTES = 1 << 20
+
+
+def inspect_data_file(
+    config: BankConfig, settings: LearningSettings
+) -> tuple[AcceptedData, list[str]]:
+    """Return the record for config.data_path, and one clause for each reason to hold the file.
+
+    Raises DataError if the file is invalid.
+    """
+    path, schema = config.data_path, settings.data_schema
+    source_key, content_digest = compute_source_key(config, schema), compute_source_digest(path)
+    reader = CheckedReader(path, schema, config.input)
+    profile, legitimate_count, fraud_count = read_profile(reader, schema)
+    summary = DataSummary(
+        source_digest=source_key,
+        profile=profile,
+        legitimate_count=legitimate_count,
+        fraud_count=fraud_count,
+    )
+    candidate = AcceptedData(
+        file_name=f"rows{path.suffix}",
+        content_digest=content_digest,
+        input=config.input,
+        summary=summary,
+    )
+    accepted = load_accepted_data(config.state_directory)
+    if accepted and accepted.has_same_rows(candidate):
+        return candidate, []
+    reasons: list[str] = []
+    # After an upgrade or a restore, only the profiles of the end layers describe the previous rows.
+    if previous := accepted.summary if accepted else ProfileStore(config).find_newest_summary():
+        reasons += _compare_row_counts(summary, previous)
+        if legitimate_count + fraud_count and previous.profile.columns:
+            findings = reader.list_findings(previous.profile) if profile != previous.profile else []
+            reasons += [finding.message for finding in findings if finding.is_gross]
+    if accepted and _is_proper_prefix(path, accepted.get_copy_path(config.state_directory)):
+        reasons.append("it is a truncated copy of the previous file")
+    return candidate, reasons
+
+
+def _compare_row_counts(summary: DataSummary, previous: DataSummary) -> Iterator[str]:
+    row_count = summary.legitimate_count + summary.fraud_count
+    previous_row_count = previous.legitimate_count + previous.fraud_count
+    if row_count < MIN_ROW_FRACTION * previous_row_count:
+        yield f"it has {row_count:,} rows, against {previous_row_count:,} before"
+    elif previous.profile.columns and not summary.profile.columns:
+        yield f"it has only {row_count:,} rows"
+    else:
+        for name, count, previous_count in (
+            ("legitimate", summary.legitimate_count, previous.legitimate_count),
+            ("fraud", summary.fraud_count, previous.fraud_count),
+        ):
+            is_measurable = previous_count >= MIN_CLASS_ROW_COUNT
+            if is_measurable and count < MIN_CLASS_FRACTION * previous_count:
+                yield f"it has {count:,} {name} rows, against {previous_count:,} before"
+
+
+def _is_proper_prefix(path: Path, other_path: Path) -> bool:
+    if not (path.is_file() and other_path.is_file()):
+        return False
+    with path.open("rb") as file, other_path.open("rb") as other_file:
+        while chunk := file.read(_CHUNK_BYTES):
+            if chunk != other_file.read(len(chunk)):
+                return False
+        return bool(other_file.read(_CHUNK_BYTES).strip())
