@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from functools import wraps
 from pathlib import Path
 from typing import Any
@@ -19,6 +19,7 @@ from ringvet.protocol.records import TurnSkipped
 from ringvet.protocol.rules import RingRules
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
 from ringvet.simulation.cluster import find_free_address
+from ringvet.storage.entry_log import connect_database
 from ringvet.storage.ledger import Leadership, LeadershipLostError, LedgerUnavailableError
 from ringvet.transport.access import AccessControl
 from ringvet.transport.channels import create_channel, create_server
@@ -114,6 +115,12 @@ class LedgerCluster:
         shutil.rmtree(directory)
         if disk == "old":
             directory.with_name("old-state").rename(directory)
+
+    def truncate_local_log(self, name: str, length: int) -> None:
+        """Leave the stopped replica as if it had copied only length entries from its member."""
+        path = self.configs[name].state_directory / "ledger.sqlite"
+        with closing(connect_database(path)) as connection, connection:
+            connection.execute("DELETE FROM entries WHERE entry_index >= ?", (length,))
 
     async def wait_until(self, predicate: Callable[[], object]) -> None:
         for _ in range(50 * WAIT_TIMEOUT_SECONDS):

@@ -3,16 +3,19 @@
 import asyncio
 import shutil
 import time
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 
 import pytest
 
 from ringvet.replica.recovery import create_etcd_settings
 from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.operations import request_recovery
+from ringvet.simulation.faults.torn_writes import SECTOR_BYTES
 from ringvet.storage.etcd_client import EtcdClient
 from ringvet.storage.etcd_process import EtcdProcess
+from ringvet.storage.etcd_wal import iterate_records
 from ringvet.storage.ledger import LedgerRewoundError, LedgerUnavailableError
+from tests.etcd_programs import TESTED_RELEASES, list_archives, select_etcd_release
 from tests.ledger_cluster import (
     BANK_NAMES,
     LedgerCluster,
@@ -144,6 +147,43 @@ async def test_power_loss_resumes_without_banks_once_all_are_back(tmp_path, repl
 
         await cluster.append("c")
         await cluster.check_entries(cluster.names)
+
+
+@TESTED_RELEASES
+@run_in_event_loop
+async def test_torn_record_and_an_old_disk_lose_no_entry(tmp_path, monkeypatch, release):
+    select_etcd_release(monkeypatch, release)
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        old, torn, holder = cluster.names
+        await cluster.append(holder, 5)
+        await cluster.check_entries(cluster.names)
+        with cluster.pause_member(old):
+            cluster.copy_disk(old)
+        await cluster.append(holder)
+        await cluster.check_entries(cluster.names)
+        await cluster.kill(cluster.names)
+        cluster.witnesses = dict.fromkeys(BANK_NAMES)
+        records = list(iterate_records(cluster.configs[torn].state_directory / "etcd"))
+        record = next(item for item in records if cluster.entries[-1] in item.data)
+        with record.segment.open("r+b") as file:
+            offset = file.seek((record.end_offset - 8) // SECTOR_BYTES * SECTOR_BYTES)
+            file.write(bytes(records[-1].end_offset - offset))
+        cluster.replace_disk(old, "old")
+        for name in (torn, holder):
+            cluster.truncate_local_log(name, 5)
+        run_member = Member.run
+
+        @asynccontextmanager
+        async def start_holder_late(member: Member, *arguments):
+            await asyncio.sleep(OBSERVATION_SECONDS * (member.settings.name == holder))
+            async with run_member(member, *arguments):
+                yield
+
+        monkeypatch.setattr(Member, "run", start_holder_late)
+        await cluster.start(cluster.names)
+
+        await cluster.check_entries(cluster.names)
+        assert list_archives(cluster) == []
 
 
 @run_in_event_loop

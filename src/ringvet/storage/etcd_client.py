@@ -1,6 +1,7 @@
 """The ledger's keys and transactions in etcd, on the generated stubs."""
 
 import asyncio
+import re
 from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ from ringvet.storage.ledger import (
 # JSON escapes the NUL byte, so no entry contains this prefix, and etcd_wal can search for it.
 ENTRY_KEY_PREFIX = b"entry\0"
 ENTRY_INDEX_DIGITS = 12
+ENTRY_KEY_PATTERN = re.compile(re.escape(ENTRY_KEY_PREFIX) + rb"(\d{%d})" % ENTRY_INDEX_DIGITS)
 LENGTH_KEY = b"head/length"
 TERM_KEY = b"head/term"
 BARRIER_KEY = b"barrier"

@@ -1,19 +1,36 @@
-"""Reading the end of an etcd member's Raft log from its files, without starting the member.
+"""Reading an etcd member's Raft log from its files, without starting the member.
 
 A segment is a sequence of frames: a little-endian 64-bit word, whose low 56 bits are the length of
-a protobuf record and whose top byte gives its padding, then the record. A test compares the result
-with the position that the installed etcd reports.
+a protobuf record and whose top byte gives its padding, then the record. A record holds the CRC-32C
+of its data and of all data before it. Nothing that etcd discards at its start may be counted here.
 """
 
-import re
 from collections.abc import Iterator
+from enum import IntEnum
 from pathlib import Path
 from typing import NamedTuple
 
-from ringvet.storage.etcd_client import ENTRY_INDEX_DIGITS, ENTRY_KEY_PREFIX
+import google_crc32c
 
-_ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
-_ENTRY_KEY_PATTERN = re.compile(re.escape(ENTRY_KEY_PREFIX) + rb"(\d{%d})" % ENTRY_INDEX_DIGITS)
+from ringvet.storage.etcd_client import ENTRY_KEY_PATTERN
+
+FRAME_HEADER_BYTES = 8
+
+
+class RecordType(IntEnum):
+    METADATA = 1
+    ENTRY = 2
+    STATE = 3
+    CRC = 4
+    SNAPSHOT = 5
+
+
+class WalRecord(NamedTuple):
+    record_type: RecordType
+    data: bytes
+    crc: int
+    segment: Path
+    end_offset: int
 
 
 class LogPosition(NamedTuple):
@@ -25,7 +42,14 @@ class LogPosition(NamedTuple):
     """The length that the newest append in the last segments gives the ledger, or 0."""
 
 
-def _read_varint(data: memoryview, offset: int) -> tuple[int, int]:
+class RaftEntry(NamedTuple):
+    term: int
+    raft_index: int
+    request: bytes = b""
+    """Empty for a snapshot, a membership change, or the first entry of a Raft leader."""
+
+
+def read_varint(data: bytes, offset: int) -> tuple[int, int]:
     value = 0
     for shift in range(0, 70, 7):
         byte = data[offset]
@@ -36,53 +60,71 @@ def _read_varint(data: memoryview, offset: int) -> tuple[int, int]:
     raise ValueError("a varint exceeds 64 bits")
 
 
-def _parse_message(data: memoryview) -> tuple[dict[int, int], memoryview]:
-    """Return the integer fields by number, and the last bytes field."""
-    integers, payload, offset = {}, data[:0], 0
+def parse_message(data: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
+    """Return the integer fields and the bytes fields of a protobuf message, by number."""
+    integers, payloads, offset = {}, {}, 0
     while offset < len(data):
-        tag, offset = _read_varint(data, offset)
-        value, offset = _read_varint(data, offset)
+        tag, offset = read_varint(data, offset)
+        value, offset = read_varint(data, offset)
         if tag & 7 == 0 and tag:
             integers[tag >> 3] = value
         elif tag & 7 == 2 and offset + value <= len(data):
-            payload, offset = data[offset : offset + value], offset + value
+            payloads[tag >> 3], offset = data[offset : offset + value], offset + value
         else:
             raise ValueError(f"unexpected tag {tag}")
-    return integers, payload
+    return integers, payloads
 
 
-def _iterate_records(segment: Path) -> Iterator[tuple[int, dict[int, int], memoryview]]:
-    """Yield the type, integers and payload of each record before the first torn one."""
-    with segment.open("rb") as file:
-        segment_size = segment.stat().st_size
-        while header := int.from_bytes(file.read(8), "little"):
-            size, padding_size = header & (2**56 - 1), header >> 56 & 7
-            if file.tell() + size > segment_size:
-                return
-            try:
-                fields, body = _parse_message(memoryview(file.read(size + padding_size))[:size])
-                if fields[1] in (_ENTRY_RECORD, _SNAPSHOT_RECORD):
-                    yield fields[1], *_parse_message(body)
-            except (ValueError, LookupError):
-                return
+def iterate_records(data_directory: Path) -> Iterator[WalRecord]:
+    """Yield the records of the last two segments, up to the first torn or corrupt one."""
+    crc = 0
+    # The newest segment may have been cut so recently that it holds no entry.
+    for segment in sorted(data_directory.glob("member/wal/*.wal"))[-2:]:
+        with segment.open("rb") as file:
+            segment_size = segment.stat().st_size
+            while header := int.from_bytes(file.read(FRAME_HEADER_BYTES), "little"):
+                size, padding_size = header & (2**56 - 1), header >> 56 & 7 if header >> 63 else 0
+                if (end_offset := file.tell() + size + padding_size) > segment_size:
+                    return
+                try:
+                    integers, payloads = parse_message(file.read(size + padding_size)[:size])
+                    record_type = RecordType(integers[1])
+                except (ValueError, LookupError):
+                    return
+                stored_crc, data = integers.get(2, 0), payloads.get(3, b"")
+                if record_type is RecordType.CRC:  # A segment begins with the previous one's CRC.
+                    crc = crc or stored_crc
+                else:
+                    crc = google_crc32c.extend(crc, data)
+                if crc != stored_crc:
+                    return
+                yield WalRecord(record_type, data, crc, segment, end_offset)
+
+
+def read_raft_log(data_directory: Path) -> list[RaftEntry]:
+    """Return the newest entries that etcd would start with, after a placeholder at index 0."""
+    snapshot = RaftEntry(0, 0)
+    entries = [snapshot]
+    for record in iterate_records(data_directory):
+        integers, payloads = parse_message(record.data)
+        if record.record_type is RecordType.ENTRY:
+            entry_type, term, raft_index = (integers.get(number, 0) for number in (1, 2, 3))
+            # A new Raft leader overwrites uncommitted entries by appending at their index.
+            while len(entries) > 1 and entries[-1].raft_index >= raft_index:
+                entries.pop()
+            entries.append(RaftEntry(term, raft_index, b"" if entry_type else payloads.get(4, b"")))
+        elif record.record_type is RecordType.SNAPSHOT:
+            snapshot = max(snapshot, RaftEntry(integers.get(2, 0), integers.get(1, 0)))
+        elif record.record_type is RecordType.STATE:
+            # etcd ignores a snapshot until the stored commit index has reached it.
+            commit_index = integers.get(3, 0)
+            if snapshot.raft_index <= commit_index and snapshot > entries[-1]:
+                entries[1:] = [snapshot]
+    return entries
 
 
 def read_log_position(data_directory: Path) -> LogPosition:
     """Return the member's position, which is all zeros if it has no log."""
-    positions = [LogPosition()]
-    # The newest segment may have been cut so recently that it holds no entry.
-    for segment in sorted(data_directory.glob("member/wal/*.wal"))[-2:]:
-        for record_type, fields, payload in _iterate_records(segment):
-            if record_type == _ENTRY_RECORD:
-                term, raft_index = fields.get(2, 0), fields.get(3, 0)
-                # A new Raft leader overwrites uncommitted entries by appending at their index.
-                while len(positions) > 1 and positions[-1].raft_index >= raft_index:
-                    positions.pop()
-            else:
-                raft_index, term = fields.get(1, 0), fields.get(2, 0)
-                if (term, raft_index) <= positions[-1][:2]:
-                    continue
-            lengths = [int(index) + 1 for index in _ENTRY_KEY_PATTERN.findall(payload)]
-            length = max([positions[-1].ledger_length, *lengths])
-            positions.append(LogPosition(term, raft_index, length))
-    return positions[-1]
+    entries = read_raft_log(data_directory)
+    indexes = (int(index) for item in entries for index in ENTRY_KEY_PATTERN.findall(item.request))
+    return LogPosition(entries[-1].term, entries[-1].raft_index, max(indexes, default=-1) + 1)
