@@ -1,6 +1,8 @@
 """An entry that was acknowledged survives an old or empty disk although no bank has seen it."""
 
 import asyncio
+import os
+import signal
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -10,6 +12,7 @@ from ringvet.bank.release_download import ReleaseUnavailableError
 from ringvet.bank.serving import load_release
 from ringvet.consortium.status import fetch_status
 from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.replica.recovery.layout import StateLayout
 from ringvet.simulation.faults.plan import FaultKind
 from ringvet.simulation.faults.scenarios import run_scenario
 from ringvet.simulation.faults.session import FaultSession
@@ -19,7 +22,7 @@ from ringvet.transport.client import ClusterUnavailableError
 OBSERVATION_SECONDS = 6.0
 HOLDER, DAMAGED, LAGGING = "replica-0", "replica-1", "replica-2"
 
-pytestmark = pytest.mark.parametrize("damage", [FaultKind.DISK_OLD, FaultKind.DISK_EMPTY])
+DAMAGE_CASES = pytest.mark.parametrize("damage", [FaultKind.DISK_OLD, FaultKind.DISK_EMPTY])
 
 
 def create_spec(directory):
@@ -55,6 +58,7 @@ async def assert_ring_waits_for_holder(session: FaultSession, banks: list[str]) 
         assert status.replicas[name].activity.awaiting.startswith(f"{HOLDER}:")
 
 
+@DAMAGE_CASES
 def test_flag_that_no_bank_has_seen_is_kept(tmp_path, damage):
     async def flag_without_banks(session: FaultSession) -> None:
         cluster, observer = session.cluster, session.observer
@@ -81,6 +85,36 @@ def test_flag_that_no_bank_has_seen_is_kept(tmp_path, damage):
     assert run_scenario(tmp_path, create_spec(tmp_path), flag_without_banks).violations == []
 
 
+def test_recovery_keeps_a_flag_that_the_survivors_hold_only_in_etcd(tmp_path):
+    async def flag_while_followers_are_paused(session: FaultSession) -> None:
+        cluster, observer = session.cluster, session.observer
+        await observer.wait_until("release", lambda: observer.state.release)
+        await session.operator.pause_when_settled()
+        await observer.wait_for_replicas(cluster.spec.replica_names)
+        release_id, leader = observer.state.release.id, observer.get_leader()
+        followers = [name for name in cluster.spec.replica_names if name != leader]
+        for bank in cluster.bank_configs:
+            cluster.kill(bank, restart=False)
+        for name in followers:
+            os.kill(cluster.get_pid(name), signal.SIGSTOP)
+        await session.operator.submit_command(FlagCheckpoint(checkpoint_id=release_id))
+        for name in (*followers, leader):
+            cluster.kill(name, restart=False)
+
+        StateLayout(cluster.get_state_directory(followers[0])).recovery_request_path.touch()
+        for name in (*followers, *cluster.bank_configs):
+            cluster.start(name)
+
+        state = await session.operator.client.get_state(180)
+        assert state.checkpoints[release_id].flagged
+        cluster.start(leader)
+
+    report = run_scenario(tmp_path, create_spec(tmp_path), flag_while_followers_are_paused)
+
+    assert report.violations == []
+
+
+@DAMAGE_CASES
 def test_checkpoint_whose_witnesses_are_down_is_kept(tmp_path, damage):
     async def accept_then_stop_witnesses(session: FaultSession) -> None:
         cluster, observer = session.cluster, session.observer

@@ -32,6 +32,10 @@ class PeerStatus(Document):
     epoch: int = 0
     founder_nonces: tuple[str, ...] = ()
     """The processes that were present when an operator forced this epoch."""
+    requested_epoch: int | None = None
+    """The epoch that an operator has asked this replica to force."""
+    last_entry_epoch: int | None = None
+    """Of the local log. Set only while the member stays stopped for a forced recovery."""
     ledger_length: int = 0
     """The number of committed entries in the replica's local log."""
     witnessed_length: int = 0

@@ -137,14 +137,19 @@ class Peers:
         """Return at least one entry of the range, from a peer with a quorum if there is one."""
         epoch = self._get_own_status().epoch
         for status in sorted(self.list_statuses(), key=lambda item: not item.has_quorum):
-            request = EntryRange(start=start, stop=stop)
-            with suppress(grpc.aio.AioRpcError):
-                reply = await self._peers[status.name].call(
-                    "ReadEntries", request, READ_TIMEOUT_SECONDS
-                )
-                if (page := EntryPage.model_validate_json(reply)).entries and page.epoch == epoch:
+            with suppress(LedgerUnavailableError):
+                if (page := await self.read_page(status.name, start, stop)).epoch == epoch:
                     return page.entries
         raise LedgerUnavailableError(f"no reachable replica holds ledger entry {start}")
+
+    async def read_page(self, name: str, start: int, stop: int) -> EntryPage:
+        """Return at least one entry of the range from the local log of the peer name."""
+        request = EntryRange(start=start, stop=stop)
+        with suppress(grpc.aio.AioRpcError):
+            reply = await self._peers[name].call("ReadEntries", request, READ_TIMEOUT_SECONDS)
+            if (page := EntryPage.model_validate_json(reply)).entries:
+                return page
+        raise LedgerUnavailableError(f"{name} did not return ledger entry {start}")
 
     async def poll_continuously(self) -> None:
         await run_until_first_completes(*map(self._poll_peer, self._peers.values()))

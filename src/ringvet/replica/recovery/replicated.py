@@ -16,6 +16,7 @@ from ringvet.replica.recovery.admission import (
     describe_missing_entries,
     format_names,
 )
+from ringvet.replica.recovery.forced import ForcedRecovery
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import (
     CHECK_INTERVAL_SECONDS,
@@ -24,7 +25,7 @@ from ringvet.replica.recovery.ledger import (
 )
 from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.peers import Peers
-from ringvet.replica.recovery.startup import MemberStartup, NextEpoch
+from ringvet.replica.recovery.startup import MemberStartup
 from ringvet.replica.recovery.watchdog import MemberWatchdog
 from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.entry_log import EntryLog, EntryLogError
@@ -69,6 +70,10 @@ class ReplicatedLedger(ReplicaLedger):
         self._startup = MemberStartup(
             self._member, self.peers, witnesses, self._layout, self._replica_names, self._get_status
         )
+        self._quorum = compute_quorum(len(self._replica_names))
+        self._recovery = ForcedRecovery(
+            log, self.peers, settings.data_directory, self._quorum, self._get_status
+        )
         self._watchdog = MemberWatchdog()
         self._quota_guard = QuotaGuard(client, settings.quota_bytes, self._get_copied_length)
         self._has_quorum = False
@@ -81,6 +86,8 @@ class ReplicatedLedger(ReplicaLedger):
             process_nonce=self._startup.process_nonce,
             epoch=self.epoch,
             founder_nonces=self._startup.founder_nonces,
+            requested_epoch=self._find_requested_epoch(),
+            last_entry_epoch=self._recovery.last_entry_epoch,
             ledger_length=self._log.length,
             witnessed_length=self._get_witnessed_length(),
             is_member_running=self._member.is_running or self._startup.is_announced,
@@ -104,8 +111,7 @@ class ReplicatedLedger(ReplicaLedger):
         """Return how many entries a majority of logs hold, or etcd received from this one."""
         statuses = [self._get_status(), *self._list_peer_statuses()]
         lengths = sorted((item.ledger_length for item in statuses if item.has_quorum), reverse=True)
-        quorum = compute_quorum(len(self._replica_names))
-        return max([self._backend.published_length, *lengths[quorum - 1 :]])
+        return max([self._backend.published_length, *lengths[self._quorum - 1 :]])
 
     def _get_replica_keys(self) -> dict[str, str]:
         peer_keys = {peer.name: peer.public_key for peer in self.peers.list_statuses()}
@@ -120,9 +126,6 @@ class ReplicatedLedger(ReplicaLedger):
         if term is None or term.replica == self._identity.name:
             return True
         return self.peers.is_term_abandoned(term, since)
-
-    def _find_next_epoch(self) -> NextEpoch | None:
-        return self._startup.find_next_epoch(self._find_requested_epoch())
 
     async def _supervise_backend(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -142,17 +145,25 @@ class ReplicatedLedger(ReplicaLedger):
     async def _wait_for_admission(self) -> Start:
         await self._startup.record_stop()
         while True:
-            if next_epoch := self._find_next_epoch():
-                await self._startup.leave_epoch(next_epoch)
-                await self._enter_epoch(next_epoch.number)
-                if self._startup.is_announced:
-                    return Start.BOOTSTRAP
-            decision = await self._startup.try_admission()
+            if self._recovery.is_pending():
+                decision = await self._try_recovery()
+            else:
+                self._recovery.last_entry_epoch = None
+                decision = await self._startup.try_admission()
             if isinstance(decision, Start):
                 return decision
             if decision:
                 self._close(decision)
             await asyncio.sleep(START_CHECK_INTERVAL_SECONDS)
+
+    async def _try_recovery(self) -> Start | str | None:
+        outcome = await self._recovery.try_completion()
+        if isinstance(outcome, str):
+            return outcome
+        self._recovery.last_entry_epoch = None  # No peer may compare its log with a discarded one.
+        await self._startup.leave_epoch(outcome)
+        await self._enter_epoch(outcome.number)
+        return Start.BOOTSTRAP if self._startup.is_announced else None
 
     async def _run_member(self, start: Start) -> None:
         self._startup.record_start()
@@ -175,7 +186,7 @@ class ReplicatedLedger(ReplicaLedger):
         start_time = time.monotonic()
         failure_time: float | None = None
         self._watchdog.record_start()
-        while self._member.is_running and not self._find_next_epoch():
+        while self._member.is_running and not self._recovery.is_pending():
             previous_length = self._log.length
             try:
                 await self._check_ledger()

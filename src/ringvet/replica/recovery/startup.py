@@ -5,15 +5,9 @@ import math
 import secrets
 import time
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
 
-from ringvet.replica.recovery.admission import (
-    PeerStatus,
-    Start,
-    compute_quorum,
-    decide_start,
-    format_names,
-)
+from ringvet.replica.recovery.admission import PeerStatus, Start, decide_start, format_names
+from ringvet.replica.recovery.forced import NextEpoch
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.peers import Peers
@@ -21,11 +15,6 @@ from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.etcd_wal import LogPosition
 from ringvet.storage.files import write_atomically
 from ringvet.storage.ledger import LedgerUnavailableError
-
-
-class NextEpoch(NamedTuple):
-    number: int
-    founder_nonces: tuple[str, ...]
 
 
 class MemberStartup:
@@ -48,7 +37,7 @@ class MemberStartup:
         self.is_announced = False
         self.is_log_discarded = self._marker_path.exists()
         self._is_joining = False
-        self._creation_time = self._position_time = self._request_time = time.monotonic()
+        self._position_time = self._request_time = time.monotonic()
 
     def get_position(self) -> LogPosition | None:
         """A joining member is about to lose its log, so no peer may count on it."""
@@ -69,18 +58,6 @@ class MemberStartup:
 
     def record_start(self) -> None:
         self._position_time = time.monotonic()
-
-    def find_next_epoch(self, requested_number: int | None) -> NextEpoch | None:
-        """Return a peer's later epoch, or the requested one once a quorum can found it."""
-        peers, number = self._peers.list_statuses(), self._get_status().epoch
-        later = [
-            NextEpoch(peer.epoch, peer.founder_nonces) for peer in peers if peer.epoch > number
-        ]
-        if later or not requested_number or self._peers.is_poll_pending(self._creation_time):
-            return max(later, default=None)
-        nonces = (self.process_nonce, *(peer.process_nonce for peer in peers))
-        has_quorum = len(nonces) >= compute_quorum(len(self._replica_names))
-        return NextEpoch(requested_number, nonces) if has_quorum else None
 
     async def leave_epoch(self, next_epoch: NextEpoch) -> None:
         """A founder has acknowledged nothing in next_epoch, so its first start needs no proof."""
