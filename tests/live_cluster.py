@@ -20,6 +20,7 @@ from ringvet.simulation.generators import GENERATORS
 from ringvet.transport.channels import create_channel
 from ringvet.transport.client import RingClient
 from ringvet.transport.credentials import Credentials
+from ringvet.transport.versions import PROTOCOL_PACKAGE
 from tests.commands import RELEASE_LIMITS_PATH
 
 TIMEOUT_SECONDS = 240
@@ -82,7 +83,9 @@ async def call_method(cluster, kit: Path, method: str, data: bytes = b"") -> grp
     """Call the first replica. On the wire, a stream of one message is the same as a unary call."""
     replica = cluster.addresses[0]
     async with create_channel(replica.address, Credentials.load(kit), replica.name) as channel:
-        call = channel.unary_stream(f"/ringvet.v1.Ring/{method}")(data, timeout=TIMEOUT_SECONDS)
+        call = channel.unary_stream(f"/{PROTOCOL_PACKAGE}.Ring/{method}")(
+            data, timeout=TIMEOUT_SECONDS
+        )
         try:
             async for _ in call:
                 pass

@@ -12,6 +12,7 @@ from ringvet.protocol.experts.documents import ExpertBatch, ExpertSubmission, Ex
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
+from ringvet.transport.versions import PROTOCOL_PACKAGE
 from tests.scripted_bank import PASSING, REPLICA, SCRIPTED_BANK
 
 FRAGMENTS = (
@@ -111,7 +112,7 @@ async def send_mutated_requests(cluster, samples, generator, round_count):
 
 async def call_method(channel, method, payloads):
     """Send payloads, read every reply and return the finished call."""
-    call = channel.stream_stream(f"/ringvet.v1.Ring/{method}")(timeout=60)
+    call = channel.stream_stream(f"/{PROTOCOL_PACKAGE}.Ring/{method}")(timeout=60)
     with suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
         for payload in payloads:
             await call.write(payload)

@@ -15,6 +15,7 @@ from ringvet.consortium.reachability import check_replicas
 from ringvet.transport.channels import create_channel
 from ringvet.transport.client import RequestRefusedError, RingClient
 from ringvet.transport.credentials import Credentials
+from ringvet.transport.versions import PROTOCOL_PACKAGE
 from tests.commands import wait_until
 from tests.live_cluster import (
     TIMEOUT_SECONDS,
@@ -52,7 +53,7 @@ async def call_method(address: str, kit: Path, name: str, method: str) -> grpc.S
 
 def get_replica_status(replica, kit: Path) -> grpc.StatusCode:
     return asyncio.run(
-        call_method(replica.address, kit, replica.name, "/ringvet.v1.Ring/GetStatus")
+        call_method(replica.address, kit, replica.name, f"/{PROTOCOL_PACKAGE}.Ring/GetStatus")
     )
 
 

@@ -21,6 +21,7 @@ from ringvet.transport.access import PeerLimits
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_channel
 from ringvet.transport.client import RequestRefusedError
 from ringvet.transport.ring_pb2_grpc import RingStub
+from ringvet.transport.versions import PROTOCOL_PACKAGE
 from tests.scripted_bank import (
     REPLICA,
     SCRIPTED_BANK,
@@ -214,7 +215,7 @@ def test_forged_and_huge_witnesses_neither_pause_the_ring_nor_exhaust_memory(clu
 def test_unread_replies_count_as_open_streams(cluster):
     async def read_no_reply(operator):
         async with open_unread_channel(cluster) as channel:
-            method = channel.unary_stream("/ringvet.v1.Ring/ReadLedger")
+            method = channel.unary_stream(f"/{PROTOCOL_PACKAGE}.Ring/ReadLedger")
             request, calls = messages.LedgerRange(limit=16).SerializeToString(), []
             for _ in range(PeerLimits().max_stream_count + 1):
                 calls.append(call := method(request))

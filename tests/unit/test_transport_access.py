@@ -23,8 +23,10 @@ from ringvet.simulation.links import LinkConditions, LinkEmulator
 from ringvet.storage.ledger import LedgerUnavailableError
 from ringvet.transport.access import AccessControl, PeerLimits
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, BindError, create_channel, create_server
+from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.echo import create_echo_handler
+from ringvet.transport.versions import PROTOCOL_PACKAGE, PROTOCOL_VERSION, VersionMismatchHandler
 
 GENERATOR = GENERATORS["transactions"](0)
 SETTINGS, RULES = choose_default_settings(GENERATOR.schema, "tiny", [1000, 1000], 1)
@@ -88,7 +90,7 @@ async def serve(credentials: Credentials, **limits: float):
 
 async def call_ping(address: str, client: Credentials, data: bytes = b"") -> grpc.StatusCode:
     async with create_channel(address, client, "r1") as channel:
-        ping = channel.unary_unary("/ringvet.v1.Link/Ping")
+        ping = channel.unary_unary(f"/{PROTOCOL_PACKAGE}.Link/Ping")
         return await ping(data, timeout=TIMEOUT_SECONDS).code()
 
 
@@ -258,7 +260,7 @@ def test_rate_limit_counts_calls_and_stream_messages_except_from_replicas(replic
             serve(replica, burst_request_count=4, requests_per_second=0.001) as server,
             create_channel(server.address, bank, "r1") as channel,
         ):
-            call = channel.stream_stream("/ringvet.v1.Link/Echo")()
+            call = channel.stream_stream(f"/{PROTOCOL_PACKAGE}.Link/Echo")()
             for message in (b"a", b"b"):
                 await call.write(message)
                 assert await call.read() == message
@@ -277,5 +279,39 @@ def test_oversized_message_is_refused(replica, bank):
             assert await call_ping(server.address, bank, largest) is grpc.StatusCode.OK
             code = await call_ping(server.address, bank, largest + b"a")
             assert code is grpc.StatusCode.RESOURCE_EXHAUSTED
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("method", "caller_version"),
+    [
+        ("/ringvet.v1.Link/Ping", "1 (ringvet 0.1.0 or 0.2.0)"),
+        ("/ringvet.Recovery/ExchangeStatus", "1 (ringvet 0.1.0 or 0.2.0)"),
+        ("/ringvet.v99.Link/Ping", "99"),
+    ],
+)
+def test_replica_refuses_another_protocol_version(replica, bank, method, caller_version):
+    async def run():
+        async with serve(replica) as server, create_channel(server.address, bank, "r1") as channel:
+            call = channel.unary_unary(method)(b"", timeout=TIMEOUT_SECONDS)
+            assert await call.code() is grpc.StatusCode.UNIMPLEMENTED
+            assert f"the caller uses version {caller_version}," in await call.details()
+            assert f"the replica uses version {PROTOCOL_VERSION}." in await call.details()
+
+    asyncio.run(run())
+
+
+def test_caller_names_both_versions_if_the_replica_has_version_1(replica, bank, monkeypatch):
+    monkeypatch.setattr("ringvet.transport.echo._SERVICE", "ringvet.v1.Link")
+    monkeypatch.setattr(VersionMismatchHandler, "service", lambda *_: None)
+    expected = f"the caller uses version {PROTOCOL_VERSION}, and the replica uses version 1 "
+
+    async def run():
+        async with serve(replica) as server, RingClient({"r1": server.address}, bank) as client:
+            monkeypatch.setattr("ringvet.transport.echo._SERVICE", f"{PROTOCOL_PACKAGE}.Link")
+            assert await diagnose(server.address, bank) == "version_mismatch"
+            with pytest.raises(ClusterUnavailableError, match=expected):
+                await client.get_state(timeout_seconds=0)
 
     asyncio.run(run())

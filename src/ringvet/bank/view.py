@@ -16,12 +16,14 @@ from ringvet.protocol.validation import InvalidRecordError
 from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.client import CALL_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
+from ringvet.transport.versions import describe_call_error
 
 logger = structlog.get_logger()
 
 DIGEST_LENGTH = 64
 RECONNECT_INTERVAL_SECONDS = 0.2
 LOCKED_OUT_INTERVAL_SECONDS = 2.0
+LOCKED_OUT_CODES = (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNIMPLEMENTED)
 
 
 class ForkedLedgerError(RingvetError):
@@ -117,8 +119,8 @@ class RingView:
             except grpc.aio.AioRpcError as error:
                 if error.code() is grpc.StatusCode.ALREADY_EXISTS:
                     raise self._guard.record_refusal(str(error.details())) from None
-                message = f"{error.code().name}: {error.details()}"
-                if error.code() is grpc.StatusCode.PERMISSION_DENIED:
+                message = f"{error.code().name}: {describe_call_error(error)}"
+                if error.code() in LOCKED_OUT_CODES:
                     delay = LOCKED_OUT_INTERVAL_SECONDS
             except RingvetError as error:
                 message = str(error)

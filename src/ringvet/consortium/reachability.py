@@ -16,6 +16,7 @@ from ringvet.transport.channels import create_channel, get_tls_name
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.echo import measure_link
 from ringvet.transport.roster_exchange import follow_roster
+from ringvet.transport.versions import describe_call_error
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
 # Just outside the slowest link in docs/performance.md: 100 Mbit/s at 80 ms.
@@ -104,9 +105,10 @@ async def check_link(replica: ReplicaAddress, credentials: Credentials) -> Findi
     except grpc.aio.AioRpcError as error:
         cause = {
             grpc.StatusCode.PERMISSION_DENIED: "not_a_member",
+            grpc.StatusCode.UNIMPLEMENTED: "version_mismatch",
             grpc.StatusCode.DEADLINE_EXCEEDED: "slow_link",
         }.get(error.code(), "not_serving")
-        return Finding.fail(replica.name, cause, f"{replica.address}: {error.details()}")
+        return Finding.fail(replica.name, cause, f"{replica.address}: {describe_call_error(error)}")
     message = (
         f"{replica.address}, {link.round_trip_seconds * 1e3:.1f} ms round trip, "
         f"{link.bits_per_second / 1e6:,.0f} Mbit/s"

@@ -7,6 +7,7 @@ import grpc
 from ringvet.errors import RingvetError
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.pinned_channel import PinnedChannel
+from ringvet.transport.versions import VersionMismatchHandler
 
 MAX_MESSAGE_BYTES = 16 * 2**20
 REPLICA_DOMAIN = "replica.ringvet.invalid"
@@ -83,6 +84,7 @@ def create_server(
 ) -> grpc.aio.Server:
     """Return an unstarted server that requires a certificate from the consortium's authority."""
     server = grpc.aio.server(interceptors=interceptors, options=list(_SERVER_OPTIONS.items()))
+    server.add_generic_rpc_handlers([VersionMismatchHandler()])
     tls = grpc.ssl_server_credentials(
         [(credentials.tls_key_pem, credentials.certificate_pem.encode())],
         root_certificates=credentials.root_pem.encode(),

@@ -10,8 +10,9 @@ import grpc
 
 from ringvet.protocol.identity import Role
 from ringvet.transport.access import AccessControl, Context
+from ringvet.transport.versions import PROTOCOL_PACKAGE
 
-_SERVICE = "ringvet.v1.Link"
+_SERVICE = f"{PROTOCOL_PACKAGE}.Link"
 _CHUNK_BYTES = 2**18
 _MAX_CHUNK_COUNT = 128
 _PING_COUNT = 5

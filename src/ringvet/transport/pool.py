@@ -13,6 +13,7 @@ from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.ring_pb2_grpc import RingStub
 from ringvet.transport.roster_exchange import follow_roster
+from ringvet.transport.versions import describe_call_error
 
 if TYPE_CHECKING:
     from ringvet.transport.ring_pb2_grpc import RingAsyncStub
@@ -83,7 +84,7 @@ class ReplicaPool:
             raise RequestRefusedError(error.details()) from error
         if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
             self._demote(replica)
-        return error.details() or error.code().name
+        return describe_call_error(error)
 
     def _demote(self, replica: str) -> None:
         self._demoted_until[replica] = time.monotonic() + DEMOTION_SECONDS

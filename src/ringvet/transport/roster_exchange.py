@@ -13,8 +13,9 @@ from ringvet.transport.access import AccessControl, Context
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.roster import CertificateList, ReplicaRoster
+from ringvet.transport.versions import PROTOCOL_PACKAGE
 
-_SERVICE = "ringvet.v1.Roster"
+_SERVICE = f"{PROTOCOL_PACKAGE}.Roster"
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAJORITY_TIMEOUT_SECONDS = 3.0
 _MINORITY_TIMEOUT_SECONDS = 0.5

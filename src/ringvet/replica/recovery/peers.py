@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 import grpc
+import structlog
 from pydantic import NonNegativeInt, ValidationError
 
 from ringvet.concurrency import run_until_first_completes
@@ -17,8 +18,11 @@ from ringvet.storage.entry_log import EntryLog
 from ringvet.storage.etcd_client import Term
 from ringvet.storage.ledger import LedgerUnavailableError
 from ringvet.transport.access import AccessControl, Context
+from ringvet.transport.versions import PROTOCOL_PACKAGE, describe_call_error
 
-SERVICE_NAME = "ringvet.Recovery"
+logger = structlog.get_logger()
+
+SERVICE_NAME = f"{PROTOCOL_PACKAGE}.Recovery"
 READ_TIMEOUT_SECONDS = 10.0
 MAX_PAGE_BYTES = 4 << 20
 POLL_INTERVAL_SECONDS = 0.2
@@ -152,9 +156,10 @@ class Peers:
         raise LedgerUnavailableError(f"{name} did not return ledger entry {start}")
 
     async def poll_continuously(self) -> None:
-        await run_until_first_completes(*map(self._poll_peer, self._peers.values()))
+        await run_until_first_completes(*map(self._poll_peer, self._peers, self._peers.values()))
 
-    async def _poll_peer(self, peer: _Peer) -> None:
+    async def _poll_peer(self, name: str, peer: _Peer) -> None:
+        previous_code = None
         while True:
             request_time = time.monotonic()
             try:
@@ -163,7 +168,12 @@ class Peers:
                 )
                 peer.status = PeerStatus.model_validate_json(reply)
                 peer.request_time, peer.failure_count = request_time, 0
-            except (grpc.aio.AioRpcError, ValidationError):  # The peer may run another release.
+            except ValidationError:
                 peer.failure_count += 1
+            except grpc.aio.AioRpcError as error:
+                peer.failure_count += 1
+                if error.code() is grpc.StatusCode.UNIMPLEMENTED and error.code() != previous_code:
+                    logger.error("peer_incompatible", peer=name, error=describe_call_error(error))
+                previous_code = error.code()
             peer.attempt_time = request_time
             await asyncio.sleep(max(0, request_time + POLL_INTERVAL_SECONDS - time.monotonic()))
