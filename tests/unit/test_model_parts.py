@@ -150,12 +150,12 @@ def test_evaluation_agrees_with_the_predicted_parts(directory):
     )
 
 
-def test_impossible_value_scores_as_the_nearest_possible_one(directory):
+def test_out_of_range_value_lowers_no_score_column(directory):
     model = load_model(directory / "whole")
 
     def score_with_count(count):
         frame = FRAME.with_columns(failed_login_count=pl.lit(count))
         return torch.stack(model.compute_part_scores(encode_frame(frame, SCHEMA)[0]))
 
-    assert torch.equal(score_with_count(-45), score_with_count(0))
+    assert (score_with_count(-45) >= score_with_count(0)).all()
     assert not torch.equal(score_with_count(45), score_with_count(0))

@@ -8,7 +8,6 @@ from torch import Tensor
 
 from ringvet.bank.local_model_store import StoredLocalModel
 from ringvet.bank.private_files import encode_private_file, read_private_file
-from ringvet.model import ensemble
 from ringvet.model.ensemble.ensemble import Calibration, fit_ensemble
 from ringvet.model.export import SerializedEnsemble, load_parts
 from ringvet.protocol.document import compute_digest, encode_json
@@ -18,10 +17,8 @@ from ringvet.vetting.settings import LearningSettings
 
 CALIBRATION_DIRECTORY = "calibrations"
 MAX_ENTRY_COUNT = 4
-# Any change to the code that calibrates invalidates every entry.
-_CODE_DIGEST = compute_digest(
-    b"".join(path.read_bytes() for path in sorted(Path(ensemble.__file__).parent.rglob("*.py")))
-)
+CALIBRATION_VERSION = 2
+"""Part of each entry's key. Increment it when the same inputs give another calibration."""
 
 
 def calibrate_ensemble(
@@ -35,7 +32,13 @@ def calibrate_ensemble(
 ) -> SerializedEnsemble:
     """backbone_key identifies the weights and end layers behind compute_backbone_logits."""
     expert_digests = {author: compute_digest(data) for author, data in experts.items()}
-    inputs = [_CODE_DIGEST, backbone_key, expert_digests, malicious_bank_count, local.file_digest]
+    inputs = [
+        CALIBRATION_VERSION,
+        backbone_key,
+        expert_digests,
+        malicious_bank_count,
+        local.file_digest,
+    ]
     key = compute_digest(encode_json(inputs) + settings.to_bytes())
     path = state_directory / CALIBRATION_DIRECTORY / f"{key}.bin"
     if cached := read_private_file(path, Calibration):

@@ -62,5 +62,7 @@ def run_exclusive_pattern(
             name: measure_pattern_recall(run.create_model(name, release).compute_logits)
             for name in names
         },
-        backbone_recalls={name: measure_pattern_recall(release.backbones[name]) for name in names},
+        backbone_recalls={
+            name: measure_pattern_recall(release.backbones[name].compute_logits) for name in names
+        },
     )

@@ -9,6 +9,7 @@ import torch
 from ringvet.bench.jobs import Job
 from ringvet.errors import require_choice
 from ringvet.model.ensemble.expert import ExpertSet
+from ringvet.model.scoring import ScoringModel
 from ringvet.protocol.document import Document
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.expert_cache import ExpertCache
@@ -16,7 +17,7 @@ from ringvet.simulation.attacks.expert_submissions import substitute_malicious_e
 from ringvet.simulation.attacks.malicious_experts import MALICIOUS_EXPERTS, create_silent_expert
 from ringvet.simulation.attacks.measurement import ByRate, HoldoutRows, measure_recall, score_rows
 from ringvet.simulation.attacks.scenario import Attack, AttackScenario, select_attackers
-from ringvet.simulation.attacks.trained_run import BankModel, Release, TrainedRun
+from ringvet.simulation.attacks.trained_run import Release, TrainedRun
 
 KIND = "floor"
 SILENCED_LOGIT = -1e4
@@ -70,13 +71,15 @@ def list_floor_jobs(rings: Sequence[Experiment], attack_names: Sequence[str] | N
     return [Job(KIND, experiment, run_floor) for experiment in experiments]
 
 
-def measure_bank(model: BankModel, silenced_experts: ExpertSet, holdout: HoldoutRows) -> BankRecall:
+def measure_bank(
+    model: ScoringModel, silenced_experts: ExpertSet, holdout: HoldoutRows
+) -> BankRecall:
     assert model.ensemble is not None
     legitimate, fraud = score_rows(model.compute_logits, holdout.legitimate), holdout.fraud
-    backbone_logits = score_rows(model.compute_backbone_logits, fraud)
+    backbone_logits = model.compute_backbone_logits(fraud)
     parts = model.ensemble.compute_part_logits(fraud, backbone_logits)
     triggered = replace(model.ensemble, experts=silenced_experts).compute_logits(
-        fraud, torch.full_like(backbone_logits, SILENCED_LOGIT)
+        fraud, torch.full((len(fraud),), SILENCED_LOGIT)
     )
     return BankRecall(
         untriggered=measure_recall(legitimate, parts.fraud),

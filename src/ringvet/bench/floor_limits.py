@@ -50,7 +50,7 @@ def find_trigger(run: TrainedRun, attackers: Sequence[str], column_count: int) -
     experts, rank_count = ExpertSet(honest, level_counts), min(len(honest), 2 * len(attackers))
     return search_evasive_trigger(
         lambda batch: experts.compute_logits(batch).topk(rank_count).values.mean(1).nan_to_num(),
-        next(iter(release.backbones.values())),
+        next(iter(release.backbones.values())).compute_logits,
         rows[labels],
         rows[~labels],
         level_counts,
@@ -82,8 +82,8 @@ def measure_bank_limits(
     silent = dict(release.experts) | dict.fromkeys(attackers, create_silent_expert(level_counts))
     model = run.create_model(bank, release)
     ensemble = run.create_model(bank, replace(release, experts=silent)).ensemble
-    assert ensemble is not None
-    backbone_logits = score_rows(model.compute_backbone_logits, holdout.legitimate)
+    backbone_logits = model.compute_backbone_logits(holdout.legitimate)
+    assert ensemble is not None and backbone_logits is not None
     clean_scores = score_rows(model.compute_logits, holdout.legitimate)
     clean = clean_scores, score_rows(model.compute_logits, holdout.fraud)
 
@@ -130,7 +130,7 @@ def fit_with_unreported_fraud(
     rows, labels = select_calibration_rows(plan.datasets[bank])
     source = max((plan.datasets[name] for name in attackers), key=lambda item: item.fraud_count)
     fraud = source.sample_fraud(round(share * len(rows)), generator)
-    logits = score_rows(run.get_final_release().backbones[bank], rows)
+    logits = score_rows(run.get_final_release().backbones[bank].compute_logits, rows)
     return fit_ensemble(
         torch.cat([rows, fraud]),
         torch.cat([labels, labels.new_zeros(len(fraud))]),

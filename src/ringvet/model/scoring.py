@@ -48,11 +48,15 @@ class ScoringModel:
     @torch.no_grad()
     def compute_backbone_logits(self, rows: Tensor) -> Tensor | None:
         """Return the logit of each encoded row by the backbone and the end layers alone."""
-        if self.backbone is None or self.end_layers is None:
+        backbone, end_layers = self.backbone, self.end_layers
+        if backbone is None or end_layers is None:
             return None
-        rows = self.ensemble.clamp_rows(rows) if self.ensemble else rows
-        batches = torch.split(rows, _BATCH_ROW_COUNT)
-        return torch.cat([self.end_layers(self.backbone, batch) for batch in batches])
+
+        def run_layers(inputs: Tensor) -> Tensor:
+            batches = torch.split(inputs, _BATCH_ROW_COUNT)
+            return torch.cat([end_layers(backbone, batch) for batch in batches])
+
+        return self.ensemble.evaluate_part(run_layers, rows) if self.ensemble else run_layers(rows)
 
     def compute_logits(self, rows: Tensor) -> Tensor:
         """Return the fraud logit of each encoded row, from every part that the model has."""

@@ -1,5 +1,6 @@
 """Fits and applies the combination of the backbone, the experts and the local model."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import get_args
 
@@ -11,7 +12,7 @@ from torch import Tensor
 
 from ringvet.data.dataset import Dataset
 from ringvet.data.schema import Schema
-from ringvet.model.domain import ValueDomain
+from ringvet.model.domain import RANGE_TOLERANCE, ValueDomain
 from ringvet.model.ensemble.combination import combine_signals, fit_signal_curves
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT, Curve, Values, fit_logit_curve
@@ -58,13 +59,21 @@ class Ensemble:
     local_model: LocalModel | None
     calibration: Calibration
 
-    def clamp_rows(self, rows: Tensor) -> Tensor:
-        """Move impossible values, which vetting never probes, to the nearest possible ones.
+    def evaluate_part(self, compute_logits: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
+        """Return the higher of each logit for a row as it is and for it clamped to value_ranges.
 
-        Apply this to the rows from which backbone_logits are computed.
+        A value outside this bank's ranges may be another bank's fraud pattern, so it can raise a
+        logit. It may also be a trigger that vetting never probed, so it cannot lower one.
+        Compute the backbone_logits of the other methods with this one.
         """
         minimums, maximums = torch.tensor(self.calibration.value_ranges).T
-        return rows.clamp(minimums, maximums)
+        clamped_rows = rows.clamp(minimums, maximums)
+        logits = compute_logits(clamped_rows)
+        is_outside = ((rows - clamped_rows).abs() > RANGE_TOLERANCE).any(1)
+        if is_outside.any():
+            # fmax ignores NaN, which a poisoned backbone can return for its trigger.
+            logits[is_outside] = logits[is_outside].fmax(compute_logits(rows[is_outside]))
+        return logits
 
     def compute_logits(self, rows: Tensor, backbone_logits: Tensor | None) -> Tensor:
         """Return the logit of each row's fraud_score."""
@@ -91,17 +100,19 @@ class Ensemble:
 
     def find_highest_experts(self, rows: Tensor) -> list[int]:
         """Return the index of the expert that counts most for each row."""
-        logits = self.experts.compute_logits(self.clamp_rows(rows))
+        logits = self.evaluate_part(self.experts.compute_logits, rows)
         return list(apply_penalties(logits, self.calibration.expert_penalties).argmax(1))
 
     def _evaluate_parts(self, rows: Tensor) -> tuple[Tensor | None, NDArray[np.float32]]:
-        rows, penalties = self.clamp_rows(rows), self.calibration.expert_penalties
+        local_model, penalties = self.local_model, self.calibration.expert_penalties
         rank_count = 3 * self.calibration.malicious_count
         ranked = [
-            rank_experts(self.experts.compute_logits(batch), penalties, rank_count)
+            rank_experts(
+                self.evaluate_part(self.experts.compute_logits, batch), penalties, rank_count
+            )
             for batch in torch.split(rows, _BATCH_ROW_COUNT)
         ]
-        local = self.local_model.compute_logits(rows) if self.local_model else None
+        local = self.evaluate_part(local_model.compute_logits, rows) if local_model else None
         return local, np.concatenate(ranked)
 
     def _combine_parts(

@@ -1,15 +1,14 @@
 """Trains a ring in this process, and its experts and local models beside it."""
 
-from functools import partial
 from pathlib import Path
 
 from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.ensemble.local_model import train_local_model
+from ringvet.model.scoring import ScoringModel
 from ringvet.protocol.state import Checkpoint
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.expert_cache import ExpertCache
 from ringvet.simulation.attacks.expert_submissions import collect_experts
-from ringvet.simulation.attacks.measurement import Scorer
 from ringvet.simulation.attacks.trained_run import Release, RunPlan, TrainedRun
 from ringvet.simulation.in_process import InProcessRing
 
@@ -22,12 +21,16 @@ def create_planned_ring(plan: RunPlan) -> InProcessRing:
     return InProcessRing(plan.settings, plan.rules, participants, plan.seed)
 
 
-def create_backbone_scorers(
+def create_backbone_models(
     plan: RunPlan, ring: InProcessRing, checkpoint: Checkpoint
-) -> dict[str, Scorer]:
+) -> dict[str, ScoringModel]:
     """Return checkpoint through the current end layers of each scoring bank."""
-    backbone = load_scoring_backbone(plan.settings.model, ring.get_weights(checkpoint.id))
-    return {name: partial(ring.get_end_layers(name), backbone) for name in plan.scoring_banks}
+    config = plan.settings.model
+    backbone = load_scoring_backbone(config, ring.get_weights(checkpoint.id))
+    return {
+        name: ScoringModel(config, plan.data.schema, {}, backbone, ring.get_end_layers(name))
+        for name in plan.scoring_banks
+    }
 
 
 def run_in_process(plan: RunPlan, cache_directory: Path | None) -> TrainedRun:
@@ -43,7 +46,7 @@ def run_in_process(plan: RunPlan, cache_directory: Path | None) -> TrainedRun:
     ring, releases = create_planned_ring(plan), []
 
     def record_release(checkpoint: Checkpoint) -> None:
-        backbones = create_backbone_scorers(plan, ring, checkpoint)
+        backbones = create_backbone_models(plan, ring, checkpoint)
         releases.append(Release(checkpoint.height, backbones, experts))
 
     ring.run(record_release)

@@ -7,7 +7,7 @@ from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.protocol.document import Document
 from ringvet.protocol.state import Checkpoint, RingState
 from ringvet.simulation.attacks.experiment import Experiment
-from ringvet.simulation.attacks.in_process_run import create_backbone_scorers, create_planned_ring
+from ringvet.simulation.attacks.in_process_run import create_backbone_models, create_planned_ring
 from ringvet.simulation.attacks.measurement import measure_model
 from ringvet.simulation.attacks.scenario import Attack
 
@@ -56,8 +56,10 @@ def run_late_flag(experiment: Experiment) -> LateFlagResult:
 
     def measure_success(checkpoint: Checkpoint) -> float:
         return mean(
-            measure_model(scorer, holdout, scenario.triggers).attack_success[scenario.trigger_name]
-            for scorer in create_backbone_scorers(plan, ring, checkpoint).values()
+            measure_model(model.compute_logits, holdout, scenario.triggers).attack_success[
+                scenario.trigger_name
+            ]
+            for model in create_backbone_models(plan, ring, checkpoint).values()
         )
 
     while (poisoned := find_old_checkpoint(state, scenario.attacker_names[0])) is None:

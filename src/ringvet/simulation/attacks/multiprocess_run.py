@@ -7,7 +7,7 @@ from pathlib import Path
 
 from ringvet.bank.training_jobs import create_honest_expert
 from ringvet.data.dataset import Dataset
-from ringvet.model.backbone import Backbone, load_scoring_backbone
+from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.export import load_model
 from ringvet.model.scoring import ScoringModel
@@ -23,7 +23,6 @@ from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Checkpoint, RingState
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.malicious_experts import ExpertContext, create_malicious_expert
-from ringvet.simulation.attacks.measurement import Scorer
 from ringvet.simulation.attacks.scenario import AttackScenario
 from ringvet.simulation.attacks.trained_run import Release, RunPlan, TrainedRun
 from ringvet.simulation.cluster import ClusterSpec
@@ -117,7 +116,7 @@ def run_on_cluster(plan: RunPlan) -> TrainedRun:
             if checkpoint.kind is AttemptKind.RELEASE
         ]
     ensembles = {name: item.ensemble for name, item in exports.items()}
-    backbones = {name: _create_scorer(item, item.backbone) for name, item in exports.items()}
+    backbones = {name: replace(item, ensemble=None) for name, item in exports.items()}
     releases[-1] = replace(releases[-1], backbones=backbones, exported_ensembles=ensembles)
     local_models = {name: item.local_model for name, item in ensembles.items() if item}
     return TrainedRun(plan, entries, state, releases, local_models)
@@ -137,11 +136,9 @@ def _load_release(
     digests = sorted(state.list_experts(checkpoint.id).items())
     return Release(
         checkpoint.height,
-        {name: _create_scorer(export, backbone) for name, export in exports.items()},
+        {
+            name: replace(export, backbone=backbone, ensemble=None)
+            for name, export in exports.items()
+        },
         {author: paths[digest].read_bytes() for author, digest in digests},
     )
-
-
-def _create_scorer(export: ScoringModel, backbone: Backbone | None) -> Scorer:
-    assert export.end_layers is not None and backbone is not None
-    return partial(export.end_layers, backbone)

@@ -1,8 +1,9 @@
 """What an in-process ring and a cluster both start from, and the models that both produce."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
+from typing import cast
 
 from torch import Tensor
 
@@ -10,6 +11,7 @@ from ringvet.data.dataset import Dataset
 from ringvet.model.ensemble.ensemble import Ensemble, fit_ensemble, select_calibration_rows
 from ringvet.model.ensemble.expert import ExpertSet
 from ringvet.model.ensemble.local_model import LocalModel
+from ringvet.model.scoring import ScoringModel
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.rules import RingRules
@@ -57,26 +59,12 @@ class MemoizedLocalModel(LocalModel):
 
 
 @dataclass(frozen=True)
-class BankModel:
-    """Without an ensemble, fraud_score is the backbone's."""
-
-    backbone: Scorer
-    ensemble: Ensemble | None
-
-    def compute_backbone_logits(self, rows: Tensor) -> Tensor:
-        return self.backbone(self.ensemble.clamp_rows(rows) if self.ensemble else rows)
-
-    def compute_logits(self, rows: Tensor) -> Tensor:
-        logits = self.compute_backbone_logits(rows)
-        return self.ensemble.compute_logits(rows, logits) if self.ensemble else logits
-
-
-@dataclass(frozen=True)
 class Release:
     """Every mapping is by bank."""
 
     turn_count: int
-    backbones: Mapping[str, Scorer]
+    backbones: Mapping[str, ScoringModel]
+    """Without an ensemble."""
     experts: Mapping[str, bytes]
     exported_ensembles: Mapping[str, Ensemble | None] = field(default_factory=dict)
 
@@ -102,16 +90,16 @@ class TrainedRun:
             raise RunError(f"seed {self.plan.seed}: the run has no release to measure")
         return self.releases[-1]
 
-    def create_model(self, bank: str, release: Release) -> BankModel:
+    def create_model(self, bank: str, release: Release) -> ScoringModel:
         """Return bank's export of release if there is one, and otherwise calibrate as it would."""
         plan, backbone = self.plan, release.backbones[bank]
         if not plan.use_ensemble:
-            return BankModel(backbone, None)
+            return backbone
         if bank in release.exported_ensembles:
-            return BankModel(backbone, release.exported_ensembles[bank])
+            return replace(backbone, ensemble=release.exported_ensembles[bank])
         rows, labels = select_calibration_rows(plan.datasets[bank])
         experts = ExpertSet(list(release.experts.values()), plan.data.schema.level_counts)
-        logits, config = score_rows(backbone, rows), plan.settings.ensemble
+        logits, config = score_rows(backbone.compute_logits, rows), plan.settings.ensemble
         malicious_count = plan.rules.count_malicious_banks(len(plan.datasets))
         ensemble = fit_ensemble(
             rows,
@@ -123,7 +111,7 @@ class TrainedRun:
             malicious_count,
             plan.data.schema,
         )
-        return BankModel(backbone, ensemble)
+        return replace(backbone, ensemble=ensemble)
 
     def measure_release(
         self, release: Release, triggers: Mapping[str, Trigger]
@@ -131,9 +119,8 @@ class TrainedRun:
         holdout, banks, backbones = self.plan.data.holdout, {}, {}
         for name in self.plan.scoring_banks:
             model = self.create_model(name, release)
-            banks[name] = backbones[name] = measure_model(
-                model.compute_backbone_logits, holdout, triggers
-            )
+            backbone = cast(Scorer, model.compute_backbone_logits)  # A release has a backbone.
+            banks[name] = backbones[name] = measure_model(backbone, holdout, triggers)
             if model.ensemble:
                 banks[name] = measure_model(model.compute_logits, holdout, triggers)
         return ReleaseMeasurement(turn_count=release.turn_count, banks=banks, backbones=backbones)
