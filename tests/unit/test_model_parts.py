@@ -1,5 +1,6 @@
 """Exports with experts and a local model, `predict --parts` and the evaluation of the floor."""
 
+import json
 from dataclasses import replace
 
 import polars as pl
@@ -13,6 +14,7 @@ from ringvet.bank.evaluation import evaluate_model
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.data.options import InputOptions
 from ringvet.model.backbone import load_backbone
+from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.ensemble import fit_ensemble, select_calibration_rows
 from ringvet.model.ensemble.expert_training import train_expert
@@ -22,6 +24,7 @@ from ringvet.model.export import (
     InvalidModelError,
     SerializedEnsemble,
     export_model,
+    load_manifest,
     load_model,
     load_parts,
 )
@@ -159,3 +162,58 @@ def test_out_of_range_value_lowers_no_score_column(directory):
 
     assert (score_with_count(-45) >= score_with_count(0)).all()
     assert not torch.equal(score_with_count(45), score_with_count(0))
+
+
+@pytest.mark.parametrize("name", ["whole", "no-release", "backbone"])
+def test_export_scores_and_evaluation_carry_one_model_id(directory, tmp_path, name):
+    export, input_path = directory / name, directory / "input.parquet"
+    with safe_open(export / MODEL_FILE_NAME, "pt") as file:
+        model_id = file.metadata()["ringvet_model_id"]
+    manifest = load_manifest(export)
+
+    result = run_command("predict", export, input_path, "--output", tmp_path / "scores.csv")
+
+    assert f"Model ID: {model_id}" in result.stdout
+    assert json.loads((tmp_path / "scores.csv.model.json").read_text()) == {
+        "model_id": model_id,
+        "release": manifest.release,
+        **manifest.identity.model_dump(),
+    }
+    assert evaluate_model(load_model(export), input_path, InputOptions(), 0.01).model_id == model_id
+
+
+def test_model_id_changes_with_each_part_under_the_same_release(directory):
+    model = load_model(directory / "whole")
+    ensemble, (rows, labels) = model.ensemble, encode_frame(FRAME, SCHEMA)
+    parts = model.compute_backbone_logits(rows), ensemble.experts, ensemble.local_model
+    local_model = train_local_model(Dataset.from_tensors(rows, labels), SCHEMA.level_counts)
+    models = [
+        model,
+        replace(model, backbone=load_backbone(CONFIG, -WEIGHTS)),
+        replace(model, end_layers=EndLayers(CONFIG, SCHEMA.level_counts, b"other seed")),
+        replace(model, expert_digests=model.expert_digests | {"bank-001": "0" * 64}),
+        replace(model, ensemble=replace(ensemble, local_model=local_model)),
+        replace(model, ensemble=fit_ensemble(rows, labels, *parts, EnsembleConfig(), 1, SCHEMA)),
+    ]
+
+    assert len({item.identity.model_id for item in models}) == len(models)
+
+
+@pytest.mark.parametrize("rename_count", [0, 1])
+def test_interrupted_prediction_leaves_no_identity_of_another_model(
+    directory, tmp_path, monkeypatch, rename_count
+):
+    arguments = directory / "input.parquet", "--output", tmp_path / "scores.csv"
+    run_command("predict", directory / "backbone", *arguments)
+    steps = []
+
+    def fail_before_rename(step):
+        steps.append(step)
+        if steps.count("file.before_rename") > rename_count:
+            raise OSError("injected failure")
+
+    monkeypatch.setattr("ringvet.storage.files.reach_failpoint", fail_before_rename)
+    with pytest.raises(OSError, match="injected failure"):
+        run_command("predict", directory / "whole", *arguments)
+
+    assert [path.name for path in tmp_path.iterdir()] == ["scores.csv"]

@@ -30,6 +30,7 @@ class OperatingPoint(Document):
 class Evaluation(OperatingPoint):
     """The output of `ringvet bank evaluate --json`. It is the point at --false-positive-rate."""
 
+    model_id: str
     release: dict[str, str | int]
     expert_count: int
     row_count: int
@@ -56,6 +57,7 @@ def evaluate_model(
     )
     return Evaluation(
         **dict(points[false_positive_rate]),
+        model_id=model.identity.model_id,
         release=dict(model.release),
         expert_count=len(model.expert_digests),
         row_count=len(labels),

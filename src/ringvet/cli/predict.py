@@ -55,4 +55,6 @@ def predict(
     options = scoring_model.input_options.apply_overrides(input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
     row_count = write_scores(scoring_model, input_path, output, options, policy, with_parts)
-    typer.echo(f"Wrote {row_count:,} scores to {output}.")
+    typer.echo(
+        f"Wrote {row_count:,} scores to {output}. Model ID: {scoring_model.identity.model_id}"
+    )

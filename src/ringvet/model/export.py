@@ -21,13 +21,14 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.ensemble import Calibration, Ensemble
 from ringvet.model.ensemble.expert import ExpertSet
 from ringvet.model.ensemble.local_model import LocalModel
+from ringvet.model.identity import ModelIdentity, compute_part_digest
 from ringvet.model.scoring import ScoringModel
 from ringvet.model.weights import Weights, compute_weights_digest, view_buffer
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.storage.files import write_atomically
 
 MODEL_FILE_NAME = "model.safetensors"
-_MANIFEST_KEY, _MANIFEST_DIGEST_KEY = "ringvet", "ringvet_digest"
+_MANIFEST_KEY, _MANIFEST_DIGEST_KEY, _MODEL_ID_KEY = "ringvet", "ringvet_digest", "ringvet_model_id"
 _BACKBONE_KEY, _LOCAL_MODEL_KEY, _EXPERT_PREFIX = "backbone", "local_model", "expert/"
 
 
@@ -63,6 +64,16 @@ class Manifest(Document):
         if self.weights_digest is None and self.calibration is None:
             raise ValueError("the model has neither a backbone nor an ensemble")
         return self
+
+    @property
+    def identity(self) -> ModelIdentity:
+        return ModelIdentity(
+            weights_digest=self.weights_digest,
+            end_layers_digest=self.end_layers_digest,
+            expert_digests=self.expert_digests,
+            local_model_digest=self.local_model_digest,
+            calibration_digest=compute_part_digest(self.calibration),
+        )
 
 
 @dataclass(frozen=True)
@@ -107,13 +118,13 @@ def export_model(
         data_schema=schema,
         release=dict(release),
         weights_digest=None if weights is None else compute_weights_digest(weights),
-        end_layers_digest=None if end_layers is None else compute_digest(end_layers.to_bytes()),
+        end_layers_digest=compute_part_digest(end_layers),
         input_options=input_options,
         profile=profile,
         expert_digests=ensemble.compute_expert_digests() if ensemble else {},
         local_model_digest=None if local_model is None else compute_digest(local_model),
         calibration=ensemble.calibration if ensemble else None,
-    ).model_dump_json()
+    )
     tensors = {
         _EXPERT_PREFIX + author: view_buffer(bytearray(data), torch.uint8)
         for author, data in (ensemble.experts.items() if ensemble else ())
@@ -122,7 +133,12 @@ def export_model(
         tensors[_LOCAL_MODEL_KEY] = view_buffer(bytearray(local_model), torch.uint8)
     if weights is not None and end_layers is not None:
         tensors |= {_BACKBONE_KEY: weights, **end_layers.state_dict()}
-    metadata = {_MANIFEST_KEY: manifest, _MANIFEST_DIGEST_KEY: compute_digest(manifest.encode())}
+    text = manifest.model_dump_json()
+    metadata = {
+        _MANIFEST_KEY: text,
+        _MANIFEST_DIGEST_KEY: compute_digest(text.encode()),
+        _MODEL_ID_KEY: manifest.identity.model_id,
+    }
     write_atomically(directory / MODEL_FILE_NAME, safetensors.torch.save(tensors, metadata), 0o600)
 
 

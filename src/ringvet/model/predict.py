@@ -1,5 +1,6 @@
 """Streaming prediction from a data file to a CSV file of scores."""
 
+import json
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -18,10 +19,11 @@ from ringvet.errors import RingvetError
 from ringvet.model.flooding import FloodDetector
 from ringvet.model.scoring import PartScores, ScoringModel
 from ringvet.model.threads import map_batches
-from ringvet.storage.files import open_atomically
+from ringvet.storage.files import open_atomically, resolve_output_path
 
 SCORE_COLUMN = "fraud_score"
 PART_COLUMNS = tuple(f"{name}_score" for name in PartScores._fields)
+IDENTITY_SUFFIX = ".model.json"
 _BATCH_ROW_COUNT = 8192
 
 Scores = TypeVar("Scores")
@@ -93,7 +95,8 @@ def write_scores(
     """Write SCORE_COLUMN, or PART_COLUMNS, for each input row, in order, and return the row count.
 
     options defaults to the model's. Memory does not grow with the file. output_path changes only
-    if every row was scored and policy accepted the file.
+    if every row was scored and policy accepted the file. The model's identity is written beside
+    it, under its name with IDENTITY_SUFFIX appended.
     """
     if output_path.is_dir() or output_path.resolve() == input_path.resolve():
         cause = "a directory" if output_path.is_dir() else "the input file"
@@ -107,7 +110,12 @@ def write_scores(
     def score_rows(rows: Tensor) -> PartScores | tuple[Tensor]:
         return model.compute_part_scores(rows) if with_parts else (model.compute_scores(rows),)
 
-    with open_atomically(output_path) as file:
+    identity_path = resolve_output_path(
+        Path(f"{resolve_output_path(output_path)}{IDENTITY_SUFFIX}")
+    )
+    with open_atomically(identity_path) as identity_file, open_atomically(output_path) as file:
+        identity_file.write(_encode_identity(model))
+        identity_file.flush()
         file.write(f"{','.join(names)}\n".encode())
         for rows, _, columns in iterate_scores(
             model, score_rows, input_path, options, policy, require_label=False
@@ -121,6 +129,13 @@ def write_scores(
             )
             file.write(frame.write_csv(include_header=False).encode())
             row_count += len(rows)
+        # A crash between the two renames must not leave the old identity beside the new scores.
+        identity_path.unlink(missing_ok=True)
     for message in detector.list_warnings():
         policy.report_warning(f"{input_path}: {message}")
     return row_count
+
+
+def _encode_identity(model: ScoringModel) -> bytes:
+    fields = {"model_id": model.identity.model_id, "release": dict(model.release)}
+    return f"{json.dumps(fields | model.identity.model_dump(), indent=2)}\n".encode()

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import torch
@@ -14,6 +15,8 @@ from ringvet.model.backbone import Backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.ensemble import Ensemble
+from ringvet.model.identity import ModelIdentity, compute_part_digest
+from ringvet.model.weights import compute_weights_digest
 
 # Large enough for efficient matrix products, small enough to bound the activations' memory.
 _BATCH_ROW_COUNT = 4096
@@ -44,6 +47,19 @@ class ScoringModel:
     ensemble: Ensemble | None = None
     expert_digests: Mapping[str, str] = field(default_factory=dict)
     """By author."""
+
+    @cached_property
+    def identity(self) -> ModelIdentity:
+        # The conversion is exact, since the vector was converted from a float16 checkpoint.
+        weights = None if self.backbone is None else self.backbone.vector.half().cpu()
+        ensemble = self.ensemble
+        return ModelIdentity(
+            weights_digest=None if weights is None else compute_weights_digest(weights),
+            end_layers_digest=compute_part_digest(self.end_layers),
+            expert_digests=dict(self.expert_digests),
+            local_model_digest=compute_part_digest(ensemble.local_model if ensemble else None),
+            calibration_digest=compute_part_digest(ensemble.calibration if ensemble else None),
+        )
 
     @torch.no_grad()
     def compute_backbone_logits(self, rows: Tensor) -> Tensor | None:

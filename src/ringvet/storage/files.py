@@ -4,8 +4,9 @@ import errno
 import itertools
 import os
 import secrets
+import stat
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -19,6 +20,10 @@ TEMPORARY_SUFFIX = ".partial"
 
 class DiskFullError(RingvetError):
     """A write failed because the file system or the user's quota is full."""
+
+
+class NotRegularFileError(RingvetError, OSError):
+    """A path cannot be replaced atomically, because it does not name a regular file."""
 
 
 def sync_directory(directory: Path) -> None:
@@ -39,9 +44,29 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
     sync_directory(directory.parent)
 
 
+def resolve_output_path(path: Path) -> Path:
+    """Return the directory entry that a write to path must replace, after symbolic links."""
+    with suppress(FileNotFoundError):
+        if not stat.S_ISREG(path.stat().st_mode):
+            raise NotRegularFileError(
+                f"cannot write {path}: it is a directory, pipe, socket or device. "
+                "Name a regular file."
+            )
+    target = path
+    while target.is_symlink():
+        # Replacing the target of /dev/stdout would discard what a shell has appended to it.
+        if target.parent.resolve().is_relative_to("/proc"):
+            raise NotRegularFileError(
+                f"cannot write {path}: it is an open file descriptor. Name a regular file."
+            )
+        target = target.parent / target.readlink()
+    return target
+
+
 @contextmanager
 def open_atomically(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
     """Yield a file that replaces path on success. A crash leaves the old or the new content."""
+    path = resolve_output_path(path)
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
     try:
         create_directory(path.parent)
