@@ -185,6 +185,19 @@ def test_partial_mismatch_is_a_warning(expression, cause):
     assert list_findings(rows) == [(expression.meta.output_name(), cause, False)]
 
 
+@pytest.mark.parametrize("other_amounts", [[-50, -100, -500, -5000, -10_000], [-50, -100]])
+def test_round_amount_of_the_training_rows_may_become_frequent(other_amounts):
+    def create_debits(amounts, share):
+        rng = np.random.default_rng(0)
+        values = np.where(rng.random(5000) < share, -1000.0, rng.choice(amounts, 5000))
+        return TRAINING_ROWS.with_columns(amount=values)
+
+    training_rows = create_debits([-50, -100, -500, -5000, -10_000], 0.048)
+    profile = profile_rows(training_rows, FRAUD_ROWS.clear())
+
+    assert list_findings(create_debits(other_amounts, 0.31), profile) == []
+
+
 @pytest.mark.parametrize("names", [("amount", "risk"), ("amount", "age_days", "balance")])
 def test_swapped_columns_are_refused(names):
     rows = create_rows(200).rename(dict(zip(names, np.roll(names, 1), strict=True)))

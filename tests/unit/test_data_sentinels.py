@@ -34,6 +34,7 @@ def test_sentinel_is_found(numbers, value, count):
         np.append(AMOUNTS, [99.99] * 100),
         np.append(AMOUNTS, [999] * 5),
         np.append(BALANCES, [-999, -1, -1, -1]),
+        np.append(BALANCES, [-1000] * 300),
         np.append(AGES, [99] * 5),
         RNG.integers(-1, 2, 1000).astype(float),
         np.empty(0),

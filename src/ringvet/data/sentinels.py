@@ -10,7 +10,9 @@ _NINES = [
 ] + [10.0**digit_count - 2 for digit_count in range(3, 10)]
 _INTEGER_LIMITS = [2.0**bit_count - offset for bit_count in (15, 16, 31, 32) for offset in (0, 1)]
 _MAGNITUDES = np.round([*_NINES, *_INTEGER_LIMITS, 888, 8888, 777, 7777, 2.0**63], 2)
-_CANDIDATES = np.concatenate([_MAGNITUDES, -_MAGNITUDES, [-9], -(10.0 ** np.arange(10))])
+# These are also the most frequent real amounts in a signed column, so a spike is no evidence.
+_ROUND_CANDIDATES = -(10.0 ** np.arange(1, 10))
+_CANDIDATES = np.concatenate([_MAGNITUDES, -_MAGNITUDES, [-1, -9], _ROUND_CANDIDATES])
 # Smaller candidates, such as -1 and 99.99, are also common as real values.
 _MIN_DISTINCTIVE_MAGNITUDE = 998
 _MIN_OTHER_DISTINCT_COUNT = 10
@@ -26,6 +28,10 @@ class Sentinel:
 
     value: float
     count: int
+
+    @property
+    def is_round(self) -> bool:
+        return self.value in _ROUND_CANDIDATES
 
     def describe(self, row_count: int) -> str:
         text = f"{self.value:.15g}"
@@ -49,8 +55,9 @@ def find_sentinel(numbers: NDArray[np.float64]) -> Sentinel | None:
         is_spike = abs(value) >= _MIN_DISTINCTIVE_MAGNITUDE and count >= max(
             _MIN_SPIKE_SHARE * len(numbers), _MIN_SPIKE_RATIO * max(1, neighbour_count)
         )
-        if is_spike or _is_isolated(value, count, other_values):
-            return Sentinel(float(value), int(count))
+        sentinel = Sentinel(float(value), int(count))
+        if (is_spike and not sentinel.is_round) or _is_isolated(value, count, other_values):
+            return sentinel
     return None
 
 

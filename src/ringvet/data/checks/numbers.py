@@ -63,6 +63,8 @@ def _compare_sentinel(
     if numbers.sentinel is None or numbers.sentinel.value in profile.sentinels:
         return None
     training_share = reference.envelope[find_bins(np.array([numbers.sentinel.value]))[0]]
+    if numbers.sentinel.is_round and training_share > 0:
+        return None
     # A file of a few rows has too few other values to show that one of them stands apart.
     min_ratio = 1 if numbers.distinct_count >= MIN_GROSS_ROW_COUNT else _MIN_SENTINEL_EXCESS_RATIO
     if numbers.sentinel.count / numbers.value_count < min_ratio * training_share:
