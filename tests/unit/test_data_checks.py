@@ -185,6 +185,17 @@ def test_partial_mismatch_is_a_warning(expression, cause):
     assert list_findings(rows) == [(expression.meta.output_name(), cause, False)]
 
 
+@pytest.mark.parametrize("price", [999, 9999, 99_999])
+def test_each_fixed_price_of_the_training_rows_may_become_frequent(price):
+    amounts = TRAINING_ROWS["amount"].to_numpy() * 100
+    amounts[:500], amounts[500:700], amounts[700:750] = 99_999, 9999, 999
+    amounts[(np.abs(amounts - 999) < 10) & (amounts != 999)] = 950
+    rows = TRAINING_ROWS.with_columns(amount=amounts)
+    later_rows = rows.with_columns(replace_values("amount", price, pl.int_range(pl.len()) % 3 == 0))
+
+    assert list_findings(later_rows, profile_rows(rows, FRAUD_ROWS.clear())) == []
+
+
 @pytest.mark.parametrize("other_amounts", [[-50, -100, -500, -5000, -10_000], [-50, -100]])
 def test_round_amount_of_the_training_rows_may_become_frequent(other_amounts):
     def create_debits(amounts, share):

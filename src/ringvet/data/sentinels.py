@@ -1,5 +1,6 @@
 """Numbers such as -999 that a file uses in place of a missing value."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -47,18 +48,26 @@ def format_share(share: float) -> str:
 
 def find_sentinel(numbers: NDArray[np.float64]) -> Sentinel | None:
     """Return the most frequent sentinel among the finite values of one column."""
+    return next(_iterate_sentinels(numbers, _MIN_SPIKE_SHARE), None)
+
+
+def list_sentinel_values(numbers: NDArray[np.float64]) -> tuple[float, ...]:
+    """Return every sentinel, including spikes too rare to report, such as a price of 999."""
+    return tuple(sentinel.value for sentinel in _iterate_sentinels(numbers, min_spike_share=0))
+
+
+def _iterate_sentinels(numbers: NDArray[np.float64], min_spike_share: float) -> Iterator[Sentinel]:
     values, counts = np.unique(numbers, return_counts=True)
     is_candidate = np.isin(values, _CANDIDATES)
     other_values, other_counts = values[~is_candidate], counts[~is_candidate]
     for count, value in sorted(zip(counts[is_candidate], values[is_candidate], strict=True))[::-1]:
         neighbour_count = other_counts[np.abs(other_values / value - 1) < 0.01].sum()
         is_spike = abs(value) >= _MIN_DISTINCTIVE_MAGNITUDE and count >= max(
-            _MIN_SPIKE_SHARE * len(numbers), _MIN_SPIKE_RATIO * max(1, neighbour_count)
+            min_spike_share * len(numbers), _MIN_SPIKE_RATIO * max(1, neighbour_count)
         )
         sentinel = Sentinel(float(value), int(count))
         if (is_spike and not sentinel.is_round) or _is_isolated(value, count, other_values):
-            return sentinel
-    return None
+            yield sentinel
 
 
 def _is_isolated(value: float, count: int, other_values: NDArray[np.float64]) -> bool:

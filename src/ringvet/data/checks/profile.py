@@ -140,7 +140,7 @@ def _profile_values(name: str, classes: Iterable[BatchStatistics]) -> ValueProfi
                 for item in numbers
             ),
             has_few_values=numbers[0].has_few_values,
-            sentinels=tuple(item.sentinel.value for item in numbers if item.sentinel),
+            sentinels=tuple(sorted({value for item in numbers for value in item.sentinel_values})),
         )
     if times := [item for item in columns if isinstance(item, TimeStatistics)]:
         return TimeProfile(

@@ -18,7 +18,7 @@ from ringvet.data.schema import (
     NumericColumn,
     Schema,
 )
-from ringvet.data.sentinels import Sentinel, find_sentinel
+from ringvet.data.sentinels import Sentinel, find_sentinel, list_sentinel_values
 
 _MAX_FEW_VALUE_COUNT = 200
 _MIN_SPACING = 20
@@ -38,6 +38,7 @@ class NumberStatistics:
     clipped_share: float
     histogram: Histogram
     sentinel: Sentinel | None
+    sentinel_values: tuple[float, ...]
 
     @property
     def has_few_values(self) -> bool:
@@ -122,6 +123,7 @@ def _summarize_numbers(values: pl.Series, column: NumericColumn) -> NumberStatis
         clipped_share=float(clipped_count / max(1, len(numbers))),
         histogram=create_histogram(numbers),
         sentinel=find_sentinel(finite_numbers),
+        sentinel_values=list_sentinel_values(finite_numbers),
     )
 
 
