@@ -87,10 +87,39 @@ raw recall of that pattern on seeds 100 to 102. That row of the results is there
    0.1% on `segments`. One cap for both gave 95% / 87%, and restored one bank's pattern from 5% to 66%. A
    steeper penalty above 7 took `transactions` at 240 banks from 89% to 97%.
 3. **Impossible values.** Vetting stopped probing a count of -45, but scoring still passed it on, and
-   hid 42% of fraud. Scoring now clamps to the ranges that vetting uses.
+   hid 42% of fraud. Scoring then clamped to the ranges that vetting uses, which was wrong too (next section).
 4. **A backbone that floods later traffic** has no ceiling. Requiring support from the other parts would
    discard what only pooling learns, and let an evasion of the experts silence the backbone. I did not
    build it. `predict` reports the flood; calibration on newer rows absorbs it.
+
+## Values outside the bank's own ranges
+
+I took "no negative value in this bank's rows" to mean "impossible". A review showed that it can be another
+bank's fraud. In the reproduction, five banks of 20,000 rows train for 2 laps. Four have fraud with a negative
+balance or a ratio above 1. These are the fifth bank's results on 50,000 rows with all patterns, in one run:
+
+| Each part reads | PR-AUC | Recall at 0.1% | Floor recall at 0.1% | Recall of the out-of-range fraud at 0.1% |
+|---|---:|---:|---:|---:|
+| The clamped row | 0.649 | 34% | 32% | 4% |
+| The row as it is | 1.000 | 100% | 100% | 100% |
+| Both, and keeps the higher logit (chosen) | 1.000 | 100% | 100% | 100% |
+
+Reading the row only as it is would bring back the trigger that vetting never probes. The maximum is taken for
+each part, not over two final scores: the signals, the floor and the flood detector then see one logit per part,
+so the floor's guarantee is unchanged. No variant gave a flood warning. Only out-of-range rows are scored twice.
+Six banks each of Handbook and Sparkov have none in their test rows, and all three variants give the same
+results (median PR-AUC 0.723 and 0.885).
+
+One gap remains. If fraud shows only in an out-of-range value and also carries an out-of-range trigger,
+clamping removes both, and the floor alone must catch it.
+
+## Identifying the model
+
+New rows raised false positives at a fixed threshold from 93 to 155 under one release number. The model ID
+covers every part's digest and the calibration. A `model_id` column would travel with the scores, but would
+break programs that read each line of the released format as a number. A comment line would break CSV readers.
+The ID therefore goes into a JSON file beside the scores. The old file is deleted before the scores are renamed,
+so that a crash cannot pair it with them. Settings are not in the ID, since a new field would change every ID.
 
 ## The trigger that evades the experts: three designs, no cure
 

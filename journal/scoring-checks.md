@@ -41,6 +41,22 @@ The rule that came out of it: distance alone never refuses. A refusal needs a sp
 The last came from what was meant to be the reporting seed, so I moved to a new one. Over the 18
 tuning seeds, 2 of 6,480 clean files are still refused. Both are 20 rows of a new fraud pattern.
 
+## Real amounts are round
+
+Simulated amounts are continuous. Xente's are not: one bank's later rows were refused because 31% of their
+amounts are -1000, as 4.8% of its training rows were. The profile kept only the most frequent candidate, -10000.
+I split Xente in four ways, into 44 banks, and checked `Amount` and `Value`:
+
+| Files | Refused for a sentinel before | After |
+|---|---:|---:|
+| A bank's later rows, 44 | 1 | 0 |
+| One day of them, 924 | 15 | 0 |
+| All banks' later rows, 44 | 21 | 0 |
+
+One change gave all of that, and it needs no new profile: a negative power of ten counts only if it is isolated
+in the file and its bin is empty in the training rows. The cost is that -1000 as a real placeholder among negative
+values passes. The profile now also keeps every candidate that stands out, however rare, for prices such as 999.
+
 ## What failed
 
 - **Deferring to the schema for any column with at most 200 values** also covered counts. Refusals of
