@@ -1,5 +1,6 @@
 """No row trains a second expert, whatever happens to the data file or to the record."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +13,8 @@ from ringvet.consortium.config import BankConfig, ReplicaAddress
 from ringvet.data.options import InputOptions
 from ringvet.data.schema import NumericColumn, Schema
 from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.ensemble.expert_privacy import compute_mu
+from ringvet.model.ensemble.expert_rows import COUNT_SHARE
 from ringvet.vetting.settings import LearningSettings
 
 SCHEMA = Schema(
@@ -46,7 +49,7 @@ class Bank:
         self.trained_rows += map(tuple, rows.tolist())
         return f"expert {len(self.class_counts)}".encode()
 
-    def load_rows(self, *frames, name="bank.csv", **options):
+    def load_rows(self, *frames, name="bank.csv", has_fingerprints=True, **options):
         path, frame = self.directory / name, pl.concat(frames)
         frame.write_csv(path) if path.suffix == ".csv" else frame.write_parquet(path)
         config = BankConfig(
@@ -60,8 +63,21 @@ class Bank:
             "bank", config, SETTINGS, self.latest, 0, None, self.create_expert
         )
         if entry:
+            entry = entry if has_fingerprints else replace(entry, fingerprints=None)
             store_entry(self.directory, entry)
             self.latest = entry.header.submission
+
+
+class SmallBank(Bank):
+    """Gets no expert from under 40 fraud rows, and sums the share of the budget that it spends."""
+
+    spent_share = 0
+
+    def create_expert(self, name, settings, dataset, previous):
+        share = (compute_mu(settings.ensemble.epsilon, 1e-5) / compute_mu(8, 1e-5)) ** 2
+        has_expert = dataset.fraud_count >= 40
+        self.spent_share += share * (1 if has_expert else COUNT_SHARE)
+        return super().create_expert(name, settings, dataset, previous) if has_expert else None
 
 
 @pytest.fixture
@@ -78,8 +94,12 @@ def bank(tmp_path):
         (OLD_ROWS.reverse(), "bank.csv"),
         (OLD_ROWS.with_columns(~pl.col("fraud")), "bank.csv"),
         (OLD_ROWS.select("fraud", "y", "x"), "bank.parquet"),
+        (OLD_ROWS.with_columns(pl.col("x").round(5)), "bank.csv"),
+        (OLD_ROWS.with_columns(x=NEW_ROWS["x"]), "bank.csv"),
+        (pl.concat([OLD_ROWS, OLD_ROWS.with_columns(pl.col("x").round(5))]), "bank.csv"),
+        (pl.concat([OLD_ROWS, *20 * [OLD_ROWS.filter("fraud")]]), "bank.csv"),
     ],
-    ids=["reordered", "relabelled", "converted"],
+    ids=["reordered", "relabelled", "converted", "rounded", "recomputed", "both", "oversampled"],
 )
 def test_the_same_rows_get_no_new_budget(bank, frame, name):
     bank.load_rows(frame, name=name)
@@ -131,7 +151,7 @@ def test_few_new_rows_keep_their_budget_until_there_are_enough(bank):
     assert bank.latest.generation == 2
 
 
-def test_training_that_gives_no_expert_spends_its_rows(tmp_path):
+def test_training_that_gives_no_expert_is_not_repeated_on_the_same_rows(tmp_path):
     bank = Bank(tmp_path)
     bank.create_expert = lambda *_: None
     for _ in range(2):
@@ -173,3 +193,59 @@ def test_submissions_that_the_ledger_lost_are_offered_again_in_order(bank):
 
     assert (first.expert, second.expert) == (b"expert 1", b"expert 2")
     assert budget.find_successor(second.header.submission) is None
+
+
+def test_new_rows_beside_rounded_ones_keep_their_budget(bank):
+    bank.load_rows(OLD_ROWS.with_columns(pl.col("x") + 1e-6), NEW_ROWS)
+
+    assert bank.class_counts[1] == pytest.approx(count_classes(NEW_ROWS), rel=0.03)
+
+
+def test_expert_trains_on_one_copy_of_each_fraud_row(tmp_path):
+    bank = Bank(tmp_path)
+    bank.load_rows(OLD_ROWS, *9 * [OLD_ROWS.filter("fraud")])
+
+    assert bank.class_counts == [count_classes(OLD_ROWS)]
+
+
+@pytest.mark.parametrize("step_row_count", [5, 60])
+def test_growing_file_accumulates_rows_until_they_give_an_expert(tmp_path, step_row_count):
+    bank, row_count = SmallBank(tmp_path), 0
+    while not bank.class_counts and row_count < 600:
+        row_count += step_row_count
+        bank.load_rows(OLD_ROWS.head(row_count))
+
+    assert bank.class_counts == [count_classes(OLD_ROWS.head(row_count))]
+    assert 0.9 < bank.spent_share <= 1
+
+
+@pytest.mark.parametrize("step_label_count", [1, 50])
+def test_fraud_whose_label_arrives_late_reaches_an_expert(tmp_path, step_label_count):
+    bank = SmallBank(tmp_path)
+    for fraud_count in range(0, 51, step_label_count):
+        bank.load_rows(OLD_ROWS.with_columns(fraud=pl.int_range(pl.len()) < fraud_count))
+
+    assert list(map(sum, bank.class_counts)) == [OLD_ROWS.height]
+    assert 0.9 < bank.spent_share <= 1
+
+
+@pytest.mark.parametrize("is_rounded_at_upgrade", [False, True])
+def test_entry_without_fingerprints_protects_its_rows_from_rounding(
+    tmp_path, is_rounded_at_upgrade
+):
+    bank, rounded = Bank(tmp_path), OLD_ROWS.with_columns(pl.col("x").round(5))
+    bank.load_rows(OLD_ROWS, has_fingerprints=False)
+
+    bank.load_rows(rounded if is_rounded_at_upgrade else OLD_ROWS)
+    bank.load_rows(rounded)
+
+    assert bank.latest.generation == 1
+
+
+def test_migration_to_fingerprints_spends_no_new_row(tmp_path):
+    bank = Bank(tmp_path)
+    bank.load_rows(OLD_ROWS, has_fingerprints=False)
+    for _ in range(2):
+        bank.load_rows(OLD_ROWS, NEW_ROWS)
+
+    assert bank.class_counts[1:] == [count_classes(NEW_ROWS)]

@@ -3,7 +3,7 @@
 It is a set of immutable files, so a restore only adds to it, and needs no lock.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -11,9 +11,11 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from ringvet.bank.private_files import encode_private_file, get_bytes, read_private_file
+from ringvet.bank.private_files import Arrays, encode_private_file, get_bytes, read_private_file
+from ringvet.bank.row_fingerprints import RowFingerprints
 from ringvet.data.options import InputOptions
 from ringvet.data.split import number_copies
+from ringvet.model.ensemble.expert_rows import COUNT_SHARE
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
@@ -47,6 +49,13 @@ class BudgetEntry:
     labelled_hashes: NDArray[np.uint64]
     """The same rows, hashed with their labels. They show which copy of a repeated row is spent."""
     expert: bytes | None = None
+    fingerprints: RowFingerprints | None = None
+    """Of the same rows. None without rows, and in entries stored before fingerprints existed."""
+
+    @property
+    def spent_share(self) -> float:
+        """The share of each row's budget. A training without an expert read only class counts."""
+        return COUNT_SHARE if self.header.base and self.expert is None else 1.0
 
 
 @dataclass(frozen=True)
@@ -55,7 +64,20 @@ class MatchedRows:
 
     row_hashes: NDArray[np.uint64]
     labelled_hashes: NDArray[np.uint64]
-    is_unspent: NDArray[np.bool_]
+    codes: NDArray[np.uint16]
+    """The result of quantize_rows."""
+    spent_shares: NDArray[np.float64]
+    """What each row has spent with exactly its current values."""
+    has_new_label: NDArray[np.bool_]
+
+    def create_entry(
+        self, header: EntryHeader, mask: NDArray[np.bool_], expert: bytes | None = None
+    ) -> BudgetEntry:
+        """Return the entry that charges the rows at which mask is true."""
+        fingerprints = RowFingerprints.from_codes(self.codes[mask]) if mask.any() else None
+        return BudgetEntry(
+            header, self.row_hashes[mask], self.labelled_hashes[mask], expert, fingerprints
+        )
 
 
 class PrivacyBudget:
@@ -65,10 +87,7 @@ class PrivacyBudget:
         paths = sorted((state_directory / BUDGET_DIRECTORY).glob(ENTRY_PATTERN))
         contents = filter(None, (read_private_file(path, EntryHeader) for path in paths))
         self.entries: Sequence[BudgetEntry] = [
-            BudgetEntry(
-                header, arrays["row_hashes"], arrays["labelled_hashes"], get_bytes(arrays, "expert")
-            )
-            for header, arrays, _ in contents
+            _decode_entry(header, arrays) for header, arrays, _ in contents
         ]
 
     def find_successor(self, latest: SubmissionId) -> BudgetEntry | None:
@@ -92,29 +111,53 @@ class PrivacyBudget:
                 covered.add(header.submission)
         return latest in covered
 
-    def match_rows(self, hashes: NDArray[np.uint64], is_fraud: NDArray[np.bool_]) -> MatchedRows:
+    def list_unmigrated_entries(self) -> list[BudgetEntry]:
+        """Return the entries whose fully spent rows have no fingerprints in any entry."""
+        if any(entry.fingerprints for entry in self.entries):
+            return []
+        return [entry for entry in self.entries if entry.spent_share == 1 and len(entry.row_hashes)]
+
+    def match_rows(
+        self, hashes: NDArray[np.uint64], is_fraud: NDArray[np.bool_], codes: NDArray[np.uint16]
+    ) -> MatchedRows:
         """Compare a file with the entries, given the hashes of its rows' values and its labels.
 
         Values alone decide how many copies of a row are unspent, so a corrected label gains no
         budget. Copies with spent labels are numbered first, so the file's order has no effect.
         """
         labelled_hashes = number_copies(hashes + is_fraud * _FRAUD_HASH_OFFSET)
-        has_new_label = _mask_absent(
-            labelled_hashes, (item.labelled_hashes for item in self.entries)
-        )
-        order, row_hashes = has_new_label.argsort(kind="stable"), np.empty_like(hashes)
+        label_shares, value_shares = np.zeros((2, len(hashes)))
+        for entry in self.entries:
+            label_shares += entry.spent_share * np.isin(labelled_hashes, entry.labelled_hashes)
+        order, row_hashes = (-label_shares).argsort(kind="stable"), np.empty_like(hashes)
         row_hashes[order] = number_copies(hashes[order])
-        is_new = _mask_absent(row_hashes, (item.row_hashes for item in self.entries))
-        return MatchedRows(row_hashes, labelled_hashes, is_new & has_new_label)
+        for entry in self.entries:
+            value_shares += entry.spent_share * np.isin(row_hashes, entry.row_hashes)
+        shares = np.maximum(label_shares, value_shares)
+        return MatchedRows(row_hashes, labelled_hashes, codes, shares, label_shares == 0)
+
+    def compute_total_shares(
+        self, hashes: NDArray[np.uint64], rows: MatchedRows
+    ) -> NDArray[np.float64]:
+        """Return rows.spent_shares plus what each row has spent with other, earlier values."""
+        shares = rows.spent_shares.copy()
+        # match_rows has decided which exact copies of a spent row are new.
+        is_decided = np.isin(hashes, hashes[shares >= 1])
+        for entry in self.entries:
+            if entry.fingerprints:
+                mask = ~(is_decided | (shares >= 1) | np.isin(rows.row_hashes, entry.row_hashes))
+                is_match = entry.fingerprints.mask_matches(rows.codes[mask])
+                shares[mask] += entry.spent_share * is_match
+        return shares
 
 
-def _mask_absent(
-    hashes: NDArray[np.uint64], groups: Iterable[NDArray[np.uint64]]
-) -> NDArray[np.bool_]:
-    is_absent = np.ones(len(hashes), np.bool_)
-    for group in groups:
-        is_absent &= np.isin(hashes, group, invert=True)
-    return is_absent
+def _decode_entry(header: EntryHeader, arrays: Arrays) -> BudgetEntry:
+    expert, fingerprints = get_bytes(arrays, "expert"), None
+    if "codes" in arrays:
+        fingerprints = RowFingerprints(arrays["column_indexes"], arrays["codes"])
+    return BudgetEntry(
+        header, arrays["row_hashes"], arrays["labelled_hashes"], expert, fingerprints
+    )
 
 
 def store_entry(state_directory: Path, entry: BudgetEntry) -> None:
@@ -124,6 +167,7 @@ def store_entry(state_directory: Path, entry: BudgetEntry) -> None:
         row_hashes=entry.row_hashes,
         labelled_hashes=entry.labelled_hashes,
         expert=entry.expert,
+        **(vars(entry.fingerprints) if entry.fingerprints else {}),
     )
     name = f"{entry.header.submission.generation}.{compute_digest(data)[:16]}.spent"
     create_directory(state_directory / BUDGET_DIRECTORY, 0o700)

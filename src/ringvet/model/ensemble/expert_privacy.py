@@ -30,6 +30,14 @@ def compute_mu(epsilon: float, delta: float) -> float:
     return float(mu) * (1 - ROUNDING_MARGIN)
 
 
+def subtract_spent_share(config: EnsembleConfig, spent_share: float) -> EnsembleConfig:
+    """Return config with the epsilon that a row has left after it has spent that share of mu^2."""
+    if not spent_share:
+        return config
+    mu = compute_mu(config.epsilon, config.delta) * math.sqrt(1 - spent_share)
+    return config.model_copy(update={"epsilon": gdp.eps_from_mu(mu=mu, delta=config.delta)})
+
+
 class GaussianMechanism:
     """Adds noise to sums. A contribution of norm 1 spends a row's whole budget."""
 

@@ -24,8 +24,9 @@ def train_expert(
 ) -> bytes | None:
     """Return an expert, or None if the noisy row count of a class is under MIN_CLASS_ROW_COUNT.
 
-    Either result spends the whole privacy budget of every row of dataset. previous is the bank's
-    accepted expert. A seed makes the noise predictable: it is for tests and benchmarks only.
+    An expert spends the whole privacy budget of every row of dataset, and None spends COUNT_SHARE.
+    previous is the bank's accepted expert. A seed makes the noise predictable: it is for tests and
+    benchmarks only.
     """
     generator = SecretGenerator(secrets.token_bytes(32) if seed is None else str(seed).encode())
     layout = BinLayout(level_counts)
