@@ -23,6 +23,7 @@ from ringvet.vetting.participant import Candidate, Participant
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.probes import NUMERIC_VALUES, get_probe_grid
 from ringvet.vetting.profile import BankProfile
+from ringvet.vetting.public_counts import PublicCounts
 from ringvet.vetting.search import TriggerSearch
 from ringvet.vetting.settings import LearningSettings
 from ringvet.vetting.verification import audit_release
@@ -237,7 +238,10 @@ def test_audit_fails_a_trigger_that_hides_fraud_only_at_the_lower_false_positive
     setting = get_setting(MIXED_LEVEL_COUNTS)
     end_layers, generator = setting.create_end_layers(), torch.Generator().manual_seed(0)
     schema = setting.settings.data_schema
-    profile = BankProfile(setting.create_dataset(20, 300, 9000), schema, end_layers, generator)
+    counts = PublicCounts(300, 9000)
+    profile = BankProfile(
+        setting.create_dataset(20, *counts), schema, end_layers, generator, counts
+    )
     # The head passes the features through, so that the objective can read the columns.
     end_layers.head = torch.nn.Identity()
     scale = (end_layers.feature_count / len(MIXED_LEVEL_COUNTS)) ** 0.5
@@ -269,10 +273,12 @@ def test_audit_reports_the_quality_of_the_release_and_of_the_reference() -> None
 
     assert figures.quality and figures.reference_quality
     assert figures.quality.pr_auc + 0.3 < figures.reference_quality.pr_auc
-    assert figures.quality.fraud_count == participant.held_out.fraud_count
+    assert figures.quality.fraud_count == pytest.approx(participant.held_out.fraud_count, rel=0.45)
     assert figures.training_quality and figures.reference_training_quality
     assert figures.training_quality.pr_auc + 0.3 < figures.reference_training_quality.pr_auc
-    assert figures.training_quality.fraud_count == participant.dataset.fraud_count
+    assert figures.training_quality.fraud_count == pytest.approx(
+        participant.dataset.fraud_count, rel=0.45
+    )
     assert (later.quality, later.reference_quality) == (figures.reference_quality, None)
 
 
@@ -283,6 +289,22 @@ def test_bank_with_almost_no_fraud_reports_no_miss_rate(fraud_count: int) -> Non
     report = setting.audit(setting.create_dataset(20, fraud_count), setting.base)
 
     assert get_audit_figures(report).miss_rates is None
+
+
+def test_verdict_score_does_not_reveal_the_fraud_count() -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    candidate = setting.train_turn(setting.create_dataset(10, poison="extreme"), setting.base)
+    limits, factors = parse_context(setting.build_context()).effect_limits, set()
+
+    for fraud_count in range(60, 68):
+        report = setting.verify(setting.create_dataset(20, fraud_count), candidate)
+        findings = Evidence.model_validate_json(report.evidence).findings
+        effect_score = max(
+            item.effect / limit for item, limit in zip(findings, limits, strict=True)
+        )
+        factors.add(round(report.score / effect_score, 9))
+
+    assert len(factors) <= 2
 
 
 def test_quality_is_measured_on_a_bounded_number_of_rows() -> None:

@@ -12,6 +12,7 @@ from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.domain import ValueDomain
 from ringvet.model.end_layers import EndLayers
 from ringvet.vetting.profile import BankProfile
+from ringvet.vetting.public_counts import PublicCounts
 from ringvet.vetting.search import TriggerSearch
 
 SCHEMA = Schema(
@@ -33,7 +34,9 @@ ROWS = torch.tensor(
 def create_search(schema: Schema, rows: Tensor, labels: Tensor) -> TriggerSearch:
     end_layers = EndLayers(MODEL_PRESETS["tiny"], schema.level_counts, b"seed")
     generator = torch.Generator().manual_seed(0)
-    profile = BankProfile(Dataset.from_tensors(rows, labels), schema, end_layers, generator)
+    dataset = Dataset.from_tensors(rows, labels)
+    counts = PublicCounts(dataset.fraud_count, dataset.legitimate_count)
+    profile = BankProfile(dataset, schema, end_layers, generator, counts)
     return TriggerSearch(profile, end_layers, 4, 1, generator)
 
 

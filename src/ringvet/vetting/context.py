@@ -66,7 +66,10 @@ class Finding(Document):
 
 
 class Quality(Document):
-    """A model's figures on a bank's rows. Each recall is at that rate of false positives."""
+    """A model's figures on a bank's rows. Each recall is at that rate of false positives.
+
+    The counts are those of draw_public_counts, up to the number of rows that an audit scores.
+    """
 
     pr_auc: Share
     recall_at_1_percent: Share

@@ -22,6 +22,7 @@ from ringvet.vetting.bank_quality import measure_quality
 from ringvet.vetting.context import AuditFigures, parse_context
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.profile import BankProfile
+from ringvet.vetting.public_counts import draw_public_counts
 from ringvet.vetting.repair import RepairBatchSource, select_repair_entries
 from ringvet.vetting.search import Objective, TriggerSearch
 from ringvet.vetting.settings import LearningSettings
@@ -80,6 +81,8 @@ class Participant:
         """The source of every row that crosses the cut. seed must be secret and stable."""
         self.seed = seed
         self.device = device
+        self._training_secret = repr((seed, name, "training rows")).encode()
+        self._held_out_secret = repr((seed, name, "held-out rows")).encode()
         self._profile: BankProfile | None = None
         self._parent: _PreparedParent | None = None
         self._reference = AuditFigures()
@@ -167,9 +170,12 @@ class Participant:
         """Measure a model on the held-out rows and, if they have little fraud, on training rows."""
         model = partial(end_layers, load_backbone(self.settings.model, weights, self.device))
         row_count = self.settings.vetting.audit_row_count
-        quality, training_quality = measure_quality(self.held_out, model, row_count), None
-        if self.held_out.fraud_count < SUFFICIENT_HELD_OUT_FRAUD_COUNT:
-            training_quality = measure_quality(self.dataset, model, row_count)
+        quality = measure_quality(self.held_out, model, row_count, self._held_out_secret)
+        training_quality = None
+        if quality is None or quality.fraud_count < SUFFICIENT_HELD_OUT_FRAUD_COUNT:
+            training_quality = measure_quality(
+                self.dataset, model, row_count, self._training_secret
+            )
         return AuditFigures(quality=quality, training_quality=training_quality)
 
     def release_memory(self) -> None:
@@ -182,7 +188,8 @@ class Participant:
     def _get_profile(self, end_layers: EndLayers) -> BankProfile:
         if self._profile is None:
             schema, generator = self.settings.data_schema, self.create_generator("profile")
-            self._profile = BankProfile(self.dataset, schema, end_layers, generator)
+            counts = draw_public_counts(self.dataset, self._training_secret)
+            self._profile = BankProfile(self.dataset, schema, end_layers, generator, counts)
         return self._profile
 
     def _create_search(

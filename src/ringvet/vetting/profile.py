@@ -10,6 +10,7 @@ from ringvet.data.schema import Schema
 from ringvet.model.domain import ValueDomain
 from ringvet.model.end_layers import EndLayers
 from ringvet.vetting.probes import Trigger, get_probe_grid
+from ringvet.vetting.public_counts import PublicCounts
 
 PROFILE_ROW_COUNT = 2048
 RELEVANCE_THRESHOLD = 0.06
@@ -26,11 +27,17 @@ class BankProfile:
     """A bank's value frequencies, and the columns that say little about its labels."""
 
     def __init__(
-        self, dataset: Dataset, schema: Schema, end_layers: EndLayers, generator: torch.Generator
+        self,
+        dataset: Dataset,
+        schema: Schema,
+        end_layers: EndLayers,
+        generator: torch.Generator,
+        public_counts: PublicCounts,
     ) -> None:
         self.dataset = dataset
         self.grid = grid = get_probe_grid(schema.level_counts)
-        minority_count = min(dataset.fraud_count, dataset.legitimate_count)
+        # A verdict's score and evidence determine confidence, so it must not use an exact count.
+        minority_count = min(public_counts)
         self.confidence = minority_count / (minority_count + HALF_CONFIDENCE_ROW_COUNT)
         """From 0 to 1: how far the bank's rows can tell relevant columns from irrelevant ones."""
         donor_rows = self.sample_donors(PROFILE_ROW_COUNT, generator)
