@@ -123,12 +123,13 @@ class IdleTrainer:
             unsent = budget.find_successor(latest)
             if not unsent and not state.is_expert_decided(self._name):
                 unsent = budget.find_submitted(latest)
+            is_migrated = not budget.list_unmigrated_entries()
             if unsent:
                 await self._publish_entry(unsent)
-            elif is_examined and budget.is_complete(latest, encoding_key, epoch):
+            elif is_examined and is_migrated and budget.is_complete(latest, encoding_key, epoch):
                 break
             elif await self._store_next_entry(config, state, latest, epoch):
-                is_examined = True
+                is_examined = is_migrated
             else:
                 break
         if not is_expert_current(self._config, source_key):
@@ -165,7 +166,7 @@ class IdleTrainer:
         )
         entry = await self._worker.run_job(partial(create_budget_entry, *arguments))
         if entry is None:
-            logger.info("expert_kept", reason="too few rows have privacy budget left")
+            logger.info("expert_kept", reason="too few new rows have privacy budget left")
             return False
         await asyncio.to_thread(store_entry, directory, entry)
         fields = {
@@ -176,7 +177,9 @@ class IdleTrainer:
             logger.info("privacy_budget_spent", has_expert=entry.expert is not None, **fields)
             reach_failpoint("bank.budget_stored")
         else:
-            reason = "the record lacks a submission, or the input options or ledger epoch changed"
+            reason = (
+                "the record lacks a submission or fingerprints, or [input] or the epoch changed"
+            )
             logger.warning("privacy_budget_assumed_spent", reason=reason, **fields)
         return True
 
