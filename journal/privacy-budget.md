@@ -21,8 +21,7 @@ Only the last two options were built.
 | **Values and occurrence number, with a second hash that covers the label** | The first hash decides how many copies are new, and the second which. A label that is corrected while a copy is added may still train in the copy's place. |
 
 The hash is of encoded values, so a new `time_zone` would make every row new. Each entry therefore
-names the input options, and a change spends every row on file. A recomputed feature has the same
-effect, and cannot be detected without a row identifier, which schemas leave out on purpose.
+names the input options, and a change spends every row on file.
 
 A single file that a restore merges would need a lock against the running bank. Instead each
 submission is one immutable file, which names the submission before it. The record is complete if
@@ -31,10 +30,58 @@ backup, a damaged file and a second process. A file whose predecessor is the led
 been sent, which covers a crash and a forced recovery alike. The rule missed a ledger and a bank that
 are both restored, so a forced recovery now also spends every row on file.
 
-Two properties are costs. A training that yields no expert still spends its rows, since the noisy
-count was released; a small bank cannot pool them with later rows. And a replacement waits for 2,000
+A replacement waits for 2,000
 rows and a quarter of the file. Both numbers are judgement, not measurement. A share of the rows ever
 spent was rejected, because a bank with a rolling window would in time never reach it.
+
+## Edited rows
+
+The first record assumed that a recomputed feature cannot be detected without a row identifier, and
+only documented it. Rounding one column from 6 to 5 decimals then trained a second expert on 90% of
+the rows.
+
+| Option | Result |
+|---|---|
+| An identifier column | Not built. It is exact, but only for banks that have one and configure it. |
+| A hash of the bins | Not built. A recomputed column changes bins, and in a narrow schema unrelated rows share them. |
+| An operator's confirmation when spent rows vanish as others appear | Not built. A rolling window would ask at every refresh, and a routine answer spends the budget again. |
+| **Compare rows in subsets of the columns** | `docs/privacy-budget.md` has the figures. It takes 32 more bytes a row, and 29 s of one core for 2M spent and 500,000 new rows. |
+
+A subset in which unrelated rows match too must not count. The test uses the keys that exactly two rows
+share. For independent samples of any two distributions, such a pair has one old and one new row with
+probability 2p(1 - p), at most 1/2, so a sign test needs no model of drift. It needs 20 edited rows;
+fewer match in subsets of three quarters of the columns, if those identify rows.
+
+Large subsets go first, and matched rows leave the test. Otherwise one column would be significant
+whenever a file was rewritten, and would mark every new row. In the first version the last few rows
+were then too few for the test: with every number rounded, it missed up to 0.22% of Handbook's rows.
+Once any subset is significant, every identifying one now counts. That misses none, and takes up to
+1.7% more of the new rows as spent.
+
+## Trainings without an expert
+
+They release only the class counts, 2% of the budget, but were charged in full. A file that grew to 48
+fraud rows in 8 steps gave 6 empty generations. The share follows from whether an entry holds an expert,
+so stored records regain the other 98% too.
+
+Counting again at each change would spend half of the budget in 25 daily refreshes. Waiting for a quarter
+of new rows would ignore late labels. Deciding by the exact fraud count would publish it through the time
+of the submission. So both thresholds rise with each attempt. In the tests, a file that grows by 5 rows or
+one label at a time reaches 40 fraud rows and its expert within the budget.
+
+## Oversampled fraud
+
+Three banks had 40 distinct fraud rows each, with labels independent of the features. Single runs:
+
+| Copies of each | Held-out PR-AUC (true: 0.01), before / after | Membership AUC | Membership recall at 1% |
+|---:|---:|---:|---:|
+| 10 | 0.408 / 0.016 | 94.2 / 51.5% | 65.0 / 1.7% |
+| 50 | 0.287 / 0.010 | 98.9 / 50.4% | 75.0 / 1.7% |
+
+Experts and the held-out split now read one copy. Legitimate copies stay, because in a schema of few
+columns their frequencies are the signal. For such a file the split also keeps the fraud copies, or it
+could hold out a whole pattern. Experts make no such exception, since one row could switch it and so break
+the guarantee. The cost is that a file with under 20 distinct fraud rows gets no expert.
 
 ## Where the training runs
 
