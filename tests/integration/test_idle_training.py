@@ -11,12 +11,14 @@ from pathlib import Path
 import polars as pl
 import pytest
 import structlog
+from typer.testing import CliRunner
 
 from ringvet.bank import calibration_cache, release_download
 from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model
 from ringvet.bank.privacy_budget import BUDGET_DIRECTORY
 from ringvet.bank.private_seed import PRIVATE_SEED_FILE
 from ringvet.bank.serving import load_release
+from ringvet.cli.main import app
 from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.model.export import load_manifest
 from ringvet.protocol.document import compute_digest
@@ -65,10 +67,15 @@ def install_crash_hook(directory, role, name):
     set_failpoint_hook(crash_once)
 
 
-def write_batches(cluster, bank, *indexes):
+def generate_batches(bank, *indexes):
     banks = GENERATORS["transactions"](0).generate_banks(4, 4 * BATCH_ROW_COUNT, zipf_exponent=0)
     frames = [banks[bank].slice(index * BATCH_ROW_COUNT, BATCH_ROW_COUNT) for index in indexes]
-    write_atomically(cluster.bank_configs[bank].data_path, pl.concat(frames).write_csv().encode())
+    return pl.concat(frames)
+
+
+def write_batches(cluster, bank, *indexes):
+    content = generate_batches(bank, *indexes).write_csv().encode()
+    write_atomically(cluster.bank_configs[bank].data_path, content)
 
 
 def wait_for_training(cluster, bank):
@@ -179,6 +186,36 @@ def test_local_model_and_budget_are_private_and_reach_no_replica(cluster):
     assert paths and not any(sample in path.read_bytes() for path in paths for sample in samples)
     for path in (directory / LOCAL_MODEL_FILE, *(directory / BUDGET_DIRECTORY).iterdir()):
         assert path.stat().st_mode & 0o077 == 0
+
+
+def test_bad_replacement_changes_no_score_and_spends_no_budget_until_confirmed(cluster, tmp_path):
+    bank, config = SCORING_BANK, cluster.bank_configs[SCORING_BANK]
+    config_path = cluster.kits.banks[bank].with_name("bank.toml")
+    wait_for_training(cluster, bank)
+    _, expected_scores = predict_parts(cluster, bank, tmp_path / "scores.csv")
+    expected_entries = set((config.state_directory / BUDGET_DIRECTORY).iterdir())
+    cent_rows = generate_batches(bank, 1).with_columns((pl.col("amount") * 100).round())
+
+    def assert_file_is_held(expected_reason):
+        wait_until(lambda: wait_for(cluster, "connected")["rejected_data_banks"] == [bank])
+        assert len(wait_for_training(cluster, bank)) == 1
+        result = CliRunner().invoke(app, ["doctor", "--config", str(config_path)])
+        assert result.exit_code == 1
+        assert expected_reason in result.output.partition("[data_held]")[2]
+        assert predict_parts(cluster, bank, tmp_path / "scores.csv")[1] == expected_scores
+        assert set((config.state_directory / BUDGET_DIRECTORY).iterdir()) == expected_entries
+
+    cent_rows.clear().write_csv(config.data_path)
+    assert_file_is_held("it has 0 rows")
+
+    cluster.kill(bank, restart=False)
+    cent_rows.write_csv(config.data_path)
+    cluster.start(bank)
+    assert_file_is_held('column "amount"')
+
+    assert 'column "amount"' in run_as_bank(cluster, bank, "confirm-data")
+    assert len(wait_for_training(cluster, bank)) == 2
+    wait_until(lambda: not wait_for(cluster, "connected")["rejected_data_banks"])
 
 
 def test_replacement_trains_once_on_the_new_rows_despite_crashes(cluster):

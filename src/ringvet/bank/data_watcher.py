@@ -1,6 +1,7 @@
 """Loads a bank's rows again when its data file has been replaced by one that it accepts."""
 
 import asyncio
+import errno
 import time
 from collections.abc import Callable
 from typing import Generic, TypeVar
@@ -24,11 +25,13 @@ InputStatus = tuple[SourceStatus, AcceptedData | None]
 POLL_INTERVAL_SECONDS = 2.0
 RETRY_DELAY_FACTOR = 5
 """The delay after an I/O error, as a multiple of the duration of the attempt that failed."""
+_DISK_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 
 
 class DataWatcher(Generic[Loaded]):
     """Keeps latest as the result of load for the accepted data.
 
+    load receives None if the disk has no space for a first copy.
     After each attempt, on_attempt receives latest and whether the data file was rejected.
     """
 
@@ -38,7 +41,7 @@ class DataWatcher(Generic[Loaded]):
         self,
         config: BankConfig,
         settings: LearningSettings,
-        load: Callable[[AcceptedData], Loaded],
+        load: Callable[[AcceptedData | None], Loaded],
         on_attempt: Callable[[Loaded, bool], None],
     ) -> None:
         self._config, self._settings = config, settings
@@ -56,7 +59,9 @@ class DataWatcher(Generic[Loaded]):
             await asyncio.to_thread(self._load_accepted_data)
         except (RingvetError, OSError) as error:
             if not (self._is_loaded or await asyncio.to_thread(self._load_accepted_data)):
-                raise
+                if getattr(error.__cause__ or error, "errno", None) not in _DISK_FULL_ERRNOS:
+                    raise
+                self.latest, self._is_loaded = await asyncio.to_thread(self._load, None), True
             # Only an error in the file's content is certain to recur until the file changes.
             if not isinstance(error, DataError) or isinstance(error.__cause__, OSError):
                 now = time.monotonic()

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from contextlib import nullcontext
 from functools import partial
 
+import numpy as np
 import structlog
 
 from ringvet.bank.accepted_data import AcceptedData
@@ -64,18 +65,22 @@ async def _serve_ring(
     create_participant = create_participant or partial(Participant, device=config.device)
     profiles = ProfileStore(config)
 
-    def load_participant(data: AcceptedData) -> Participant:
+    def load_participant(data: AcceptedData | None) -> Participant:
+        name = credentials.identity.name
+        if data is None:
+            no_rows = np.empty((0, len(settings.data_schema.columns)), np.float32)
+            return create_participant(name, settings, Dataset(no_rows, no_rows), private_seed)
         dataset = open_bank_dataset(data.create_config(config), settings.data_schema)
         logger.info("data_loaded", row_count=dataset.row_count, fraud_count=dataset.fraud_count)
-        name = credentials.identity.name
         participant = create_participant(name, settings, dataset, private_seed)
         profiles.prepare_profile(data.summary)
         return participant
 
     async def run_agent(client: RingClient, view: RingView) -> None:
         def announce_rows(participant: Participant, is_file_rejected: bool) -> None:
-            view.announce_readiness(participant.dataset.row_count)
-            trainer.request_update()
+            view.announce_readiness(participant.dataset.row_count, is_file_rejected)
+            if participant.dataset.row_count or not is_file_rejected:
+                trainer.request_update()
 
         watcher = DataWatcher(config, settings, load_participant, announce_rows)
         store = EndLayerStore(config.state_directory, settings, seed)

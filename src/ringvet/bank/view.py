@@ -1,6 +1,8 @@
 """A bank's view of the ring, from whichever replica leads."""
 
 import asyncio
+from collections.abc import AsyncIterable, Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 
 import grpc
@@ -19,6 +21,8 @@ from ringvet.transport.client import CALL_TIMEOUT_SECONDS, ClusterUnavailableErr
 from ringvet.transport.versions import describe_call_error
 
 logger = structlog.get_logger()
+
+RequestSender = Callable[[messages.FollowRequest], Awaitable[None]]
 
 DIGEST_LENGTH = 64
 RECONNECT_INTERVAL_SECONDS = 0.2
@@ -62,6 +66,7 @@ class RingView:
         """The reviews that await this bank's verdict, by the replica that assigned them."""
         self._client = client
         self._row_count, self._has_data = 0, asyncio.Event()
+        self._is_file_rejected, self._data_changes = False, ChangeNotifier()
         self._guard, self._is_ready = DuplicateGuard(state_directory), asyncio.Event()
         self._witness_path = state_directory / "witness.txt"
         self._witness = load_witness(self._witness_path)
@@ -75,9 +80,10 @@ class RingView:
         epoch = self._witness.epoch
         await self.changes.wait_until(lambda: self._witness and self._witness.epoch > epoch)
 
-    def announce_readiness(self, row_count: int) -> None:
-        """Until the first call, the bank is a witness only. Call again when row_count changes."""
-        self._row_count = row_count
+    def announce_readiness(self, row_count: int, is_file_rejected: bool = False) -> None:
+        """Until the first call, the bank is a witness only. Call again when a value changes."""
+        self._row_count, self._is_file_rejected = row_count, is_file_rejected
+        self._data_changes.notify()
         self._has_data.set()
 
     async def run(self) -> None:
@@ -138,6 +144,12 @@ class RingView:
 
     async def _follow(self, replica: str) -> None:
         call = self._client.get_stub(replica).Follow()
+        write_lock = asyncio.Lock()
+
+        async def send_request(request: messages.FollowRequest) -> None:
+            async with write_lock:  # gRPC permits one outstanding write for each call.
+                await call.write(request)
+
         try:
             await call.wait_for_connection()
             hello = messages.Hello(
@@ -148,28 +160,47 @@ class RingView:
             await run_until_first_completes(self._is_ready.wait(), call.code())
             if not call.done():
                 await call.write(messages.FollowRequest(ready_row_count=self._row_count))
-            async for event in call:
-                match event.WhichOneof("kind"):
-                    case "heartbeat":
-                        await call.write(messages.FollowRequest(ready_row_count=self._row_count))
-                    case "probe":
-                        attempt_ids = self._guard.list_stored_versions()
-                        versions = messages.EndLayerVersions(attempt_ids=attempt_ids)
-                        await call.write(messages.FollowRequest(end_layer_versions=versions))
-                    case "snapshot":
-                        await self._load_snapshot(replica, event.snapshot)
-                    case "entry" if replica == self.leader:
-                        self._fold_entry(LedgerEntry.from_bytes(event.entry))
-                    case "expert_review":
-                        review = ExpertReview.model_validate_json(event.expert_review)
-                        self.expert_reviews[replica] = review
-                        self.changes.notify()
-                    case "idle":
-                        self._set_idle(replica)
+            await run_until_first_completes(
+                self._handle_events(replica, call, send_request),
+                self._report_data_status(send_request),
+            )
         except asyncio.InvalidStateError:
             await call.read()  # A write to a finished call hides its status, which a read raises.
         finally:
             call.cancel()
+
+    async def _handle_events(
+        self, replica: str, events: AsyncIterable[messages.FollowEvent], send_request: RequestSender
+    ) -> None:
+        async for event in events:
+            match event.WhichOneof("kind"):
+                case "heartbeat":
+                    await send_request(messages.FollowRequest(ready_row_count=self._row_count))
+                case "probe":
+                    attempt_ids = self._guard.list_stored_versions()
+                    versions = messages.EndLayerVersions(attempt_ids=attempt_ids)
+                    await send_request(messages.FollowRequest(end_layer_versions=versions))
+                case "snapshot":
+                    await self._load_snapshot(replica, event.snapshot)
+                case "entry" if replica == self.leader:
+                    self._fold_entry(LedgerEntry.from_bytes(event.entry))
+                case "expert_review":
+                    review = ExpertReview.model_validate_json(event.expert_review)
+                    self.expert_reviews[replica] = review
+                    self.changes.notify()
+                case "idle":
+                    self._set_idle(replica)
+
+    async def _report_data_status(self, send_request: RequestSender) -> None:
+        """Never returns. An idle bank gets no heartbeat whose answer could carry the status."""
+        reported_value = False
+        with suppress(asyncio.InvalidStateError):  # _handle_events raises a finished call's status.
+            while True:
+                while self._is_file_rejected == reported_value:
+                    await self._data_changes.wait()
+                reported_value = self._is_file_rejected
+                await send_request(messages.FollowRequest(is_data_file_rejected=reported_value))
+        await asyncio.Future()
 
     async def _load_snapshot(self, replica: str, snapshot: messages.Snapshot) -> None:
         state = parse_snapshot(snapshot.state)

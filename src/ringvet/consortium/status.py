@@ -62,6 +62,8 @@ class ClusterStatus(Document):
     """None for a replica that does not answer."""
     duplicate_banks: tuple[str, ...] = ()
     """The banks of which a second process was refused in the last hour."""
+    rejected_data_banks: tuple[str, ...] = ()
+    """The connected banks that have not loaded their present data file."""
     expiring_certificates: dict[str, datetime] = Field(default_factory=dict)
     """The members whose certificate expires within 30 days, or has expired, earliest first."""
 
@@ -140,6 +142,7 @@ async def fetch_status(client: RingClient) -> ClusterStatus:
         disconnected_banks=tuple(sorted(disconnected)),
         replicas=replicas,
         duplicate_banks=tuple(sorted({bank for item in answers for bank in item.duplicate_banks})),
+        rejected_data_banks=tuple(sorted(leader.rejected_data_banks)) if leader else (),
         expiring_certificates=find_expiring_certificates(state, client.credentials),
     )
 

@@ -33,3 +33,5 @@ class ReplicaStatus(Document):
     activity: Activity
     duplicate_banks: tuple[str, ...] = ()
     """The banks of which this replica has refused a second process in the last hour."""
+    rejected_data_banks: tuple[str, ...] = ()
+    """The connected banks that have not loaded their present data file."""

@@ -33,6 +33,8 @@ async def run_session(
             replica.sessions.record_heartbeat(session)
             if request.HasField("ready_row_count"):
                 session.row_count = request.ready_row_count
+            elif request.HasField("is_data_file_rejected"):
+                session.is_data_file_rejected = request.is_data_file_rejected
             elif request.HasField("end_layer_versions"):
                 stored_ids = request.end_layer_versions.attempt_ids[:MAX_REPORTED_VERSION_COUNT]
                 replica.arbiter.record_answer(process, frozenset(stored_ids))

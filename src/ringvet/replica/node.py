@@ -122,6 +122,7 @@ class Replica:
             missing_object_count=len(self.store.missing),
             activity=activity,
             duplicate_banks=tuple(self.arbiter.list_duplicate_banks()),
+            rejected_data_banks=tuple(self.sessions.list_rejected_data_banks()),
         )
 
     async def run(self, ledger: ReplicaLedger) -> None:

@@ -32,6 +32,7 @@ class BankSession:
     events: asyncio.Queue[messages.FollowEvent] = field(default_factory=asyncio.Queue)
     closed: asyncio.Event = field(default_factory=asyncio.Event)
     missed_heartbeat_count: int = 0
+    is_data_file_rejected: bool = False
 
     def send(self, event: messages.FollowEvent) -> None:
         """Queue event, or close the session of a bank that does not read its stream."""
@@ -90,6 +91,9 @@ class SessionRegistry:
 
     def list_connected_banks(self) -> list[str]:
         return [bank for bank in self._sessions if self.is_alive(bank)]
+
+    def list_rejected_data_banks(self) -> list[str]:
+        return [bank for bank, session in self._sessions.items() if session.is_data_file_rejected]
 
     def list_dead_banks(self) -> list[str]:
         return [bank for bank in self._log.state.list_members(Role.BANK) if not self.is_alive(bank)]

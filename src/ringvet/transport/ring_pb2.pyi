@@ -106,8 +106,11 @@ class FollowRequest(_message.Message):
     HEARTBEAT_FIELD_NUMBER: _builtins.int
     READY_ROW_COUNT_FIELD_NUMBER: _builtins.int
     END_LAYER_VERSIONS_FIELD_NUMBER: _builtins.int
+    IS_DATA_FILE_REJECTED_FIELD_NUMBER: _builtins.int
     ready_row_count: _builtins.int
     """Sent once the bank has loaded its data and can take part, and in answer to each heartbeat."""
+    is_data_file_rejected: _builtins.bool
+    """Sent after ready_row_count, whenever it changes. The cause stays at the bank."""
     @_builtins.property
     def hello(self) -> Global___Hello: ...
     @_builtins.property
@@ -123,12 +126,13 @@ class FollowRequest(_message.Message):
         heartbeat: Global___Empty | None = ...,
         ready_row_count: _builtins.int = ...,
         end_layer_versions: Global___EndLayerVersions | None = ...,
+        is_data_file_rejected: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "is_data_file_rejected", b"is_data_file_rejected", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "is_data_file_rejected", b"is_data_file_rejected", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["hello", "heartbeat", "ready_row_count", "end_layer_versions"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["hello", "heartbeat", "ready_row_count", "end_layer_versions", "is_data_file_rejected"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
