@@ -3,11 +3,16 @@
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import combinations, product
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from ringvet.replica.recovery.admission import PeerStatus, Start, compute_quorum, decide_start
 from ringvet.replica.recovery.witnesses import WitnessSummary
-from ringvet.storage.etcd_wal import LogPosition
+from ringvet.simulation.faults.torn_writes import tear_raft_log
+from ringvet.storage.etcd_wal import LogPosition, read_log_position
+from tests.etcd_segments import create_entry_record, write_segment
 
 NO_OBJECTION = WitnessSummary(3, [], is_grace_over=True, newest=None)
 """Every bank has connected, and none shows an entry."""
@@ -26,10 +31,21 @@ def get_position(log: Log) -> LogPosition:
     return LogPosition(log[-1], len(log)) if log else LogPosition()
 
 
+@cache
+def read_torn_position(intact: LogPosition, torn: LogPosition) -> LogPosition:
+    """Return what the real reader finds in a log that ends with a torn entry."""
+    with TemporaryDirectory() as name:
+        write_segment(Path(name), [create_entry_record(*intact[:2])])
+        tear_raft_log(Path(name), torn, random.Random(hash(torn)))
+        return read_log_position(Path(name))
+
+
 @dataclass
 class ModelReplica:
     name: str
     log: Log = FIRST_LOG
+    torn_position: LogPosition | None = None
+    """What the replica reads after a torn write, until its member starts and truncates the log."""
     is_log_discarded: bool = False
     is_damaged: bool = False
     """From the loss of data until the member has caught up. The rule never sees it."""
@@ -40,11 +56,12 @@ class ModelReplica:
     snapshots: list[tuple[Log, bool]] = field(default_factory=lambda: [((), False)])
 
     def get_status(self) -> PeerStatus:
+        position = self.torn_position or get_position(self.log)
         return PeerStatus(
             name=self.name,
             is_member_running=self.phase not in ("stopped", "joining"),
             has_quorum=self.has_quorum,
-            position=None if self.phase == "joining" else get_position(self.log),
+            position=None if self.phase == "joining" else position,
             is_log_discarded=self.is_log_discarded,
         )
 
@@ -52,7 +69,10 @@ class ModelReplica:
 class ClusterModel:
     """Any step may be delayed indefinitely. Fewer than a quorum are damaged at a time."""
 
-    def __init__(self, replica_count: int, seed: int, rule: Rule = decide_start) -> None:
+    def __init__(
+        self, replica_count: int, seed: int, rule: Rule = decide_start, read_torn=read_torn_position
+    ) -> None:
+        self._read_torn, self._tear_generator = read_torn, random.Random(f"tear {seed}")
         self.replicas = [ModelReplica(str(index)) for index in range(replica_count)]
         self.quorum = compute_quorum(replica_count)
         self.committed: Log = FIRST_LOG
@@ -89,7 +109,7 @@ class ClusterModel:
 
     def advance(self, replica: ModelReplica) -> None:
         if replica.phase == "admitted":
-            replica.phase = "running"
+            replica.phase, replica.torn_position = "running", None
         elif replica.phase == "joining":
             replica.phase = "stopped"
             if len(self.list_running()) >= self.quorum:
@@ -132,11 +152,17 @@ class ClusterModel:
                 voter.is_damaged, voter.is_log_discarded, voter.has_quorum = False, False, True
 
     def crash(self, replica: ModelReplica) -> None:
+        """A torn write was never acknowledged, so any number of replicas may have one."""
+        if replica.phase == "running" and replica.log and self._tear_generator.random() < 0.5:
+            newest = max(get_position(item.log) for item in self.replicas)
+            intact = get_position(replica.log)
+            torn = max(newest, intact._replace(raft_index=intact.raft_index + 1))
+            replica.torn_position = self._read_torn(intact, torn)
         replica.phase, replica.has_quorum, replica.statuses = "stopped", False, {}
         other_damage_count = sum(item.is_damaged for item in self.replicas if item is not replica)
         if other_damage_count + 1 < self.quorum and self._generator.random() < 0.7:
             replica.log, replica.is_log_discarded = self._generator.choice(replica.snapshots)
-            replica.is_damaged = True
+            replica.is_damaged, replica.torn_position = True, None
 
     def run_without_faults(self, round_count: int) -> None:
         for _ in range(round_count):

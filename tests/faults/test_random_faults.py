@@ -35,6 +35,19 @@ def test_random_faults_break_no_promise(tmp_path, replica_count, seed):
     assert run_scenario(tmp_path, spec, inject_random_faults).violations == []
 
 
+def test_torn_writes_break_no_promise(tmp_path):
+    async def tear_writes(session: FaultSession) -> None:
+        await session.observer.wait_for_turns(2)
+        async with inject_faults(session, FaultPlan.parse("torn_write", 0)) as runner:
+            await session.observer.wait_until("a fault", lambda: runner.injected_count)
+        await session.observer.wait_for_turns(2)
+
+    report = run_scenario(tmp_path, create_workload_spec(tmp_path), tear_writes)
+
+    assert report.fault_counts[FaultKind.TORN_WRITE] == report.fault_counts[FaultKind.DISK_OLD] > 0
+    assert report.violations == []
+
+
 def test_same_seed_draws_the_same_faults():
     first, second = (FaultPlan.parse("kill, pause,leader", 7).draw_faults() for _ in range(2))
     for _ in range(20):

@@ -109,6 +109,12 @@ def test_random_model_finds_the_loss_under_each_weaker_rule(rule):
             ClusterModel(3, seed, rule).run_random_steps(STEP_COUNT)
 
 
+def test_random_model_finds_the_loss_if_a_torn_record_counts():
+    with pytest.raises(EntryLostError):
+        for seed in range(SEED_COUNT):
+            ClusterModel(3, seed, read_torn=lambda _, torn: torn).run_random_steps(STEP_COUNT)
+
+
 def test_no_reachable_state_of_three_replicas_loses_an_entry():
     assert search_states(decide_start) > 100_000
 

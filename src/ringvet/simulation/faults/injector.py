@@ -10,12 +10,15 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 
 import psutil
 
+from ringvet.replica.recovery.layout import StateLayout
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.faults.disks import copy_directory, corrupt_files
 from ringvet.simulation.faults.failpoints import FailpointBoard
 from ringvet.simulation.faults.network import FaultNetwork, Impairment, get_etcd_name
 from ringvet.simulation.faults.plan import FaultKind
+from ringvet.simulation.faults.torn_writes import tear_raft_log, tear_sqlite_log
 from ringvet.simulation.history.events import EventWriter
+from ringvet.storage.etcd_wal import read_log_position
 
 IMPAIRMENTS = {
     FaultKind.PARTITION: Impairment(block_inbound=True, block_outbound=True),
@@ -49,6 +52,13 @@ class FaultInjector:
         if kind in DATA_LOSS_KINDS:
             async with self._damage_disk(kind, name, etcd_only, seed):
                 yield
+        elif kind is FaultKind.TORN_WRITE:
+            self._stop_process(name)
+            try:
+                yield
+                await asyncio.to_thread(self._tear_logs, name, random.Random(seed))
+            finally:
+                self._cluster.start(name)
         else:
             with self._disturb_process(kind, name, etcd_only):
                 yield
@@ -90,6 +100,14 @@ class FaultInjector:
                 full_disk_path.unlink(missing_ok=True)
             else:
                 self._cluster.start(name)
+
+    def _tear_logs(self, name: str, generator: random.Random) -> None:
+        """Make the torn Raft entry the newest of all replicas', which is the worst case."""
+        directories = map(self._cluster.get_state_directory, self._cluster.spec.replica_names)
+        best = max(read_log_position(directory / "etcd") for directory in directories)
+        directory = self._cluster.get_state_directory(name)
+        tear_raft_log(directory / "etcd", best._replace(raft_index=best.raft_index + 1), generator)
+        tear_sqlite_log(StateLayout(directory).ledger_path, generator)
 
     def _limit_etcd_writes(self, name: str, file_bytes: int) -> None:
         """With file_bytes 0, every write by the member fails, as on a full disk."""

@@ -30,6 +30,8 @@ class FaultKind(StrEnum):
     """SIGKILL of every replica at once."""
     FLAG = "flag"
     """An operator flags a turn or a bank, so that other faults meet a rollback."""
+    TORN_WRITE = "torn_write"
+    """A power loss of every replica, which tears an unacknowledged write to the logs of one."""
 
 
 class Target(StrEnum):
@@ -39,9 +41,6 @@ class Target(StrEnum):
     FOLLOWER = "follower"
     LEADER = "leader"
     ETCD = "etcd"
-
-
-UNTARGETED_KINDS = frozenset({FaultKind.CRASH_STEP, FaultKind.BLACKOUT, FaultKind.FLAG})
 
 
 @dataclass(frozen=True)

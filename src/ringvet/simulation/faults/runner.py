@@ -3,6 +3,7 @@
 import asyncio
 import random
 from contextlib import AsyncExitStack, suppress
+from functools import partial
 
 from ringvet.simulation.faults.flags import FlagFault
 from ringvet.simulation.faults.injector import DATA_LOSS_KINDS
@@ -52,7 +53,7 @@ class FaultRunner:
             return
         if fault.kind is FaultKind.CRASH_STEP:
             names = [generator.choice(RECURRING_STEPS)]
-        elif fault.kind is FaultKind.BLACKOUT:
+        elif fault.kind in (FaultKind.BLACKOUT, FaultKind.TORN_WRITE):
             names = [name for name in self._replica_names if name not in self._busy_names]
         else:
             names = [name for name in self._list_targets(fault) if name not in self._busy_names]
@@ -63,6 +64,8 @@ class FaultRunner:
         if fault.kind is FaultKind.CRASH_STEP:
             victim = await session.fail_at_step(names[0], timeout_seconds=STEP_TIMEOUT_SECONDS)
             self.injected_count += victim is not None
+        elif fault.kind is FaultKind.TORN_WRITE:
+            await self._tear_writes(fault, generator.sample(names, len(names)))
         else:
             await self._hold_fault(fault, names)
         self._busy_names.difference_update(names)
@@ -88,13 +91,38 @@ class FaultRunner:
             return [slot.bank] if slot else [slot.bank for slot in state.slots[:1]]
         if fault.target is Target.VERIFIER:
             return [slot.bank for slot in state.slots[: state.rules.committee_size]]
-        max_damaged_count = (len(self._replica_names) - 1) // 2
-        if fault.kind in DATA_LOSS_KINDS and len(self._damaged_replicas) >= max_damaged_count:
+        if fault.kind in DATA_LOSS_KINDS and not self._can_damage_replica():
             return []
         if fault.target is Target.ETCD:
             return self._replica_names if len(self._replica_names) > 1 else []
         is_leader = fault.target is Target.LEADER
         return [name for name in self._replica_names if (name == leader) is is_leader]
+
+    def _can_damage_replica(self) -> bool:
+        return len(self._damaged_replicas) < (len(self._replica_names) - 1) // 2
+
+    async def _tear_writes(self, fault: Fault, names: list[str]) -> None:
+        """Stop one replica early, so that it lags. A torn write loses no acknowledged data, so
+        another replica returns with an old disk if the bound allows it.
+        """
+        session = self._session
+        lagging, *others = names
+        old_names = others[:1] if self._can_damage_replica() else []
+        self._damaged_replicas.update(old_names)
+        hold_fault = partial(session.injector.hold_fault, seed=fault.seed)
+        async with AsyncExitStack() as late_stack:
+            async with AsyncExitStack() as stack:
+                for name in old_names:
+                    await stack.enter_async_context(hold_fault(FaultKind.DISK_OLD, name))
+                    await asyncio.sleep(self._plan.max_duration_seconds)  # The copy restarts it.
+                await stack.enter_async_context(hold_fault(FaultKind.TORN_WRITE, lagging))
+                self.injected_count += 1
+                await asyncio.sleep(fault.duration_seconds)
+                for name in others[len(old_names) :]:
+                    await late_stack.enter_async_context(hold_fault(FaultKind.KILL, name))
+            await asyncio.sleep(fault.duration_seconds)
+        await session.observer.wait_for_replicas(old_names)
+        self._damaged_replicas.difference_update(old_names)
 
     async def _hold_fault(self, fault: Fault, names: list[str]) -> None:
         is_blackout = fault.kind is FaultKind.BLACKOUT
