@@ -8,6 +8,7 @@ from dataclasses import replace
 import pytest
 
 from ringvet.protocol.timeouts import Timeouts
+from ringvet.replica.recovery.watchdog import FIRST_CATCH_UP_TIMEOUT_SECONDS
 from ringvet.simulation.faults.plan import FaultKind
 from ringvet.simulation.faults.scenarios import run_scenario
 from ringvet.simulation.faults.session import FaultSession
@@ -102,3 +103,22 @@ def test_bank_that_starts_on_a_full_disk_trains_once_there_is_space(tmp_path):
     spec = create_workload_spec(tmp_path, bank_count=5, replica_count=1, attack_name="no_attack")
 
     assert run_scenario(tmp_path, spec, start_on_a_full_disk).violations == []
+
+
+def test_ring_resumes_after_a_long_pause_while_a_replica_is_down(tmp_path):
+    async def pause_replica(session: FaultSession) -> None:
+        observer, injector = session.observer, session.injector
+        await observer.wait_for_turns(2)
+        leader = observer.get_leader()
+        dead, paused = (name for name in session.cluster.spec.replica_names if name != leader)
+        async with injector.hold_fault(FaultKind.KILL, dead):
+            await observer.wait_for_turns(2)
+            etcd_pid = session.cluster.children[paused].get_etcd_pid()
+            async with injector.hold_fault(FaultKind.PAUSE, paused):
+                await asyncio.sleep(FIRST_CATCH_UP_TIMEOUT_SECONDS + 1)
+            await observer.wait_for_turns(2)
+            assert session.cluster.children[paused].get_etcd_pid() == etcd_pid
+
+    spec = create_workload_spec(tmp_path, bank_count=5, attack_name="no_attack")
+
+    assert run_scenario(tmp_path, spec, pause_replica).violations == []

@@ -133,6 +133,33 @@ async def test_replica_that_never_stopped_waits_for_entries_that_it_missed(tmp_p
         await cluster.check_entries(cluster.names)
 
 
+@run_in_event_loop
+async def test_five_replicas_with_one_down_may_restart_only_one_at_a_time(tmp_path):
+    """Two old disks of five are within the bound, so four replicas can lack a committed entry."""
+    async with run_ledger_cluster(tmp_path, 5) as cluster:
+        await cluster.append("a", 5)
+        await cluster.kill("a")
+        for name in "bc":
+            await cluster.kill(name)
+            cluster.copy_disk(name)
+            await cluster.start(name)
+            await cluster.check_entries(name)
+        await cluster.start("a")
+        await cluster.check_entries(cluster.names)
+        cluster.witnesses.clear()
+        with cluster.pause_member("d"), cluster.pause_member("e"):
+            await cluster.append("a", 20)
+            await cluster.kill("abc")
+        for name in "bc":
+            cluster.replace_disk(name, "old")
+
+        await cluster.start("bc")
+        await assert_waiting(cluster, "bc", "a: 4 of 5 replicas are up")
+        await cluster.start("a")
+
+        await cluster.check_entries(cluster.names)
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 @run_in_event_loop
 async def test_power_loss_resumes_without_banks_once_all_are_back(tmp_path, replica_count):

@@ -15,6 +15,7 @@ from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.files import sync_directory, write_atomically
 from ringvet.storage.ledger import MAX_ENTRY_BYTES
 
+DISK_FULL_MESSAGE = "no space left on device"
 MAX_LOG_FILE_BYTES = 16 << 20
 STOP_TIMEOUT_SECONDS = 0.5
 NAME_RESOLUTION_TIMEOUT_SECONDS = 30.0
@@ -27,6 +28,10 @@ def _has_host_name(address: str) -> bool:
     except ValueError:
         return True
     return False
+
+
+def is_disk_full(settings: EtcdSettings) -> bool:
+    return shutil.disk_usage(settings.state_directory).free < MAX_ENTRY_BYTES
 
 
 class EtcdProcess:
@@ -74,8 +79,8 @@ class EtcdProcess:
 
     def read_exit_cause(self) -> ExitCause:
         # On a full disk etcd cannot log, and a write to its memory map looks like a damaged page.
-        if shutil.disk_usage(self._settings.state_directory).free < MAX_ENTRY_BYTES:
-            return ExitCause("no space left on device")
+        if is_disk_full(self._settings):
+            return ExitCause(DISK_FULL_MESSAGE)
         with self._settings.log_path.open("rb") as log_file:
             log_file.seek(self._log_offset)
             return parse_exit_cause(log_file.read().decode(errors="replace"))

@@ -11,7 +11,7 @@ from ringvet.replica.recovery.admission import Start
 from ringvet.storage.etcd_binary import EtcdVersionError
 from ringvet.storage.etcd_checks import check_cluster_version, resolve_bind_addresses
 from ringvet.storage.etcd_client import EtcdClient, EtcdMember
-from ringvet.storage.etcd_process import EtcdProcess, remove_member_data
+from ringvet.storage.etcd_process import DISK_FULL_MESSAGE, EtcdProcess, remove_member_data
 from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.etcd_wal import LogPosition, read_log_position
 from ringvet.storage.ledger import LedgerUnavailableError
@@ -48,6 +48,8 @@ class Member:
         self.position: LogPosition | None = None
         self.failure: str | None = None
         """Why the member could not run, until it has run again."""
+        self.full_disk_position: LogPosition | None = None
+        """The end of the Raft log just after the last run, if a full disk ended that run."""
         self._clients = clients
         self._join_addresses = settings.peer_addresses
         self._process: EtcdProcess | None = None
@@ -108,6 +110,7 @@ class Member:
 
     @asynccontextmanager
     async def run(self, start: Start, cluster_token: str) -> AsyncIterator[None]:
+        self.full_disk_position = None
         settings = await asyncio.to_thread(resolve_bind_addresses, self.settings)
         if start is Start.JOIN:
             settings = replace(settings, peer_addresses=self._join_addresses)
@@ -161,6 +164,9 @@ class Member:
                 f"{settings.program} is older than the etcd that wrote {settings.data_directory} "
                 f"({cause.message}). Install that etcd release again. The data was kept."
             )
+        if DISK_FULL_MESSAGE in cause.message:
+            await self.read_position()
+            self.full_disk_position = self.position
         self._crash_count += 1
         if self._crash_count >= MAX_CRASH_COUNT:
             self.failure = f"etcd exits at every start: {cause.message}. See {settings.log_path}"

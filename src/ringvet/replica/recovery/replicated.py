@@ -31,6 +31,7 @@ from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.etcd_client import EtcdClient, Term
 from ringvet.storage.etcd_ledger import EtcdLedger
+from ringvet.storage.etcd_process import DISK_FULL_MESSAGE, is_disk_full
 from ringvet.storage.etcd_quota import QuotaGuard
 from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.files import DiskFullError
@@ -77,6 +78,12 @@ class ReplicatedLedger(ReplicaLedger):
         self._watchdog = MemberWatchdog()
         self._quota_guard = QuotaGuard(client, settings.quota_bytes, self._get_copied_length)
         self._has_quorum = False
+
+    def get_wait_reason(self) -> str | None:
+        reason = super().get_wait_reason()
+        if reason and not reason.startswith("an operator") and is_disk_full(self._member.settings):
+            return f"an operator: {self._layout.directory}: {DISK_FULL_MESSAGE}; then {reason}"
+        return reason
 
     def _get_status(self) -> PeerStatus:
         leadership = self._backend.leadership
@@ -135,6 +142,8 @@ class ReplicatedLedger(ReplicaLedger):
             while True:
                 try:
                     await self._run_member(await self._wait_for_admission())
+                    while await self._wait_for_disk_space():
+                        await self._run_member(Start.RESUME)
                 except (OSError, DiskFullError) as error:
                     self._member.failure = str(error)
                 self._startup.is_announced = False
@@ -155,6 +164,24 @@ class ReplicatedLedger(ReplicaLedger):
             if decision:
                 self._close(decision)
             await asyncio.sleep(START_CHECK_INTERVAL_SECONDS)
+
+    async def _wait_for_disk_space(self) -> bool:
+        """Return whether a member that exited on a full disk may continue without admission.
+
+        It is reported as running meanwhile, so with an unchanged log it equals a paused member.
+        Once no replica is absent, admission needs no operator and takes over.
+        """
+        position = self._member.full_disk_position
+        while position and position.raft_index and not self._recovery.is_pending():
+            await asyncio.sleep(FAILURE_RETRY_SECONDS)
+            has_space = not is_disk_full(self._member.settings)
+            await self._startup.read_position()
+            are_all_present = len(self._list_peer_statuses()) + 1 == len(self._replica_names)
+            if are_all_present or self._member.position != position:
+                return False
+            if has_space:
+                return True
+        return False
 
     async def _try_recovery(self) -> Start | str | None:
         outcome = await self._recovery.try_completion()
@@ -187,17 +214,19 @@ class ReplicatedLedger(ReplicaLedger):
         failure_time: float | None = None
         self._watchdog.record_start()
         while self._member.is_running and not self._recovery.is_pending():
-            previous_length = self._log.length
+            previous_length, is_log_failing = self._log.length, False
             try:
                 await self._check_ledger()
                 failure_time = None
             except (LedgerUnavailableError, EntryLogError) as error:
+                is_log_failing = isinstance(error, EntryLogError)
                 failure_time = failure_time or time.monotonic()
                 await self._handle_failure(error, time.monotonic() - failure_time)
             self._member.record_uptime(time.monotonic() - start_time)
             is_waiting = self._is_behind_quorum() or self._is_starting()
             is_stalled = is_waiting and self._log.length == previous_length
-            if self._watchdog.check_stall(is_stalled and not self._member.is_resolving_names):
+            is_exempt = is_log_failing or self._member.is_resolving_names
+            if self._watchdog.check_stall(is_stalled and not is_exempt):
                 return
             is_open = self._has_quorum and not self._wait_reason
             await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_open else START_CHECK_INTERVAL_SECONDS)
@@ -212,10 +241,13 @@ class ReplicatedLedger(ReplicaLedger):
         return not self._has_quorum and not (position and position.raft_index)
 
     def _is_behind_quorum(self) -> bool:
-        """Return whether a working peer has something that this member lacks."""
-        return any(
-            peer.has_quorum and (not self._has_quorum or peer.ledger_length > self._log.length)
-            for peer in self._list_peer_statuses()
+        """Return whether a quorum of other members has something that this member lacks.
+
+        A member that their quorum needs must keep running, because it could not rejoin them.
+        """
+        lengths = [peer.ledger_length for peer in self._list_peer_statuses() if peer.has_quorum]
+        return len(lengths) >= self._quorum and (
+            not self._has_quorum or max(lengths) > self._log.length
         )
 
     async def _check_ledger(self) -> None:
