@@ -141,6 +141,56 @@ behaviour, and was replaced by its opposite.
 Deleted: the banks' repeated reports (closing every stream to make them reconnect), the timer after a
 majority of reports, and the stored waiver.
 
+## Torn records
+
+The argument assumes that a member starts with the log whose end it reported. The reader checked no
+CRC, so a record that was zeroed from a sector boundary still parsed. Its member claimed a best log,
+etcd truncated the record, and with one old disk two members without entry 6 formed a quorum. The
+reader now verifies the chained CRC-32C, as etcd's `wal/decoder.go` does. Reading `wal.go` showed a
+second overcount: `ValidSnapshotEntries` ignores a snapshot beyond the stored commit index.
+
+The random model now tears half of the crashes of running members, and reads such a log with the real
+reader. Of 1,000 seeds, 0 lose an entry on 3 replicas, and 10 if a torn record counts. On 5 replicas
+it is 0 either way, so that run is no evidence about torn records.
+
+## A forced recovery
+
+`recover` continued from the longest `ledger.sqlite`, but an entry is acknowledged once it is in a
+majority of *Raft* logs. With both followers paused and their etcd running, a flag was in all three
+logs and was lost.
+
+| Option | Assessment |
+|---|---|
+| Restart the old etcd cluster without the absent replicas, and read it | Not built. A recovery must also work when that cluster cannot form, so this needs a timeout after which entries are dropped. |
+| Start a copy with `--force-new-cluster` | Not built. It drops what the member does not know to be committed. |
+| Each survivor copies its own Raft log | Unsafe. A deposed Raft leader can hold another entry at the index of an acknowledged one. |
+| Each copies its database, and only a best log is replayed | Chosen. It reads files and starts no process. |
+
+The database is needed because entries that arrived in a snapshot are not in the WAL. It is searched
+for our keys, without a bbolt parser: every value has our checksum, and one on a free page was also
+committed. The WAL also holds the appends of deposed leaders, which failed their comparison, so the
+replay follows `head/term`.
+
+Wrong guess: that only the best log's replica needs to read its database. A replica that had lost its
+WAL tied with an empty one, which then founded the epoch without the entries.
+
+## Stopping a healthy member
+
+Since a stopped member needs a proof, stopping one while a replica is down blocks the ring. The
+watchdog did so after a pause, from a peer's outdated status, and when SQLite could not grow. It now
+counts at most 2 s between checks, ignores failures of SQLite, and stops a member with a log only if a
+quorum of *other* members works. One 16 s pause of real processes did not trigger the old fault, so
+two tests set the clock and the outdated status directly.
+
+That was not enough on a real full disk (a 300 MB tmpfs, 20 s, one of three replicas down). With one
+append the ring resumed, but with 40 etcd itself exited, and the ring still waited after space was
+freed. A running replica now reads the log's end just after such an exit, and resumes the member if it
+is unchanged. All 40 appends then completed. This assumes that nobody replaces `etcd/` under a running
+replica between etcd's exit and that read.
+
+Five replicas with one absent and two restarted must keep waiting: a + min(s, q − 1) = 3 = q.
+`test_five_replicas_with_one_down_may_restart_only_one_at_a_time` builds that history within the bound.
+
 ## The test that failed once
 
 `test_unsupervised_etcd_loses_acknowledged_entries[5-empty]` had failed once, and no log was kept.
