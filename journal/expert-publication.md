@@ -91,3 +91,19 @@ It is a token bucket in the leader, so `ledger verify` does not check it.
 - A test with three seats, one liar and one silent bank took 60 s in 4 of 22 runs. One split vote
   held back the batch's decided experts until the timeout. The others now get five times as long as the
   first decision took.
+
+## Abandoning a submission
+
+Two faults had one cause: a bank could not give up a submission. After losing its disk before the upload,
+it left the submission pending for ever. If it was flagged while its replacement trained, and then resumed,
+it published that replacement with every withdrawn detector in it.
+
+| Option | Verdict |
+|---|---|
+| Read the state before submitting | A flag and a resume can fall between the read and the record. |
+| Sign the previous expert's digest, and check it in the fold | It changes a stored, signed statement, and binds only honest banks: any bank can copy detectors into a new expert. |
+| Decide when the leader asks for the upload | Chosen. The ledger then holds the submission, so an earlier flag shows as a missing accepted expert, and a later one withdraws the submission itself. |
+
+The bank closes the submission with an empty generation, which the fold already allowed. A bank without its
+record first repeats the ledger's submission, so an expert that did reach the replicas is still reviewed.
+The rows stay spent: after a lost disk, the bank cannot know that no byte left it.

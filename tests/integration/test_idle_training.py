@@ -4,6 +4,7 @@ import asyncio
 import json
 import shutil
 import signal
+import time
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -25,7 +26,7 @@ from ringvet.protocol.document import compute_digest
 from ringvet.replica.recovery.operations import create_backup, request_recovery, restore_backup
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.idle_training import is_training
-from ringvet.storage.failpoints import set_failpoint_hook
+from ringvet.storage.failpoints import reach_failpoint, set_failpoint_hook
 from ringvet.storage.files import write_atomically
 from tests.commands import wait_until
 from tests.live_cluster import (
@@ -53,18 +54,33 @@ def create_logged_expert(name, settings, dataset, previous):
         digest=compute_digest(expert),
         previous=previous and compute_digest(previous),
     )
+    reach_failpoint("test.expert_trained")
     return expert
 
 
 def install_crash_hook(directory, role, name):
-    """Kill the process once at each failpoint for which directory has a file."""
+    """Kill the process once at each failpoint for which directory has a file.
+
+    With the suffix .block, the process instead waits at the failpoint until the file is deleted.
+    """
 
     def crash_once(failpoint):
         if (path := directory / f"{name}.{failpoint}").exists():
             path.unlink()
             signal.raise_signal(signal.SIGKILL)
+        while Path(f"{path}.block").exists():
+            time.sleep(0.05)
 
     set_failpoint_hook(crash_once)
+
+
+@contextmanager
+def block_at_failpoint(cluster, bank, failpoint):
+    (path := cluster.directory / f"{bank}.{failpoint}.block").touch()
+    try:
+        yield
+    finally:
+        path.unlink()
 
 
 def generate_batches(bank, *indexes):
@@ -255,6 +271,48 @@ def test_spent_budget_survives_a_restore_an_old_backup_and_an_empty_disk(cluster
     wait_for_training(cluster, RESTORED_BANK)
     assert load_batches(1, 2, 3) == 3 * BATCH_ROW_COUNT
     assert get_state(cluster).get_expert_generation(RESTORED_BANK) == 3
+
+
+def test_bank_that_lost_its_disk_before_the_upload_closes_its_submission(cluster):
+    previous = get_state(cluster).experts[CRASHING_BANK]
+    with block_at_failpoint(cluster, CRASHING_BANK, "bank.before_expert_upload"):
+        write_batches(cluster, CRASHING_BANK, 0, 1, 2)
+        wait_until(lambda: get_state(cluster).experts[CRASHING_BANK].is_pending)
+        with replace_disk(cluster, CRASHING_BANK):
+            pass
+        wait_for_training(cluster, CRASHING_BANK)
+
+    expert = get_state(cluster).experts[CRASHING_BANK]
+    assert (expert.generation, expert.status) == (previous.generation + 2, "empty")
+    assert expert.accepted_digest == previous.digest
+
+    write_batches(cluster, CRASHING_BANK, 0, 1, 2, 3)
+    event = wait_for_training(cluster, CRASHING_BANK)[-1]
+    assert event["row_count"] == BATCH_ROW_COUNT
+    assert get_state(cluster).list_experts(None)[CRASHING_BANK] == event["digest"]
+
+
+def test_replacement_that_builds_on_a_withdrawn_expert_is_never_accepted(cluster):
+    with block_at_failpoint(cluster, FLAGGED_BANK, "test.expert_trained"):
+        write_batches(cluster, FLAGGED_BANK, 0, 1)
+        wait_until(lambda: len(list_log_events(cluster, FLAGGED_BANK, "expert_trained")) == 2)
+        run_as_operator(cluster, "checkpoint", "flag", "--bank", FLAGGED_BANK)
+        assert get_state(cluster).get_expert_generation(FLAGGED_BANK) == 1
+    wait_until(lambda: len(list_log_events(cluster, FLAGGED_BANK, "privacy_budget_spent")) == 2)
+    cluster.kill(FLAGGED_BANK, restart=False)
+    run_as_operator(cluster, "member", "resume", FLAGGED_BANK)
+    cluster.start(FLAGGED_BANK)
+    first, second = wait_for_training(cluster, FLAGGED_BANK)
+
+    expert = get_state(cluster).experts[FLAGGED_BANK]
+    assert second["previous"] == first["digest"]
+    assert (expert.status, expert.accepted_digest) == ("empty", None)
+
+    write_batches(cluster, FLAGGED_BANK, 0, 1, 2)
+    third = wait_for_training(cluster, FLAGGED_BANK)[2]
+    assert (third["row_count"], third["previous"]) == (BATCH_ROW_COUNT, None)
+    assert get_state(cluster).list_experts(None)[FLAGGED_BANK] == third["digest"]
+    wait_for(cluster, "complete")
 
 
 def test_expert_whose_author_is_flagged_during_the_download_is_not_used(cluster, monkeypatch):

@@ -1,7 +1,7 @@
 """A bank publishes its own expert and downloads the others. See docs/experts.md."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -42,7 +42,19 @@ async def publish_expert(
         digest=None if data is None else compute_digest(data),
         byte_count=len(data or b""),
     )
-    upload = None
+    return await complete_submission(client, submission, lambda _: data)
+
+
+async def complete_submission(
+    client: RingClient,
+    submission: ExpertSubmission,
+    get_upload: Callable[[BankExpert], bytes | None],
+) -> BankExpert:
+    """Like publish_expert. get_upload maps the ledger's record of submission to its bytes.
+
+    If an upload is required and get_upload returns None, the result is still pending.
+    """
+    upload, generation = None, submission.generation
     while True:
         try:
             progress = await client.submit_expert(submission, upload)
@@ -56,8 +68,10 @@ async def publish_expert(
             fields = expert.refusal.model_dump() if expert.refusal else {}
             log(f"expert_{expert.status}", generation=generation, digest=expert.digest, **fields)
             return expert
-        upload = data if progress.is_upload_required else None
-        if progress.is_upload_required:
+        upload = None
+        if expert and progress.is_upload_required:
+            if (upload := get_upload(expert)) is None:
+                return expert
             reach_failpoint("bank.before_expert_upload")
         if progress.delay_seconds:
             logger.warning("expert_rate_limited", delay_seconds=round(progress.delay_seconds))

@@ -6,12 +6,13 @@ from contextlib import suppress
 from functools import partial
 
 import grpc
+import numpy as np
 import structlog
 
 from ringvet.bank.accepted_data import get_accepted_config
 from ringvet.bank.background import BackgroundWorker
 from ringvet.bank.data_file import compute_source_key
-from ringvet.bank.expert_exchange import fetch_experts, publish_expert
+from ringvet.bank.expert_exchange import complete_submission, fetch_experts
 from ringvet.bank.local_model_store import (
     create_local_model_file,
     load_local_model,
@@ -19,6 +20,7 @@ from ringvet.bank.local_model_store import (
 )
 from ringvet.bank.privacy_budget import (
     BudgetEntry,
+    EntryHeader,
     PrivacyBudget,
     SubmissionId,
     compute_encoding_key,
@@ -29,6 +31,7 @@ from ringvet.bank.training_jobs import ExpertFactory, create_budget_entry
 from ringvet.concurrency import run_until_first_completes
 from ringvet.consortium.config import BankConfig
 from ringvet.errors import RingvetError
+from ringvet.protocol.experts.documents import BankExpert, ExpertSubmission
 from ringvet.protocol.state import RingState
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import write_atomically
@@ -60,6 +63,32 @@ def _get_latest_submission(state: RingState, bank: str) -> SubmissionId:
     if expert := state.experts.get(bank):
         return SubmissionId(generation=expert.generation, digest=expert.digest)
     return SubmissionId()
+
+
+def _get_upload(entry: BudgetEntry | None, recorded: BankExpert) -> bytes | None:
+    """Return the bytes of a submission that the ledger has recorded, or None to abandon it.
+
+    A flag before that record cleared accepted_digest, and a flag after it withdraws the submission.
+    """
+    if entry is None:
+        reason = "the bank no longer has its bytes"
+    elif recorded.accepted_digest or entry.header.is_standalone or recorded.generation == 1:
+        return entry.expert
+    else:
+        reason = "it holds the detectors of a withdrawn expert"
+    logger.warning("expert_abandoned", generation=recorded.generation, reason=reason)
+    return None
+
+
+def _create_closing_entry(pending: BankExpert, encoding_key: str, epoch: int) -> BudgetEntry:
+    """Return an empty generation that supersedes pending, and spends no row."""
+    header = EntryHeader(
+        base=SubmissionId(generation=pending.generation, digest=pending.digest),
+        submission=SubmissionId(generation=pending.generation + 1),
+        encoding_key=encoding_key,
+        epoch=epoch,
+    )
+    return BudgetEntry(header, np.empty(0, np.uint64), np.empty(0, np.uint64))
 
 
 class IdleTrainer:
@@ -121,11 +150,12 @@ class IdleTrainer:
             latest = _get_latest_submission(state, self._name)
             budget = await asyncio.to_thread(PrivacyBudget, directory)
             unsent = budget.find_successor(latest)
-            if not unsent and not state.is_expert_decided(self._name):
-                unsent = budget.find_submitted(latest)
             is_migrated = not budget.list_unmigrated_entries()
-            if unsent:
-                await self._publish_entry(unsent)
+            if unsent or (latest.generation and not state.is_expert_decided(self._name)):
+                entry = unsent or budget.find_submitted(latest)
+                if (expert := await self._complete_submission(state, entry)).is_pending:
+                    entry = _create_closing_entry(expert, encoding_key, epoch)
+                    await asyncio.to_thread(store_entry, directory, entry)
             elif is_examined and is_migrated and budget.is_complete(latest, encoding_key, epoch):
                 break
             elif await self._store_next_entry(config, state, latest, epoch):
@@ -183,6 +213,12 @@ class IdleTrainer:
             logger.warning("privacy_budget_assumed_spent", reason=reason, **fields)
         return True
 
-    async def _publish_entry(self, entry: BudgetEntry) -> None:
-        generation = entry.header.submission.generation
-        await publish_expert(self._client, self._client.credentials, generation, entry.expert)
+    async def _complete_submission(self, state: RingState, entry: BudgetEntry | None) -> BankExpert:
+        """Submit entry or, if that was lost, repeat the ledger's pending submission."""
+        if entry:
+            fields = dict(entry.header.submission, byte_count=len(entry.expert or b""))
+        else:
+            names = {"generation", "digest", "byte_count"}
+            fields = state.experts[self._name].model_dump(include=names)
+        submission = ExpertSubmission.create(self._client.credentials, state.run_id, **fields)
+        return await complete_submission(self._client, submission, partial(_get_upload, entry))

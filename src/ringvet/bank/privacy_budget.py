@@ -40,6 +40,8 @@ class EntryHeader(Document):
     encoding_key: Digest
     epoch: int
     """The ledger's epoch. A forced recovery may have abandoned submissions of earlier epochs."""
+    is_standalone: bool = False
+    """Whether the expert is known to hold no detector of the bank's previous expert."""
 
 
 @dataclass(frozen=True)

@@ -103,7 +103,13 @@ def create_budget_entry(
     submission = SubmissionId(
         generation=latest.generation + 1, digest=None if expert is None else compute_digest(expert)
     )
-    header = EntryHeader(base=latest, submission=submission, encoding_key=encoding_key, epoch=epoch)
+    header = EntryHeader(
+        base=latest,
+        submission=submission,
+        encoding_key=encoding_key,
+        epoch=epoch,
+        is_standalone=previous is None,
+    )
     return rows.create_entry(header, is_used, expert)
 
 

@@ -18,7 +18,6 @@ from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.faults.observer import STALL_TIMEOUT_SECONDS, RingObserver
 from ringvet.simulation.history.events import EventWriter
 from ringvet.simulation.history.recorder import record_export
-from ringvet.simulation.idle_training import is_training
 from ringvet.storage.files import write_atomically
 from ringvet.transport.client import RequestRefusedError, RingClient
 
@@ -112,11 +111,10 @@ class RingOperator:
 
     def _are_experts_decided(self) -> bool:
         """Experts are published in a paused ring too, so the ledger grows until this holds."""
-        state, cluster, settings = self._observer.state, self._cluster, self._cluster.spec.settings
-        return not settings.has_experts or all(
-            # A bank that lost its disk before the upload leaves its submission pending.
-            state.is_expert_decided(name) or not is_training(config, settings.data_schema)
-            for name, config in cluster.bank_configs.items()
+        state, cluster = self._observer.state, self._cluster
+        return not cluster.spec.settings.has_experts or all(
+            state.is_expert_decided(name)
+            for name in cluster.bank_configs
             if state.is_active(name) and cluster.children[name].should_run
         )
 
