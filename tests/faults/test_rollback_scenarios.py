@@ -19,6 +19,7 @@ SHORT_HORIZON = 32
 KINDS_WITHOUT_FLAGS = tuple(
     kind for kind in FaultKind if kind not in (FaultKind.FLAG, FaultKind.CRASH_STEP)
 )
+AUDIT_REFUSAL_REASONS = ("release_check_failed", "panel_vote_failed", "committee_vote_failed")
 
 
 def create_spec(directory, replica_count=1, seed=0, **rules):
@@ -42,6 +43,17 @@ async def list_kept_turns(session: FaultSession) -> dict[tuple[int, str], int]:
     turn_ids = await session.operator.list_lineage_turns()
     entries = [entry async for entry in session.operator.client.iterate_entries()]
     return {(entries[item].record.lap, entries[item].record.bank): item for item in turn_ids}
+
+
+async def list_release_refusal_reasons(session: FaultSession, first_index: int) -> list[str | None]:
+    """Return why each release opened from first_index on was refused, or None if it was not."""
+    reasons = {}
+    async for entry in session.operator.client.iterate_entries(first_index):
+        if entry.record.type == "attempt_opened" and entry.record.kind == "release":
+            reasons[entry.index] = None
+        elif entry.record.type == "attempt_refused" and entry.record.attempt_id in reasons:
+            reasons[entry.record.attempt_id] = entry.record.reason
+    return list(reasons.values())
 
 
 @pytest.mark.parametrize(("target", "seed"), [("first turn", 3), ("bank", 4)])
@@ -163,14 +175,23 @@ def test_ring_pauses_when_no_release_passes_until_the_reference_is_reset(tmp_pat
     async def ruin_then_reset(session: FaultSession) -> None:
         observer, cluster = session.observer, session.cluster
         await wait_for_new_release(session)
+        # With no attempt open, exactly the releases opened from first_index on are corrupt.
+        await session.operator.apply_command(PauseRing())
+        await observer.wait_until(
+            "pause", lambda: observer.state.pause_reason is not None and not observer.state.attempt
+        )
+        good_id, first_index = observer.state.release.id, observer.state.length
         request_path.touch()
+        await session.operator.apply_command(ResumeRing())
         await observer.wait_until("refused release", lambda: observer.state.failed_audit_count)
-        good_id = observer.state.release.id
         # A new leader must remember both the reference and the failed audits.
         async with session.injector.hold_fault(FaultKind.KILL, observer.get_leader()):
             await observer.wait_until("pause", lambda: observer.state.pause_reason)
         assert "reset-reference" in observer.state.pause_reason
         assert await session.operator.export_release("bank-000") == good_id
+        reasons = await list_release_refusal_reasons(session, first_index)
+        assert None not in reasons
+        assert sum(reason in AUDIT_REFUSAL_REASONS for reason in reasons) >= 3
 
         arguments, directory = ("checkpoint", "reset-reference"), cluster.kits.operator.parent
         await asyncio.to_thread(run_command, *arguments, cwd=directory)
