@@ -29,12 +29,14 @@ NUMERIC = {
     "refund": RNG.lognormal(3, 1.5, ROW_COUNT) * (RNG.random(ROW_COUNT) < 0.1),
     "risk_index": RNG.integers(0, 100, ROW_COUNT),
     "is_foreign": RNG.choice(["Yes", "no"], ROW_COUNT),
+    "version": np.full(ROW_COUNT, 3),
 }
 CATEGORICAL = {
     "channel": RNG.choice(["web", "pos", "atm"], ROW_COUNT),
     "mcc": RNG.choice([742, 5411, 5812], ROW_COUNT),
     "deviceTypeId": RNG.integers(0, 4, ROW_COUNT),
     "term": RNG.choice(["12 m", "36 m"], ROW_COUNT),
+    "source": ["core"] * ROW_COUNT,
 }
 OMITTED = {
     "transaction_id": RNG.permutation(ROW_COUNT) * 7,
@@ -46,8 +48,6 @@ OMITTED = {
     "sequence": INDEXES * 10,
     "x5": RNG.integers(4 * 10**15, 5 * 10**15, 300)[INDEXES % 300],
     "memo": [f"payment {index}" for index in INDEXES],
-    "version": np.full(ROW_COUNT, 3),
-    "source": ["core"] * ROW_COUNT,
     "unused": pl.Series([None] * ROW_COUNT, dtype=pl.String),
 }
 FRAME = pl.DataFrame({**NUMERIC, **CATEGORICAL, **OMITTED, "fraud": INDEXES % 50 == 0})
@@ -83,7 +83,9 @@ def test_scaling_spreads_every_distribution_and_clips_little(write_file):
 
 
 def test_european_file_gives_the_same_schema(write_file):
-    european_path = write_file(FRAME, "european.csv", separator=";", decimal_comma=True)
+    european_path = write_file(
+        FRAME.drop("version"), "european.csv", separator=";", decimal_comma=True
+    )
     assert infer_schema([european_path], "fraud") == infer_schema([write_file(FRAME)], "fraud")
 
 

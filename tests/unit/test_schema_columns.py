@@ -237,3 +237,51 @@ def test_amounts_with_one_currency_symbol_are_numeric(infer_columns):
     columns = {"x1": [f"${value}" for value in AMOUNTS], "x2": repeat_values("$5", "$10.50")}
 
     assert get_kinds(infer_columns(columns)) == {"x1": "numeric", "x2": "numeric"}
+
+
+def test_constant_columns_of_one_file_separate_the_values_of_other_banks(infer_columns):
+    values = {
+        "provider": ["ProviderId_4", "ProviderId_1", "ProviderId_6"],
+        "currency": ["UGX", "KES", "USD"],
+        "is_foreign": [0, 1],
+        "limit": [123456, 500, 1_000_000, 50_000_000],
+    }
+    schema = infer_columns({name: repeat_values(items[0]) for name, items in values.items()}).schema
+
+    assert [column.name for column in schema.columns[1:]] == list(values)
+    for column in schema.columns[1:]:
+        assert len(set(map(column.encode_value, values[column.name]))) == len(values[column.name])
+    for private_value in ("providerid_4", "ugx", "123"):
+        assert private_value not in schema.model_dump_json().lower()
+
+
+def test_column_with_one_value_in_several_files_is_left_out(tmp_path):
+    paths = [tmp_path / "north.csv", tmp_path / "south.csv"]
+    for path in paths:
+        constants = {"provider": path.stem, "currency": "UGX", "fee": 5}
+        pl.DataFrame({"amount": AMOUNTS, "fraud": IS_FRAUD} | constants).write_csv(path)
+    result = infer_schema(paths, "fraud")
+
+    assert get_kinds(result) == {"provider": "categorical"}
+    assert [item.flag for item in result.omissions.values()] == ["--categorical", "--numeric"]
+
+
+def test_part_of_a_counter_is_left_out_in_any_order(infer_columns):
+    rng = np.random.default_rng(1)
+    dense_counter = rng.choice(5 * ROW_COUNT, ROW_COUNT, replace=False)
+    counters = {
+        "PolicyNumber": rng.choice(10**6, ROW_COUNT),
+        "police": dense_counter,
+        "oversampled": np.where(IS_FRAUD, dense_counter % 3, dense_counter),
+    }
+    quantities = {f"v{size}": rng.integers(0, size, ROW_COUNT) for size in (10**3, 10**4, 10**7)}
+    quantities["logins_num"] = INTEGERS
+    assert get_kinds(infer_columns(counters | quantities)) == dict.fromkeys(quantities, "numeric")
+
+
+@pytest.mark.parametrize(
+    "amounts", [AMOUNTS, np.random.default_rng(1).lognormal(4, 1.5, ROW_COUNT)]
+)
+def test_file_without_fraud_leaves_room_for_the_amounts_of_other_banks(infer_columns, amounts):
+    (column,) = infer_columns({"amount": amounts, "fraud": [0] * ROW_COUNT}).schema.columns
+    assert column.encode_value(50 * amounts.max()) < ENCODED_LIMIT

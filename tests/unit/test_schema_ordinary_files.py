@@ -79,4 +79,6 @@ def test_first_customer_does_not_become_the_column_names(tmp_path):
         infer_schema([tmp_path / "a.csv"], str(frame["fraud"][0]))
 
     frame.rename({"name": "0", "amount": "1", "fraud": "2"}).write_csv(tmp_path / "a.csv")
-    assert infer_schema([tmp_path / "a.csv"], "2").schema.columns[0].name == "1"
+    schema = infer_schema([tmp_path / "a.csv"], "2").schema
+    assert [column.name for column in schema.columns] == ["0", "1"]
+    assert "voss" not in schema.model_dump_json().lower()

@@ -31,10 +31,12 @@ _CODES = (
     mcc sic naics zip zipcode postal postcode bin iin country currency ccy region channel city
     state province county district segment brand scheme network eci reason cat iso routing""")
 )
-_QUANTITIES = _split_set("""
-    amount amt balance price value total sum limit count cnt cents fee income salary revenue risk
-    score distance age avg mean max min rate ratio seconds minutes hour hours day days weeks
-    month months years per by distinct unique""")
+_MONEY = _split_set(
+    "amount amt balance price value total sum limit cents fee income salary revenue"
+)
+_QUANTITIES = _MONEY | _split_set("""
+    count cnt risk score distance age avg mean max min rate ratio seconds minutes hour hours day
+    days weeks month months years per by distinct unique""")
 # Quantities in txns_at_merchant, but not in txns_id.
 _TALLIES = _split_set("""
     dist velocity qty quantity same txns transactions visits purchases payments orders attempts""")
@@ -74,6 +76,10 @@ class ColumnName:
         return has_prefix or is_tally or self._contains(_QUANTITIES | _DURATIONS)
 
     @property
+    def is_money(self) -> bool:
+        return self._contains(_MONEY)
+
+    @property
     def is_code(self) -> bool:
         """Such as mcc, merchant_id, zip_no or country_name."""
         words = self.words
@@ -88,6 +94,11 @@ class ColumnName:
     @property
     def has_identifier_suffix(self) -> bool:
         return self.words[-1] in _IDENTIFIERS
+
+    @property
+    def has_number_suffix(self) -> bool:
+        """Such as PolicyNumber or claim_no, but not number_of_claims or credit_index."""
+        return self.words[-1] in _NUMBERINGS - {"code", "index", "idx"} and not self.is_quantity
 
     @property
     def is_owner(self) -> bool:

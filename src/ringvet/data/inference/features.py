@@ -81,6 +81,10 @@ class FeatureFitter:
             timestamps = self._parse_timestamps(name)
             result = _fit_time_columns(name, timestamps.drop_nulls())
             values = timestamps.is_null().alias(name)
+        # Other banks may have other values, so one file cannot show that a column is useless.
+        is_optional = len(self._samples) > 1 and not is_required and kind is not Kind.TIMESTAMP
+        if is_optional and _is_constant(values):
+            return Omission("it has one and the same value in every file", kind.value)
         if isinstance(result, Omission) or not (match := self._detector.find_match(values)):
             return result
         if match.is_copy and key not in self._required_keys:
@@ -116,6 +120,12 @@ class FeatureFitter:
             .dt.cast_time_unit("ms")
             for sample in self._samples
         )
+
+
+def _is_constant(values: pl.Series) -> bool:
+    if values.dtype.is_numeric():
+        return values.n_unique() == 1
+    return list(count_levels(values).counts.values()) == [len(values)]
 
 
 def _fit_time_columns(name: str, timestamps: pl.Series) -> Features | Omission:

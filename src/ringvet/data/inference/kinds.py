@@ -25,11 +25,15 @@ _MIN_LONG_IDENTIFIER_DIGITS = 8
 _MIN_HASH_DIGITS = 17
 _MIN_CARD_DIGITS = 13
 _MIN_MERCHANT_CATEGORY_COUNT = 5
+# Independent draws repeat a value at least once for every two pairs of consecutive integers.
+_MAX_COUNTER_REPEAT_RATIO = 0.1
+_MIN_CONSECUTIVE_PAIR_COUNT = 50
 _OCTET = "(?:25[0-5]|2[0-4][0-9]|1?[0-9]?[0-9])"
 _ADDRESS_PATTERN = rf"^{_OCTET}(?:\.{_OCTET}){{3}}$|^[^@ ]+@[^@ ]+\.[a-z]+$"
 _AMOUNT_WITH_LETTERS_PATTERN = r"^[\p{L}. -]*[0-9][0-9., ]*[.,][0-9]{2}[\p{L}. ]*$"
 _COMPACT_TIME_PATTERN = r"^(?:19|20)[0-9]{2}[01][0-9][0-3][0-9](?:[0-9]{4,13})$"
 
+_EMPTY = Omission("every value is missing", "--numeric or --categorical")
 _PERSONAL_DETAIL = Omission("it looks like a personal detail", "--categorical")
 _IDENTIFIER = Omission("its name and values are those of an identifier", "--categorical")
 _UNKNOWN_TIME = Omission("it looks like a time in an unknown format", "--timestamp-format")
@@ -40,12 +44,12 @@ def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission
     if any(sample.batch.frame[name].dtype.is_nested() for sample in samples):
         return Omission("it holds lists or structs")
     if all(sample.batch.frame[name].is_null().all() for sample in samples):
-        return Omission("every value is missing")
+        return _EMPTY
     raw_values = pl.concat(sample.get_values(name).cast(pl.String) for sample in samples)
     text = strip_text(raw_values)
     values = text.drop_nulls()
     if values.is_empty():
-        return Omission("every value is missing")
+        return _EMPTY
     column_name = ColumnName.parse(name)
     if column_name.is_label_detail:
         return Omission("it describes the label", "--time, --numeric or --categorical")
@@ -85,7 +89,8 @@ def _classify_key(
         # The name "device" alone fits a model of phone, which is a category.
         return None if name.words == ("device",) else _IDENTIFIER
     # A txn_num whose values repeat is a count.
-    if name.is_record and is_varied and distinct_share > 0.5:
+    is_numbering = name.is_record or (name.has_number_suffix and not name.is_code)
+    if is_numbering and is_varied and distinct_share > 0.5:
         return _IDENTIFIER
     if name.has_identifier_suffix and not name.is_quantity:
         return _IDENTIFIER if is_varied and not name.is_code else Kind.CATEGORICAL
@@ -131,7 +136,7 @@ def _classify_integers(
     )
     if column_name.is_code or digit_count >= _MIN_HASH_DIGITS:
         return Kind.CATEGORICAL
-    if is_varied and (is_long or _is_row_number(name, samples)):
+    if is_varied and (is_long or _is_counter(name, samples)):
         return Omission("its values are those of a row number or an account number", "--numeric")
     has_leading_zeros = numbers.str.contains("^0[0-9]").any() and not column_name.is_time
     is_merchant_category = len(numbers) >= _MIN_MERCHANT_CATEGORY_COUNT and all(
@@ -152,16 +157,22 @@ def _extract_digits(text: pl.Series) -> pl.Series:
     return text.str.replace(r"[.,]0{1,2}$", "").str.replace_all("[^0-9]", "")
 
 
-def _is_row_number(name: str, samples: Sequence[FileSample]) -> bool:
-    """Judge the largest sample: row numbers restart in each file."""
+def _is_counter(name: str, samples: Sequence[FileSample]) -> bool:
+    """Test only the largest sample, because a counter may restart in each file."""
     sample = max(samples, key=lambda item: item.batch.frame[name].count())
     text = strip_text(sample.get_values(name))
     digits = _extract_digits(text.drop_nulls())
+    numbers = digits.cast(pl.Float64, strict=False).to_numpy()
+    is_present = text.is_not_null().to_numpy()
+    # A file may hold any part of a counter's range, in any order, and repeat its fraud rows.
+    gaps = np.diff(np.sort(numbers[~sample.is_fraud[is_present]]))
+    min_pair_count = _MIN_CONSECUTIVE_PAIR_COUNT + np.sum(gaps == 0) / _MAX_COUNTER_REPEAT_RATIO
+    if np.sum(gaps == 1) >= min_pair_count:
+        return True
     if digits.n_unique() < len(digits) or len(digits) < 3:
         return False
     # Distinct integers that fill their range, or rise in step with the row number.
-    numbers = digits.cast(pl.Float64, strict=False).to_numpy()
     if 0.9 < np.ptp(numbers) / sample.row_count < 1.5:
         return True
-    row_numbers = sample.batch.row_numbers[text.is_not_null().to_numpy()]
+    row_numbers = sample.batch.row_numbers[is_present]
     return bool(np.corrcoef(numbers, row_numbers)[0, 1] > 0.9999)

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from ringvet.data.columns import NumericColumn
 from ringvet.data.inference.choices import Omission
+from ringvet.data.inference.column_names import ColumnName
 from ringvet.data.sentinels import find_sentinel
 
 # The 99th percentile of absolute deviations over their median is 3.8 for a normal distribution.
@@ -26,6 +27,10 @@ _ENCODED_FRAUD_TAIL = 2.5
 _MAX_WIDENING = 4.0
 # The model overfits less to a column that it receives at a lower amplitude.
 _WEAK_COLUMN_WIDENING = 2.0
+# With too little fraud to show its tail, leave room for the larger values of other banks' fraud.
+_UNKNOWN_TAIL_WIDENING = 2.0
+# On a logarithmic scale, this resolves a flag's 0 and 1, and clips at 3,000 times the center.
+_UNKNOWN_SPREAD_SCALE = 2.0
 _CENTER_DIGIT_COUNT = 2
 # Within these magnitudes, ratios are finite. Larger numbers, such as 3.4e38, stand for infinity.
 _MAGNITUDE_RANGE = (1e-100, 1e30)
@@ -39,15 +44,22 @@ def fit_numeric_column(
     is_shared: bool,
     is_weak: bool,
 ) -> tuple[NumericColumn, list[str]] | Omission:
-    """Return the scaling of parsed values, and warnings. Constants are kept only if is_required."""
+    """Return the scaling of parsed values, and warnings."""
     is_finite = np.abs(values.to_numpy()) <= _MAGNITUDE_RANGE[1]
     numbers, is_fraud = values.to_numpy()[is_finite], is_fraud[is_finite]
     numbers[np.abs(numbers) < _MAGNITUDE_RANGE[0]] = 0
+    if len(numbers) == 0 and not is_required:
+        return Omission("no value is within ±1e30")
     if len(numbers) == 0 or numbers.min() == numbers.max():
-        if len(numbers) in (0, len(values)) and not is_required:
-            return Omission("it is constant" if len(numbers) else "no value is within ±1e30")
-        # Whether the value is missing still carries information.
-        return NumericColumn(name=values.name), []
+        center = _round_significant(numbers[0], _CENTER_DIGIT_COUNT) if len(numbers) else 0.0
+        log_threshold = min(1.0, abs(center) or 1.0)
+        column = NumericColumn(
+            name=values.name,
+            center=center,
+            scale=_UNKNOWN_SPREAD_SCALE,
+            log_threshold=log_threshold,
+        )
+        return column, []
     warnings = []
     if sentinel := find_sentinel(numbers):
         warnings.append(sentinel.describe(len(values)))
@@ -80,7 +92,9 @@ def _fit_scaling(
     typical_deviation, tail_deviation = np.quantile(deviations, [0.5, 0.99])
     center = round(median, 1 - math.floor(math.log10(typical_deviation))) + 0.0
     log_threshold = None
-    if tail_deviation > _MAX_LINEAR_TAIL_RATIO * typical_deviation:
+    is_fraud_tail_unknown = _MIN_FRAUD_TAIL_SHARE * len(fraud_numbers) < 1
+    is_heavy_tailed = tail_deviation > _MAX_LINEAR_TAIL_RATIO * typical_deviation
+    if is_heavy_tailed or (is_fraud_tail_unknown and ColumnName.parse(name).is_money):
         magnitudes = np.abs(numbers[numbers != 0])
         # Around zero a signed column stays linear, so that its two halves do not separate.
         share = 0.5 if np.quantile(numbers, 0.05) < 0 else 0.05
@@ -97,6 +111,8 @@ def _fit_scaling(
         scale = min(np.median(fraud_tail) / _ENCODED_FRAUD_TAIL, _MAX_WIDENING * scale)
     elif is_weak:
         scale *= _WEAK_COLUMN_WIDENING
+    elif log_threshold and is_fraud_tail_unknown:
+        scale *= _UNKNOWN_TAIL_WIDENING
     scale = _round_significant(scale, 2)
     return NumericColumn(name=name, center=center, scale=scale, log_threshold=log_threshold)
 

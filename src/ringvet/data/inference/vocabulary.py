@@ -23,6 +23,8 @@ from ringvet.data.schema import MAX_BUCKET_COUNT
 _DEFAULT_LEVEL_LIMITS = (256, 128, 64, 32)
 _DEFAULT_TOTAL_LEVEL_COUNT = 384
 _MIN_BUCKET_COUNT = 8
+# A single sampled value says nothing about the number of values at other banks.
+_SINGLE_VALUE_BUCKET_COUNT = 32
 _MIN_REPEAT_COUNT = 3
 _MIN_REPEATED_SHARE = 0.2
 # Below this share of rows, a list of levels is followed by buckets for the other values.
@@ -30,6 +32,7 @@ _MIN_LISTED_SHARE = 0.95
 _MAX_SEPARATED_VALUE_COUNT = 1024
 # Also real categories (North America, no authentication), if the column has other missing values.
 _POSSIBLE_LEVELS = frozenset({"na", "none"})
+_POSSIBLE_LEVEL_ORIGIN = "spellings of no value"
 
 
 @dataclass(frozen=True)
@@ -55,12 +58,9 @@ class LevelCounts:
 
     name: str
     counts: Counter[str]
-    row_count: int
     is_title_case: bool
 
     def find_omission(self) -> Omission | None:
-        if list(self.counts.values()) == [self.row_count]:
-            return Omission("it is constant")
         if not has_repeated_values(list(self.counts.values())):
             reason = "its values rarely repeat, as in an identifier or free text"
             return Omission(reason, "--categorical")
@@ -92,7 +92,7 @@ def count_levels(values: pl.Series) -> LevelCounts:
         for spelling, count in spelling_counts.items():
             counts["true" if BOOLEAN_SPELLINGS[spelling] else "false"] += count
     is_title_case = spellings["value"].str.contains(r"^\s*\p{Lu}\p{Ll}{1,2}\s*$").any()
-    return LevelCounts(values.name, counts, len(values), is_title_case)
+    return LevelCounts(values.name, counts, is_title_case)
 
 
 def fit_categorical_column(
@@ -101,6 +101,14 @@ def fit_categorical_column(
     """Return the column, and why its levels may be written to the schema."""
     counts = sample.counts
     ranked = sorted(counts, key=lambda level: (-counts[level], level))
+    if len(counts) == 1:
+        bucket_count = min(level_limit, _SINGLE_VALUE_BUCKET_COUNT)
+        is_written = is_shared and counts.total() >= min_level_row_count
+        levels = ranked if is_written or ranked[0] in _POSSIBLE_LEVELS else []
+        column = CategoricalColumn(
+            name=sample.name, levels=tuple(levels), bucket_count=bucket_count
+        )
+        return column, "--share" if is_written else _POSSIBLE_LEVEL_ORIGIN
     if is_shared:
         origin = "--share"
         levels = [level for level in ranked if counts[level] >= min_level_row_count]
@@ -114,7 +122,7 @@ def fit_categorical_column(
             if counts[level] >= min_level_row_count and vocabulary.contains(level)
         ]
     else:
-        origin, levels = "spellings of no value", []
+        origin, levels = _POSSIBLE_LEVEL_ORIGIN, []
     # Unless it is listed, a possible level is read as missing.
     listed = {*levels[:level_limit], *(_POSSIBLE_LEVELS & counts.keys())}
     # The levels are sorted, so that their order does not reveal their frequency.
