@@ -18,6 +18,7 @@ from ringvet.cli.main import app
 from ringvet.consortium import connection
 from ringvet.consortium.authority import Authority
 from ringvet.consortium.config import ConfigError, load_bank_config, load_replica_config
+from ringvet.consortium.doctor import check_data
 from ringvet.consortium.documents import EnrolmentError
 from ringvet.consortium.issuer import Issuer
 from ringvet.consortium.kits import PrivateKeys, load_charter, load_end_layer_seed, load_settings
@@ -201,9 +202,35 @@ def test_run_refuses_the_kit_of_a_comparison_policy(role, policy):
         run_command(role, "run")
 
 
-def test_key_file_that_others_can_read_is_refused():
+def test_bank_data_may_be_a_parquet_directory():
     initialize_consortium()
-    Path("operator/kit/identity.pem").chmod(0o640)
+    Path("rows").mkdir()
+    for index in range(2):
+        GENERATORS["transactions"](0).generate_test_set(500).write_parquet(f"rows/{index}.parquet")
+    install_bank(0, "--data", "rows")
+    assert "1,000 rows" in check_data(load_bank_config(Path("bank-0/bank.toml"))).message
+
+
+def test_zero_laps_found_a_run_without_a_lap_limit():
+    initialize_consortium("--laps", 0)
+    run_command("enrol", "install", "operator/grants/r1.grant.json", "-C", "replica")
+    assert load_charter(Path("replica/kit")).rules.lap_count is None
+
+
+def test_kit_with_the_modes_of_a_kubernetes_secret_is_accepted():
+    initialize_consortium()
+    install_bank(0)
+    expected_seed = load_end_layer_seed(kit_directory := Path("bank-0/kit"))
+    for path in kit_directory.iterdir():
+        path.chmod(0o440)
+    assert Credentials.load(kit_directory).identity.name == BANK_NAMES[0]
+    assert load_end_layer_seed(kit_directory) == expected_seed
+
+
+@pytest.mark.parametrize("mode", [0o640, 0o444, 0o460, 0o604])
+def test_key_file_that_others_can_read_is_refused(mode):
+    initialize_consortium()
+    Path("operator/kit/identity.pem").chmod(mode)
     with pytest.raises(KitError, match="chmod 600"):
         Credentials.load(Path("operator/kit"))
 

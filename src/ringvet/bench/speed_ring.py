@@ -1,7 +1,6 @@
 """Times the turns of a local cluster: real processes, TLS, replication and vetting."""
 
 import asyncio
-import os
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -14,6 +13,7 @@ import torch
 from ringvet.bench.speed_components import measure_unsplit_rows_per_second
 from ringvet.data.schema import load_schema
 from ringvet.logs import read_log_events
+from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.document import Document
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.summary import AttemptSummary, LedgerSummary
@@ -106,7 +106,7 @@ def create_cluster_spec(
         links.set_conditions(source, conditions)
         return links.add_route(source, address)
 
-    core_count = (os.cpu_count() or 1) if workload.model == "full" else 1
+    core_count = count_usable_cores() if workload.model == "full" else 1
     return ClusterSpec(
         bank_files,
         settings.model_copy(update=changes),

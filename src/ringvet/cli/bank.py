@@ -124,7 +124,7 @@ def evaluate_release(
     policy = MismatchPolicy(allow_mismatch, print_warning)
     result = evaluate_model(model, input_path, options, false_positive_rate, policy)
     if as_json:
-        print(result.model_dump_json(indent=2))
+        print(result.model_dump_json(indent=2, ensure_ascii=True))
         return
     print(
         f"{model.describe_parts().capitalize()} on {result.row_count:,} rows, "

@@ -29,7 +29,8 @@ def initialize_consortium(
         int, typer.Option(min=1, help="The mean row count of a bank, which sizes the turns.")
     ],
     laps: Annotated[
-        int | None, typer.Option(min=1, help="Laps to train. Default: from the ring's size.")
+        int | None,
+        typer.Option(min=0, help="Laps to train; 0 for no limit. Default: from the ring's size."),
     ] = None,
     model: Annotated[str, typer.Option(help="Model preset: tiny, small or full.")] = "small",
     settings: Annotated[
@@ -53,7 +54,9 @@ def initialize_consortium(
     requests = [load_document(SigningRequest, path) for path in request_paths]
     validate_founders(requests)
     row_counts = [rows_per_bank for request in requests if request.role is Role.BANK]
-    learning, rules = choose_default_settings(load_schema(schema), model, row_counts, laps)
+    learning, rules = choose_default_settings(load_schema(schema), model, row_counts, laps or None)
+    if laps == 0:
+        rules = rules.model_copy(update={"lap_count": None})
     if settings:
         learning, rules = override_settings(learning, rules, settings)
         validate_deployed_rules(rules)
@@ -62,7 +65,8 @@ def initialize_consortium(
     )
     rows = [[item.role, item.name, item.compute_fingerprint()] for item in requests]
     print_table(["ROLE", "NAME", "REQUEST FINGERPRINT"], rows)
-    print(f"\nFounded run {charter.run_id}: {len(row_counts)} banks, {rules.lap_count} laps.")
+    length = f"{rules.lap_count} laps" if rules.lap_count else "no lap limit"
+    print(f"\nFounded run {charter.run_id}: {len(row_counts)} banks, {length}.")
     print(f"Root fingerprint: {compute_fingerprint(charter.root_certificate)}")
     print(f"Send each member its file in {membership.GRANT_DIRECTORY}/.")
     print("Back up authority/ and kit/, and keep them off the replicas' machines.")

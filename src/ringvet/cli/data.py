@@ -100,6 +100,8 @@ def validate_data(
             has_invalid_file = True
             typer.echo(f"error: {error}", err=True)
         else:
-            typer.echo(report.model_dump_json() if as_json else report.format_summary())
+            typer.echo(
+                report.model_dump_json(ensure_ascii=True) if as_json else report.format_summary()
+            )
     if has_invalid_file:
         raise typer.Exit(1)

@@ -38,7 +38,7 @@ def install_grant(
     ],
     data: Annotated[
         Path | None,
-        typer.Option(exists=True, dir_okay=False, help="A bank's CSV or Parquet file."),
+        typer.Option(exists=True, help="A bank's CSV file, Parquet file or Parquet directory."),
     ] = None,
     root_fingerprint: Annotated[
         str | None, typer.Option(help="Refuse a grant from any other root certificate.")

@@ -1,6 +1,5 @@
 """The ringvet entry point."""
 
-import os
 import sys
 from importlib.metadata import version
 from typing import Annotated
@@ -26,6 +25,7 @@ from ringvet.cli import (
     simulate,
     status,
 )
+from ringvet.cli.environment import prepare_environment
 from ringvet.errors import RingvetError
 from ringvet.logs import configure_logging
 
@@ -75,7 +75,7 @@ def accept_global_options(
 
 def main() -> None:
     """Run the command line, printing expected failures without a traceback."""
-    os.environ.setdefault("GRPC_VERBOSITY", "NONE")  # Its errors also arrive as call statuses.
+    prepare_environment()
     configure_logging("ringvet", minimum_level="error")
     try:
         app()

@@ -113,7 +113,7 @@ def show_status(
         load_member_config(config), lambda client: wait_for_status(client, wait, timeout)
     )
     if as_json:
-        print(status.model_dump_json(indent=2))
+        print(status.model_dump_json(indent=2, ensure_ascii=True))
     else:
         lines = list(describe_status(status))
         width = max(len(label) for label, _ in lines)

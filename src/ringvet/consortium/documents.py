@@ -1,5 +1,6 @@
 """The files that members and the operator exchange to enrol. None holds a secret in the clear."""
 
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, Self
@@ -111,6 +112,11 @@ class Grant(SignedFile):
             raise EnrolmentError(
                 "the grant was changed after it was signed. Ask the operator for it again."
             ) from None
+
+
+def get_document_path(directory: Path, member_name: str, kind: str) -> Path:
+    """The file name is in UTF-8, because the locale's encoding may lack a character of the name."""
+    return directory / os.fsdecode(f"{member_name}.{kind}.json".encode())
 
 
 def load_document(document_type: type[DocumentT], path: Path) -> DocumentT:

@@ -11,7 +11,13 @@ from ringvet.consortium.config import (
     save_config,
     split_address,
 )
-from ringvet.consortium.documents import EnrolmentError, Grant, SigningRequest, save_document
+from ringvet.consortium.documents import (
+    EnrolmentError,
+    Grant,
+    SigningRequest,
+    get_document_path,
+    save_document,
+)
 from ringvet.consortium.kits import KIT_DIRECTORY, PrivateKeys, write_kit
 from ringvet.protocol.identity import Identity, Role, compute_fingerprint, parse_certificate
 from ringvet.transport.credentials import IDENTITY_FILE, ROOT_FILE, Credentials
@@ -43,7 +49,7 @@ def write_request(
     keys = PrivateKeys.load(keys_path) if keys_path.exists() else PrivateKeys()
     request = keys.create_request(name, role, address)
     keys.save(keys_path)
-    path = directory / f"{name}.request.json"
+    path = get_document_path(directory, name, "request")
     save_document(request, path)
     return request, path
 

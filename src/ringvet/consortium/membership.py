@@ -13,6 +13,7 @@ from ringvet.consortium.documents import (
     EnrolmentError,
     Grant,
     SigningRequest,
+    get_document_path,
     save_document,
 )
 from ringvet.consortium.expiry import has_expired
@@ -167,6 +168,6 @@ def _get_certificate_path(authority_directory: Path, request: SigningRequest) ->
 
 
 def _save_grant(directory: Path, request: SigningRequest, grant: Grant) -> Path:
-    path = directory / GRANT_DIRECTORY / f"{request.name}.grant.json"
+    path = get_document_path(directory / GRANT_DIRECTORY, request.name, "grant")
     save_document(grant, path)
     return path

@@ -2,7 +2,6 @@
 
 import asyncio
 import fcntl
-import os
 import sys
 import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping
@@ -16,6 +15,7 @@ from ringvet.bank.idle_training import is_expert_current, is_local_model_current
 from ringvet.consortium.config import BankConfig
 from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
+from ringvet.model.threads import count_usable_cores
 
 POLL_INTERVAL_SECONDS = 0.2
 SILENT_SECONDS = 2.0
@@ -25,7 +25,7 @@ STALL_TIMEOUT_SECONDS = 600.0
 @contextmanager
 def lock_training_slot(directory: Path, bank_index: int) -> Iterator[None]:
     """Let half as many banks train as there are cores, to leave memory and cores for the ring."""
-    slot_count = max(1, len(os.sched_getaffinity(0)) // 2)
+    slot_count = max(1, count_usable_cores() // 2)
     directory.mkdir(exist_ok=True)
     with (directory / f"{bank_index % slot_count}.lock").open("w") as file:
         fcntl.flock(file, fcntl.LOCK_EX)

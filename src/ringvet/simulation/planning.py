@@ -1,6 +1,5 @@
 """Turns the options of `ringvet simulate` into the specification of a local cluster."""
 
-import os
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -16,6 +15,7 @@ from ringvet.data.schema import Schema
 from ringvet.data.validation import FileReport, merge_warnings, validate_file
 from ringvet.model.config import MODEL_PRESETS, choose_model_config, find_preset_name
 from ringvet.model.schedule import choose_training_config
+from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
@@ -104,7 +104,7 @@ def plan_simulation(
     row_counts = [count_rows(path, input_options[name]) for name, path in bank_files.items()]
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. The full one has 7 verifiers working at once.
-    core_count = (os.cpu_count() or 1) if model == "full" else 1
+    core_count = count_usable_cores() if model == "full" else 1
     return ClusterSpec(
         bank_files,
         settings,

@@ -3,9 +3,11 @@
 import json
 import multiprocessing
 import multiprocessing.connection
+import multiprocessing.util
 import os
 import signal
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Coroutine
@@ -31,6 +33,8 @@ MAX_CONSECUTIVE_CRASH_COUNT = 5
 CRASH_INTERVAL_SECONDS = 20.0
 POLL_INTERVAL_SECONDS = 0.05
 STOP_TIMEOUT_SECONDS = 5.0
+# A Unix socket's path has at most 107 bytes, of which multiprocessing appends 32.
+MAX_SOCKET_DIRECTORY_BYTES = 75
 
 
 class ProcessFailedError(RingvetError):
@@ -92,6 +96,16 @@ def exit_with_parent() -> None:
     os.killpg(0, signal.SIGKILL)
 
 
+def create_socket_directory() -> None:
+    """Create the private directory of the fork server's socket, in /tmp if TMPDIR is too long."""
+    if len(os.fsencode(directory := tempfile.gettempdir())) > MAX_SOCKET_DIRECTORY_BYTES:
+        tempfile.tempdir = "/tmp"
+    try:
+        multiprocessing.util.get_temp_dir()
+    finally:
+        tempfile.tempdir = directory
+
+
 class Supervisor:
     """Restarts children that die, and keeps the list of their process ids current."""
 
@@ -103,6 +117,7 @@ class Supervisor:
         self._lock = threading.RLock()
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._supervise, daemon=True)
+        create_socket_directory()
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload(["ringvet.simulation.preload"])
 

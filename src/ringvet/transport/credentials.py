@@ -19,6 +19,8 @@ IDENTITY_FILE = "identity.pem"
 ROOT_FILE = "root.pem"
 ROSTER_FILE = "replica-certificates.json"
 PRIVATE_FILE_MODE = 0o600
+_MOUNTED_SECRET_MODE = 0o440
+"""Kubernetes grants access to a Secret through its group. No usual umask produces this mode."""
 
 
 class KitError(RingvetError):
@@ -26,15 +28,18 @@ class KitError(RingvetError):
 
 
 def read_kit_file(path: Path, *, is_private: bool = False) -> bytes:
-    """Return the content of path. A private file must be inaccessible to other users."""
+    """Return the content of path. A private file is for its owner alone, or has mode 440."""
     try:
         mode = stat.S_IMODE(path.stat().st_mode)
     except FileNotFoundError:
         raise KitError(
             f"{path} does not exist. Check kit_directory, or run `ringvet enrol install`."
         ) from None
-    if is_private and mode & (stat.S_IRWXG | stat.S_IRWXO):
-        raise KitError(f"{path} is open to other users (mode {mode:o}). Run `chmod 600 {path}`.")
+    if is_private and mode & (stat.S_IRWXG | stat.S_IRWXO) and mode != _MOUNTED_SECRET_MODE:
+        raise KitError(
+            f"{path} is open to other users (mode {mode:o}). Run `chmod 600 {path}`, "
+            "or mount it with mode 0440."
+        )
     return path.read_bytes()
 
 

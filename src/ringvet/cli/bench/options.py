@@ -1,6 +1,5 @@
 """The options and the last step that benchmarks with saved results share."""
 
-import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -49,7 +48,9 @@ def run_shard(
 
     jobs = [group for job in jobs for group in split_by_banks(job, bank_groups)]
     has_cluster = any(job.experiment.use_cluster for job in jobs)
-    worker_count = workers or (1 if has_cluster else os.cpu_count() or 1)
+    from ringvet.model.threads import count_usable_cores
+
+    worker_count = workers or (1 if has_cluster else count_usable_cores())
     cache_directory = expert_cache or output / "experts"
     for path in run_jobs(select_shard(jobs, shard), output, worker_count, cache_directory):
         typer.echo(f"wrote {path}", err=True)
