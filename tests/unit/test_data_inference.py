@@ -84,9 +84,7 @@ def test_scaling_spreads_every_distribution_and_clips_little(write_file):
 
 
 def test_european_file_gives_the_same_schema(write_file):
-    european_path = write_file(
-        FRAME.drop("version"), "european.csv", separator=";", decimal_comma=True
-    )
+    european_path = write_file(FRAME, "european.csv", separator=";", decimal_comma=True)
     assert infer_schema([european_path], "fraud") == infer_schema([write_file(FRAME)], "fraud")
 
 
