@@ -71,6 +71,20 @@ def test_each_command_refuses_the_other_unit(cluster, tmp_path, bank, own_name, 
         assert "warning" not in run_scoring(cluster.directory / own_name)
 
 
+def test_each_command_prints_the_same_model_id(cluster, tmp_path):
+    input_path, output = cluster.directory / "test.csv", ("--output", tmp_path / "scores.csv")
+    texts = [
+        run_as_bank(cluster, DOLLAR_BANK, "export", "--output", tmp_path),
+        run_as_bank(cluster, DOLLAR_BANK, "predict", input_path, *output),
+        run_as_bank(cluster, DOLLAR_BANK, "evaluate", input_path),
+        run_command("predict", tmp_path, input_path, *output),
+    ]
+
+    model_id = json.loads((tmp_path / "scores.csv.model.json").read_text())["model_id"]
+    for text in texts:
+        assert f"Model ID: {model_id}" in text
+
+
 def test_profile_reaches_no_replica(cluster):
     path = cluster.bank_configs[DOLLAR_BANK].state_directory / PROFILE_DIRECTORY / "current.json"
     replica_files = list(filter(Path.is_file, (cluster.directory / "replicas").rglob("*")))

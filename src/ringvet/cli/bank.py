@@ -99,7 +99,10 @@ def predict_scores(
     model, options = load_model(config, release_id, input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
     row_count = write_scores(model, input_path, output, options, policy, with_parts)
-    print(f"Wrote {row_count:,} scores from {model.describe_parts()} to {output}.")
+    print(
+        f"Wrote {row_count:,} scores from {model.describe_parts()} to {output}. "
+        f"Model ID: {model.identity.model_id}"
+    )
 
 
 @app.command("evaluate")
@@ -136,6 +139,7 @@ def evaluate_release(
         f"(fraud_score > {result.threshold:.6f})\n"
     )
     print_comparison(result)
+    print(f"\nThe thresholds hold for this model only. Model ID: {result.model_id}")
 
 
 @app.command("export")
@@ -146,12 +150,16 @@ def export_release(
 ) -> None:
     """Write this bank's whole model to one file, for `ringvet predict` without a cluster."""
     from ringvet.bank import serving
+    from ringvet.model.export import load_manifest
 
     release = asyncio.run(serving.export_release(load_scoring_config(config), output, release_id))
     for warning in release.warnings:
         print_warning(warning)
     subject = "a model without a release" if release.id is None else f"release {release.id}"
-    print(f"Exported {subject} to {output}. A later flag cannot recall this copy.")
+    print(
+        f"Exported {subject} to {output}. A later flag cannot recall this copy. "
+        f"Model ID: {load_manifest(output).identity.model_id}"
+    )
 
 
 @app.command("confirm-data")
