@@ -214,6 +214,7 @@ def test_bad_replacement_changes_no_score_and_spends_no_budget_until_confirmed(c
 
     def assert_file_is_held(expected_reason):
         wait_until(lambda: wait_for(cluster, "connected")["rejected_data_banks"] == [bank])
+        assert f"data file not loaded: {bank}" in run_as_operator(cluster, "status")
         assert len(wait_for_training(cluster, bank)) == 1
         result = CliRunner().invoke(app, ["doctor", "--config", str(config_path)])
         assert result.exit_code == 1

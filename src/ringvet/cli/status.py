@@ -68,6 +68,9 @@ def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
     if names := [name for name, expiry in expiries.items() if expiry > now]:
         first_expiry = f"{expiries[names[0]]:%F %H:%M} UTC"
         yield f"certificates expire from {first_expiry}: {format_names(names)}. {RENEWAL_ADVICE}"
+    if status.rejected_data_banks:
+        banks = format_names(status.rejected_data_banks)
+        yield f"data file not loaded: {banks}. `ringvet doctor` at the bank gives the reason."
     if status.duplicate_banks:
         banks = format_names(status.duplicate_banks)
         yield f"a second process was refused in the last hour: {banks}"
