@@ -243,3 +243,31 @@ spectral size is now the larger of the two on one scale, and stored calibrations
 
 It takes 52 to 62 ms on one thread of a loaded machine, up from 2 to 7, beside a verdict of 270 ms that runs at the same time. Four
 threads took 130 to 200 ms there, so it uses one. Sums are in a fixed order and results are rounded to five digits.
+
+## Public counts
+
+The held-out and training counts of an audit summed to the file's exact fraud count, so two audits gave the label of a
+row added between them. Noise on that field alone would have left four other paths: the legitimate count beside a known
+size, the denominator of a recall, the presence of training figures under 200 fraud rows, and the confidence n / (n + 5),
+which any verdict's score and findings determine.
+
+| Option | Objection |
+|---|---|
+| Rounding alone | A count that crosses a public boundary is known exactly. |
+| New noise for each audit or file | Their mean is the count. |
+| One fixed noise value | Differences are exact. |
+| Noise on each recall | By calculation, it doubles the variance of a paired comparison at 7 fraud rows. |
+| **Noise for each file, secret boundaries, and a secret weight for each fraud row** | The only one built. Both releases get the same weights, so the comparison stays paired. |
+
+Percent of proposals refused, on the same models and rows. Third-party rows use `benchmarks/release_detection.py` with
+20 banks and seed 101, without / with liars, and three draws of the secrets. Both variants refused every loss of 10 and
+20% and blocked no noise-free proposal. The last two rows are single audits of Gaussian logits, with a loss near the limit.
+
+| Case | Exact counts | Public counts |
+|---|---:|---:|
+| Sparkov, 5% loss, served baseline | 93.5 / 78.5 | 92.5 to 95.5 / 73.5 to 80 |
+| Sparkov, flagged baseline | 16.5 / 6 | 15 to 22 / 5.5 to 9.5 |
+| Handbook, 5% loss, served baseline | 100 / 99 | 100 / 98 to 99.5 |
+| Handbook, flagged baseline | 100 / 92 | 99 to 100 / 88.5 to 94.5 |
+| 5 banks of about 8 held-out fraud rows, 1,000 trials | 59.1 | 57.4 |
+| 63 banks of about 3, 400 trials | 47.8 | 44.8 |
