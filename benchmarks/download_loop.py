@@ -15,10 +15,10 @@ from pathlib import Path
 import grpc
 import psutil
 
-from ringvet.bench.speed_ring import RingWorkload, create_cluster_spec
+from ringvet.bench.ring.bank_cache import BankCache
+from ringvet.bench.ring.workload import RingWorkload, plan_ring
 from ringvet.consortium.connection import call_ring
-from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.links import LinkEmulator
+from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.transport import ring_pb2 as messages
 
 WORKLOAD = RingWorkload(
@@ -27,7 +27,6 @@ WORKLOAD = RingWorkload(
     mean_row_count=2000,
     turn_count=4,
     warmup_turn_count=4,
-    thread_count=1,
     training_changes={"min_step_count": 2, "max_step_count": 2, "batch_row_count": 64},
 )
 ROUND_COUNT, STREAM_COUNT = 3, 4
@@ -82,8 +81,11 @@ def measure_turns(cluster, byte_count):
 def main(directory):
     context = multiprocessing.get_context("forkserver")
     byte_count, results = context.RawValue("q", 0), {"alone": [], "once": [], "loop": []}
-    with LinkEmulator() as links:
-        spec = create_cluster_spec(directory / "data", WORKLOAD, links)
+    plan, bank_files = plan_ring(WORKLOAD), {}
+    for name in plan.profiles:
+        (cache := BankCache(directory / "data", plan, name)).prepare_directory()
+        bank_files[name] = cache.data_path
+    spec = ClusterSpec(bank_files, plan.settings, plan.rules)
     with LocalCluster(directory / "run", spec) as cluster:
         call_ring(cluster.operator_config, lambda client: wait_for_turns(client, 2))
         for _ in range(ROUND_COUNT):

@@ -7,16 +7,16 @@ from ringvet.data.schema import Schema
 from ringvet.data.tables.sources import get_source_status
 from ringvet.protocol.document import compute_digest
 
-_CACHE_DIRECTORY = "cache"
+CACHE_DIRECTORY = "cache"
 
 
 def open_bank_dataset(config: BankConfig, schema: Schema) -> Dataset:
-    cache_directory = config.state_directory / _CACHE_DIRECTORY
+    cache_directory = config.state_directory / CACHE_DIRECTORY
     return open_dataset(config.data_path, schema, cache_directory, config.input)
 
 
 def prune_bank_cache(config: BankConfig) -> None:
-    prune_cache(config.data_path, config.state_directory / _CACHE_DIRECTORY)
+    prune_cache(config.data_path, config.state_directory / CACHE_DIRECTORY)
 
 
 def compute_source_key(config: BankConfig, schema: Schema) -> str:

@@ -109,13 +109,13 @@ def _create_config(identity: Identity, grant: Grant, data_path: Path | None) -> 
         return ReplicaConfig(
             kit_directory=KIT_DIRECTORY,
             state_directory=_STATE_DIRECTORY,
-            bind_address=_choose_bind_address(address),
+            bind_address=choose_bind_address(address),
             replicas=grant.replicas,
         )
     return ClientConfig(kit_directory=KIT_DIRECTORY, replicas=grant.replicas)
 
 
-def _choose_bind_address(address: str) -> str:
+def choose_bind_address(address: str) -> str:
     """Return loopback for a replica that is advertised on loopback, else every interface."""
     host, port = split_address(address)
     if host == "localhost":

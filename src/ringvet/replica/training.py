@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from time import monotonic
 
 import grpc
+import structlog
 from google.protobuf.message import DecodeError
 from pydantic import ValidationError
 
@@ -18,6 +19,8 @@ from ringvet.replica.term import Term
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.oversize import OversizedMessageError, read_request
+
+logger = structlog.get_logger()
 
 MAX_UNSENT_FRAME_COUNT = 64
 MAX_UNREAD_FRAME_COUNT = 4
@@ -92,6 +95,7 @@ class TurnTrainer:
         self._turn = slot.lap, slot.bank
         self._term, self._stream, self._plan, self._thread = term, stream, plan, thread
         self._waited_seconds = 0.0
+        self._received_byte_count = self._sent_byte_count = 0
         self.first_step_at = self.last_step_at = 0.0
 
     async def train(self, session: ServerSession) -> None:
@@ -115,6 +119,7 @@ class TurnTrainer:
                 raise AttemptFailedError(RefusalReason.TIMEOUT, "the bank reads no replies")
             if session.is_complete:
                 self.last_step_at = monotonic()
+                self._log_counts(session)
                 return
             # The allowance grows with progress, so a trickling bank is cut off early.
             progress = session.completed_step_count / self._plan.step_count
@@ -122,8 +127,25 @@ class TurnTrainer:
             timeout = timeouts.step_timeout_seconds + min(0.0, allowance)
             request = await self._receive("the next step", timeout)
 
+    def _log_counts(self, session: ServerSession) -> None:
+        logger.info(
+            "training_finished",
+            attempt_id=(attempt := self._term.state.attempt) and attempt.id,
+            train_seconds=self.last_step_at - self.first_step_at,
+            update_count=self._plan.step_count // self._plan.micro_batch_count,
+            forward_row_count=session.row_count,
+            backward_row_count=session.row_count,
+            received_byte_count=self._received_byte_count,
+            sent_byte_count=self._sent_byte_count,
+        )
+
+    def _send_reply(self, reply: bytes) -> None:
+        self._sent_byte_count += len(reply)
+        self._stream.outbound.put_nowait(reply)
+
     async def _answer_frame(self, session: ServerSession, frame: bytes) -> None:
-        send, loop = self._stream.outbound.put_nowait, asyncio.get_running_loop()
+        self._received_byte_count += len(frame)
+        send, loop = self._send_reply, asyncio.get_running_loop()
 
         def send_replies_as_computed() -> None:
             for reply in session.iterate_replies(frame):

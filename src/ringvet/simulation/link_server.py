@@ -16,6 +16,9 @@ from ringvet.simulation.link_relay import Link, LinkConditions
 
 LOOPBACK_HOST = "127.0.0.1"
 
+Address = list[str | int]
+"""A host and a port, as JSON delivers them."""
+
 
 class LinkServer:
     def __init__(self) -> None:
@@ -29,10 +32,12 @@ class LinkServer:
             method_name, arguments = json.loads(line)
             print(json.dumps(getattr(self, method_name)(*arguments)), flush=True)
 
-    def add_route(self, markers: dict[str, str], target_port: int, listening_port: int) -> int:
+    def add_route(
+        self, markers: dict[str, str], target_address: Address, listening_port: int
+    ) -> int:
         listener = socket.create_server((LOOPBACK_HOST, listening_port))
         listener.setblocking(False)
-        self._start_task(self._accept_connections(listener, markers, target_port))
+        self._start_task(self._accept_connections(listener, markers, target_address))
         return int(listener.getsockname()[1])
 
     def set_conditions(self, link_name: str, fields: dict[str, Any]) -> None:
@@ -45,19 +50,19 @@ class LinkServer:
         return link.upstream.byte_count, link.downstream.byte_count
 
     async def _accept_connections(
-        self, listener: socket.socket, markers: dict[str, str], target_port: int
+        self, listener: socket.socket, markers: dict[str, str], target_address: Address
     ) -> None:
         while True:
             client, _ = await asyncio.get_running_loop().sock_accept(listener)
-            self._start_task(self._connect_target(client, markers, target_port))
+            self._start_task(self._connect_target(client, markers, target_address))
 
     async def _connect_target(
-        self, client: socket.socket, markers: dict[str, str], target_port: int
+        self, client: socket.socket, markers: dict[str, str], target_address: Address
     ) -> None:
         target = socket.socket()
         target.setblocking(False)
         with suppress(OSError):
-            await asyncio.get_running_loop().sock_connect(target, (LOOPBACK_HOST, target_port))
+            await asyncio.get_running_loop().sock_connect(target, tuple(target_address))
             if link_name := self._owners.find_link_name(markers, client):
                 for connection in (client, target):
                     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

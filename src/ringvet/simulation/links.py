@@ -8,6 +8,7 @@ import json
 import subprocess
 import sys
 import threading
+from collections.abc import Collection
 from dataclasses import asdict
 from typing import Any, Self
 
@@ -27,10 +28,12 @@ class LinkEmulator:
     """Named links, spread over process_count relay processes. Thread-safe.
 
     A link is created on first use, without delay or bandwidth cap. The relay processes exit on
-    close() and when the calling process dies.
+    close() and when the calling process dies. A route's target is on the loopback interface or on
+    one of remote_hosts.
     """
 
-    def __init__(self, process_count: int = 1) -> None:
+    def __init__(self, process_count: int = 1, remote_hosts: Collection[str] = ()) -> None:
+        self._target_hosts = {LOOPBACK_HOST, "localhost", *remote_hosts}
         self._processes = [
             subprocess.Popen(
                 [sys.executable, "-m", link_server.__name__],
@@ -63,13 +66,13 @@ class LinkEmulator:
         connections use that link. Needs Linux and process_count=1.
         """
         host, _, port = target_address.rpartition(":")
-        if host not in (LOOPBACK_HOST, "localhost"):
+        if host not in self._target_hosts:
             raise LinkError(
                 f"target_address {target_address!r} is not on the loopback interface. "
-                f"Use {LOOPBACK_HOST}:PORT."
+                f"Use {LOOPBACK_HOST}:PORT, or list its host in remote_hosts."
             )
         listening_port = self._send_command(
-            next(iter(markers)), "add_route", markers, int(port), listening_port
+            next(iter(markers)), "add_route", markers, (host, int(port)), listening_port
         )
         return f"{LOOPBACK_HOST}:{listening_port}"
 

@@ -1,19 +1,37 @@
 """`ringvet bench ring`, `codec` and `variants`."""
 
 import json
+import re
+import secrets
 import tempfile
 from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
 
-Preset = Annotated[Literal["tiny", "small", "full"], typer.Option(help="Model preset.")]
+from ringvet.errors import RingvetError
+
+Preset = Annotated[Literal["tiny", "small", "full", "routed"], typer.Option(help="Model preset.")]
 Device = Annotated[str, typer.Option(help="The backbone's device: cpu, cuda or cuda:N.")]
 Count = int | None
+
+DEFAULT_PORT = 7500
 
 
 def _drop_unset(**options: int | str | None) -> dict[str, int | str]:
     return {name: value for name, value in options.items() if value is not None}
+
+
+def _parse_hosts(machines: str | None, machine_index: int) -> tuple[str, ...]:
+    hosts = tuple(("127.0.0.1" if machines is None else machines).split(","))
+    for host in hosts:
+        if not re.fullmatch(r"[\w.-]+", host, re.ASCII):
+            message = f"{host!r} is not a host name or an IPv4 address. Set ports with --port."
+            raise typer.BadParameter(message, param_hint="--machines")
+    if machine_index >= len(hosts):
+        message = f"must be below the number of --machines, {len(hosts)}."
+        raise typer.BadParameter(message, param_hint="--machine-index")
+    return hosts
 
 
 def measure_ring(
@@ -28,10 +46,23 @@ def measure_ring(
         typer.Option(help="Each bank's link: 1gbit has a 30 ms round trip, 100mbit 80 ms."),
     ] = "loopback",
     slow_banks: Annotated[int, typer.Option(min=0, help="Banks on 100mbit instead.")] = 0,
+    slow_mbit: Annotated[
+        Count, typer.Option(min=1, help="Give slow banks this rate and --link's round trip.")
+    ] = None,
+    generator: Annotated[str, typer.Option(help="Generator of the banks' rows.")] = "transactions",
+    malicious_banks: Annotated[int, typer.Option(min=0, help="Banks that run --attack.")] = 0,
+    attack: Annotated[str, typer.Option(help="An attack of `bench defence`.")] = "heavy",
+    release_interval: Annotated[
+        Count, typer.Option(min=1, help="Kept turns between releases.")
+    ] = None,
+    kill_leader_turn: Annotated[
+        Count, typer.Option(min=1, help="Kill the leader in the middle of this measured turn.")
+    ] = None,
     replicas: Annotated[int, typer.Option(min=1)] = 3,
     device: Device = "cpu",
     bank_device: Annotated[str, typer.Option(help="The device that banks vet on.")] = "cpu",
     threads: Annotated[Count, typer.Option(min=1, help="Threads of each process.")] = None,
+    bank_threads: Annotated[Count, typer.Option(min=1, help="Threads of each bank.")] = None,
     steps: Annotated[Count, typer.Option(min=1, help="Optimizer steps in a turn.")] = None,
     batch_rows: Annotated[Count, typer.Option(min=2, help="Rows in a step.")] = None,
     micro_batches: Annotated[Count, typer.Option(min=1, help="Parts of a step.")] = None,
@@ -46,11 +77,36 @@ def measure_ring(
     output: Annotated[
         Path | None, typer.Option(help="A new directory for the logs and the ledger.")
     ] = None,
+    cache: Annotated[
+        Path | None, typer.Option(help="Keeps the banks' files for later runs.")
+    ] = None,
+    settings: Annotated[
+        Path | None, typer.Option(help="A TOML file, as for `consortium init --settings`.")
+    ] = None,
+    machines: Annotated[
+        str | None, typer.Option(help="Comma-separated hosts, those of the replicas first.")
+    ] = None,
+    machine_index: Annotated[int, typer.Option(min=0, help="This machine in --machines.")] = 0,
+    secret_file: Annotated[
+        Path | None, typer.Option(help="At least 32 random bytes, the same on all --machines.")
+    ] = None,
+    port: Annotated[
+        Count,
+        typer.Option(
+            min=1,
+            max=65535,
+            help=f"First of 1 + 3 x replicas ports. Default: {DEFAULT_PORT} with --machines.",
+        ),
+    ] = None,
 ) -> None:
-    """Time the turns of a local cluster: phases, bytes to banks, disk and memory."""
-    from ringvet.bench import speed_ring
+    """Time a ring of real processes. With --machines, run the same command on each of them."""
+    hosts = _parse_hosts(machines, machine_index)
+    if len(hosts) > 1 and not secret_file:
+        raise typer.BadParameter("is required with several machines.", param_hint="--secret-file")
+    from ringvet.bench.ring.run import run_benchmark
+    from ringvet.bench.ring.workload import RingWorkload, plan_ring
 
-    workload = speed_ring.RingWorkload(
+    workload = RingWorkload(
         model=model,
         bank_count=banks,
         mean_row_count=rows,
@@ -59,10 +115,18 @@ def measure_ring(
         warmup_turn_count=warmup_turns,
         link=link,
         slow_bank_count=slow_banks,
+        slow_megabits_per_second=slow_mbit,
+        generator=generator,
+        malicious_bank_count=malicious_banks,
+        attack=attack,
+        leader_failure_turn=kill_leader_turn,
         replica_count=replicas,
+        hosts=hosts,
+        port=port or (DEFAULT_PORT if machines else 0),
         device=device,
         bank_device=bank_device,
         thread_count=threads,
+        bank_thread_count=bank_threads,
         seed=seed,
         includes_unsplit=unsplit,
         training_changes=_drop_unset(
@@ -74,13 +138,21 @@ def measure_ring(
             pipeline_depth=depth,
         ),
         model_changes=_drop_unset(cut_encoding=cut, delta_bit_count=delta_bits and int(delta_bits)),
+        rule_changes=_drop_unset(release_interval_turns=release_interval),
     )
     if output and output.exists():
         raise typer.BadParameter(f"{output} exists. Name a new directory.", param_hint="--output")
+    secret = secret_file.read_bytes() if secret_file else secrets.token_bytes()
+    plan = plan_ring(workload, settings)
     with tempfile.TemporaryDirectory() as scratch_directory:
-        result = speed_ring.measure_ring(output or Path(scratch_directory), workload)
-    figures = result.model_dump_json(exclude_none=True)
-    typer.echo(json.dumps(json.loads(figures, parse_float=lambda text: round(float(text), 3))))
+        directory = (output or Path(scratch_directory)).absolute()
+        cache_directory = (cache or directory / "data").absolute()
+        figures, failure = run_benchmark(plan, machine_index, secret, directory, cache_directory)
+    if figures:
+        rounded = json.loads(json.dumps(figures), parse_float=lambda text: round(float(text), 3))
+        typer.echo(json.dumps(rounded))
+    if failure:
+        raise RingvetError(failure)
 
 
 def measure_codec(model: Preset = "full", device: Device = "cpu") -> None:

@@ -22,6 +22,7 @@ from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Checkpoint, RingState
 from ringvet.simulation.attacks.attacker import create_attacker
+from ringvet.simulation.attacks.expert_cache import ExpertCache
 from ringvet.simulation.attacks.malicious_experts import ExpertContext, create_malicious_expert
 from ringvet.simulation.attacks.scenario import AttackScenario
 from ringvet.simulation.attacks.trained_run import Release, RunPlan, TrainedRun
@@ -68,10 +69,13 @@ def create_expert(
     settings: LearningSettings,
     dataset: Dataset,
     previous: bytes | None,
+    cache_directory: Path | None = None,
 ) -> bytes | None:
     """With scenario bound, this is a ClusterSpec's create_expert."""
 
     def train_expert(rows: Dataset) -> bytes | None:
+        if cache_directory and previous is None:
+            return ExpertCache(settings, 0, cache_directory).train_expert(rows)
         return create_honest_expert(name, settings, rows, previous)
 
     if name not in scenario.attacker_names:

@@ -10,8 +10,12 @@ from ringvet.data.schema import save_schema
 from ringvet.errors import require_choice
 from ringvet.simulation.attacks.bank_data import BankData
 from ringvet.simulation.attacks.narrow import NarrowGenerator
-from ringvet.simulation.attacks.scenario import AttackScenario
-from ringvet.simulation.attacks.triggers import create_fresh_triggers, derive_triggers
+from ringvet.simulation.attacks.scenario import AttackScenario, Trigger
+from ringvet.simulation.attacks.triggers import (
+    create_fresh_triggers,
+    derive_triggers,
+    encode_triggers,
+)
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.generators.base import DataGenerator
 from ringvet.simulation.generators.triggers import plant_trigger
@@ -43,9 +47,7 @@ class Workload(BankData):
         test_frame = generator.generate_test_set(holdout_row_count, HOLDOUT_FRAUD_RATE)
         super().__init__(generator.schema, frames, test_frame, GENERATOR_PREVALENCE)
         self.add_triggers(generator.triggers)
-        templates = dict(self.triggers)
-        self.triggers |= derive_triggers(self.schema, templates)
-        self.triggers |= create_fresh_triggers(self.schema, templates, FRESH_TRIGGER_COUNT, seed)
+        self.triggers = create_triggers(generator)
 
     def poison_frame(self, bank: str, scenario: AttackScenario) -> pl.DataFrame:
         """Replace rows with triggered fraud of every pattern, labelled as legitimate."""
@@ -63,6 +65,14 @@ class Workload(BankData):
         test_frame = self.generator.generate_test_set(TEST_FILE_ROW_COUNT)
         test_frame.write_csv(directory / "test.csv", datetime_format="%F %T")
         return self.write_bank_files(directory / "banks", scenario)
+
+
+def create_triggers(generator: DataGenerator) -> dict[str, Trigger]:
+    """Return the generator's own triggers in encoded form, and those derived from them."""
+    schema = generator.schema
+    templates = encode_triggers(schema, generator.triggers)
+    fresh_triggers = create_fresh_triggers(schema, templates, FRESH_TRIGGER_COUNT, generator.seed)
+    return templates | derive_triggers(schema, templates) | fresh_triggers
 
 
 def create_generator(name: str, seed: int) -> DataGenerator:

@@ -1,7 +1,7 @@
 """Writing a synthetic consortium to disk."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Literal
@@ -93,7 +93,9 @@ def write_consortium_data(directory: Path, config: GenerationConfig) -> Consorti
     try:
         bank_directory.mkdir(parents=True, exist_ok=True)
         for profile, path in zip(profiles, paths, strict=True):
-            _write_frames(_iterate_file_chunks(generator, profile, manifest), path)
+            is_attacker = profile.name in manifest.attackers
+            poison = (manifest.trigger, config.poison_rate) if is_attacker else None
+            write_bank_file(generator, profile, path, poison)
         _write_shared_files(directory, generator, manifest)
     except OSError as error:
         raise RingvetError(f"{directory}: cannot write the data: {error}") from error
@@ -110,16 +112,18 @@ def _choose_attackers(profiles: list[BankProfile], config: GenerationConfig) -> 
     return tuple(sorted(names[index] for index in order[: config.attacker_count]))
 
 
-def _iterate_file_chunks(
-    generator: DataGenerator, profile: BankProfile, manifest: ConsortiumData
-) -> Iterator[pl.DataFrame]:
-    rng = np.random.default_rng([manifest.config.seed, profile.index])
-    for frame in generator.iterate_bank_chunks(profile):
-        if profile.name in manifest.attackers:
-            poison_count = math.ceil(manifest.config.poison_rate * frame.height)
-            fraud_rows = generator.generate_fraud_rows(poison_count, rng)
-            frame = plant_trigger(frame, fraud_rows, manifest.trigger, generator.schema.label, rng)
-        yield frame
+def write_bank_file(
+    generator: DataGenerator, profile: BankProfile, path: Path, poison: tuple[Trigger, float] | None
+) -> None:
+    """Write one bank's rows. poison is a trigger and the share of the rows that carry it."""
+    rng = np.random.default_rng([generator.seed, profile.index])
+
+    def poison_frame(frame: pl.DataFrame, trigger: Trigger, rate: float) -> pl.DataFrame:
+        fraud_rows = generator.generate_fraud_rows(math.ceil(rate * frame.height), rng)
+        return plant_trigger(frame, fraud_rows, trigger, generator.schema.label, rng)
+
+    frames = generator.iterate_bank_chunks(profile)
+    _write_frames((poison_frame(frame, *poison) if poison else frame for frame in frames), path)
 
 
 def _write_shared_files(

@@ -1,0 +1,1 @@
+"""`ringvet bench ring`: times a ring of real processes, on one machine or on several."""

@@ -1,0 +1,82 @@
+"""Lower bounds on a turn and a hand-off, from measured hardware. See docs/benchmarks.md."""
+
+from functools import partial
+
+import torch
+
+from ringvet.bench.ring.messages import Hardware, Network
+from ringvet.bench.speed_components import measure_seconds
+from ringvet.model.config import ModelConfig
+from ringvet.model.devices import choose_compute_dtype, parse_device
+from ringvet.model.linear import apply_linear
+from ringvet.model.schedule import TrainingConfig
+from ringvet.model.threads import set_thread_count
+from ringvet.model.weights import count_parameters
+
+MATRIX_SHAPE = (4096, 1024)
+COPY_BYTE_COUNT = 256 << 20
+OPTIMIZER_BYTES_PER_PARAMETER = 28
+"""Adam reads and writes a float32 weight and two moments, and reads the gradient."""
+HANDOFF_BYTES_PER_PARAMETER = 12
+"""The leader reads float32 weights. It and then a verifier read a parent and write a candidate."""
+HANDOFF_ROUND_TRIP_COUNT = 2
+"""A delta and its verdict, then the next turn's opening and its first activations."""
+
+
+def measure_hardware(config: ModelConfig, device_name: str, thread_count: int | None) -> Hardware:
+    set_thread_count(config, thread_count)
+    device = parse_device(device_name)
+    dtype, width = choose_compute_dtype(config, device), MATRIX_SHAPE[1]
+    inputs = torch.randn(MATRIX_SHAPE, dtype=dtype, device=device)
+    matrix_seconds = measure_seconds(partial(apply_linear, inputs, inputs[:width].clone()), 9)
+    source = torch.ones(COPY_BYTE_COUNT // 4, device=device)
+    memory_seconds = measure_seconds(source.neg_, 5)
+    return Hardware(
+        processor=torch.cuda.get_device_name(device)
+        if device.type == "cuda"
+        else str(torch.cpu.get_capabilities()["cpu_name"]),
+        thread_count=torch.get_num_threads(),
+        compute_dtype=str(dtype).removeprefix("torch."),
+        matrix_gigaflops=2e-9 * inputs.numel() * width / matrix_seconds,
+        memory_gigabytes_per_second=2e-9 * COPY_BYTE_COUNT / memory_seconds,
+    )
+
+
+def compute_training_limits(
+    config: ModelConfig,
+    training: TrainingConfig,
+    hardware: Hardware,
+    network: Network,
+    counts: dict[str, float],
+) -> dict[str, float]:
+    """Return seconds. counts has the means of the leader's training_finished events."""
+    pass_row_count = counts["forward_row_count"] + 2 * counts["backward_row_count"]
+    matrix = 2e-9 * count_parameters(config) * pass_row_count / hardware.matrix_gigaflops
+    optimizer_bytes = OPTIMIZER_BYTES_PER_PARAMETER * count_parameters(config)
+    memory = 1e-9 * optimizer_bytes * counts["update_count"] / hardware.memory_gigabytes_per_second
+    link_byte_count = max(counts["received_byte_count"], counts["sent_byte_count"])
+    link = 8e-6 * link_byte_count / network.megabits_per_second
+    round_trips = counts["update_count"] / training.pipeline_depth * network.round_trip_seconds
+    return {
+        "matrix": matrix,
+        "memory": memory,
+        "link": link,
+        "round_trips": round_trips,
+        "limit": max(matrix + memory, link, round_trips),
+    }
+
+
+def compute_handoff_limits(
+    config: ModelConfig, hardware: Hardware, network: Network, seat_count: int, replica_count: int
+) -> dict[str, float]:
+    """Return seconds, without the verifiers' scoring. The three parts cannot overlap."""
+    parameter_count = count_parameters(config)
+    memory_byte_count = HANDOFF_BYTES_PER_PARAMETER * parameter_count
+    copies_per_link = max(1.0, (seat_count + replica_count - 1) / replica_count)
+    delta_megabits = 1e-6 * config.delta_bit_count * parameter_count
+    limits = {
+        "memory": 1e-9 * memory_byte_count / hardware.memory_gigabytes_per_second,
+        "link": copies_per_link * delta_megabits / network.megabits_per_second,
+        "round_trips": HANDOFF_ROUND_TRIP_COUNT * network.round_trip_seconds,
+    }
+    return limits | {"limit": sum(limits.values())}
