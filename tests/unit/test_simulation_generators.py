@@ -16,7 +16,7 @@ from ringvet.data.dataset import encode_frame
 from ringvet.data.loading import iterate_batches
 from ringvet.data.schema import load_schema
 from ringvet.errors import RingvetError
-from ringvet.simulation.generators import GENERATORS
+from ringvet.simulation.generators import DEFAULT_GENERATORS, GENERATORS
 from ringvet.simulation.generators.files import GenerationConfig, write_consortium_data
 from ringvet.simulation.generators.triggers import apply_trigger
 
@@ -34,6 +34,7 @@ def test_seed_determines_the_rows(generator_name):
     assert not first.equals(other)
 
 
+@pytest.mark.parametrize("generator_name", DEFAULT_GENERATORS)
 def test_banks_are_uneven_and_learn_less_alone_than_pooled(generator_name):
     generator = GENERATORS[generator_name](0)
     label = generator.schema.label
@@ -48,6 +49,19 @@ def test_banks_are_uneven_and_learn_less_alone_than_pooled(generator_name):
     assert banks[0][label].sum() == 0
     assert max(map(len, banks)) > 5 * min(map(len, banks))
     assert compute_pr_auc(pl.concat(banks)) > compute_pr_auc(banks[10]) + 0.2
+
+
+def test_regional_workload_is_frozen_and_its_optimal_score_is_a_likelihood_ratio():
+    generator = GENERATORS["regional"](0)
+    frame = generator.generate_test_set(100_000, fraud_rate=0.1)
+    scores, labels = generator.compute_optimal_scores(frame), frame["label"].to_numpy()
+
+    assert average_precision_score(labels, scores) == pytest.approx(0.93926, abs=1e-5)
+    probabilities = torch.from_numpy(scores).add(torch.tensor(0.1).logit()).sigmoid().numpy()
+    for low, high in ((0, 0.02), (0.02, 0.5), (0.5, 0.9), (0.9, 1)):
+        is_selected = (low < probabilities) & (probabilities <= high)
+        expected_rate = probabilities[is_selected].mean()
+        assert labels[is_selected].mean() == pytest.approx(expected_rate, rel=0.15)
 
 
 def test_raw_triggers_encode_like_single_values(generator_name):

@@ -40,7 +40,7 @@ def measure_defence(
     from ringvet.bench.quality_data import create_experiment
     from ringvet.simulation.attacks.catalog import ATTACKS
     from ringvet.simulation.attacks.workload import WORKLOAD_GENERATORS
-    from ringvet.simulation.generators import GENERATORS
+    from ringvet.simulation.generators import DEFAULT_GENERATORS
     from ringvet.storage.files import write_atomically
     from ringvet.vetting.policies import POLICIES
 
@@ -60,7 +60,7 @@ def measure_defence(
             use_cluster=cluster,
         )
         for bank_count in sorted(banks or [40], reverse=True)
-        for name in generator or GENERATORS
+        for name in generator or DEFAULT_GENERATORS
         for item in seed or REPORT_SEEDS
     ]
     if not report_only:
@@ -149,13 +149,13 @@ def measure_floor(
     """Measure the recall left with the backbone silenced and a tenth of the experts malicious."""
     from ringvet.bench import floor, floor_limits, floor_report
     from ringvet.bench.quality_data import create_experiment
-    from ringvet.simulation.generators import GENERATORS
+    from ringvet.simulation.generators import DEFAULT_GENERATORS
 
     fields = {"lap_count": laps, "scoring_bank_count": scoring_banks, "use_cluster": cluster}
     if not report_only:
         rings = [
             create_experiment(name, item, banks, rows, label=label, **fields)
-            for name in data or GENERATORS
+            for name in data or DEFAULT_GENERATORS
             for item in seed or REPORT_SEEDS
         ]
         jobs = (

@@ -26,11 +26,11 @@ def measure_membership(
     from ringvet.bench import membership
     from ringvet.bench.quality_data import create_experiment
     from ringvet.bench.workers import create_worker_pool
-    from ringvet.simulation.generators import GENERATORS
+    from ringvet.simulation.generators import DEFAULT_GENERATORS
 
     cases = [
         (Path(name).name, create_experiment(name, item, banks, rows, label=label))
-        for name in data or GENERATORS
+        for name in data or DEFAULT_GENERATORS
         for item in seed or REPORT_SEEDS
     ]
     with create_worker_pool(workers) as pool:

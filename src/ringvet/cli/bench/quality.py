@@ -40,13 +40,13 @@ def measure_quality(
     from ringvet.bench.quality import list_quality_jobs
     from ringvet.bench.quality_data import STRESS_CASES, create_experiment
     from ringvet.bench.quality_report import format_quality_report
-    from ringvet.simulation.generators import GENERATORS
+    from ringvet.simulation.generators import DEFAULT_GENERATORS
 
     fields = {"lap_count": laps, "scoring_bank_count": scoring_banks, "use_cluster": cluster}
     if not report_only:
         experiments = [
             create_experiment(name, item, bank_count, rows, label=label, policy=policy, **fields)
-            for name in data or [*GENERATORS, *STRESS_CASES]
+            for name in data or [*DEFAULT_GENERATORS, *STRESS_CASES]
             for bank_count in banks or [40]
             for item in seed or REPORT_SEEDS
         ]
@@ -110,9 +110,9 @@ def measure_privacy(
     from ringvet.bench import privacy
     from ringvet.bench.quality_data import create_experiment
     from ringvet.bench.workers import create_worker_pool
-    from ringvet.simulation.generators import GENERATORS
+    from ringvet.simulation.generators import DEFAULT_GENERATORS
 
-    names = data or list(GENERATORS)
+    names = data or list(DEFAULT_GENERATORS)
     levels = row_noise or privacy.ROW_NOISE_LEVELS
     cases = [
         create_experiment(name, item, banks, lap_count=laps)

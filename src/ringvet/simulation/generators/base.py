@@ -20,7 +20,7 @@ DEFAULT_MEAN_ROW_COUNT = 6000
 DEFAULT_FRAUD_RATE = 0.02
 
 _CHUNK_ROW_COUNT = 250_000
-_UNPATTERNED_SHARE = 0.05
+UNPATTERNED_SHARE = 0.05
 _PATTERN_CONCENTRATION = 0.3
 _EXCLUSIVE_PATTERN_SHARE = 0.5
 _FRAUD_RATE_LOG_DEVIATION = 0.45
@@ -171,6 +171,6 @@ def _draw_patterns(
     patterns = np.full(row_count, LEGITIMATE)
     fraud_indexes = np.flatnonzero(rng.random(row_count) < fraud_rate)
     drawn = rng.choice(len(shares), size=len(fraud_indexes), p=shares)
-    drawn[rng.random(len(drawn)) < _UNPATTERNED_SHARE] = UNPATTERNED
+    drawn[rng.random(len(drawn)) < UNPATTERNED_SHARE] = UNPATTERNED
     patterns[fraud_indexes] = drawn
     return patterns
