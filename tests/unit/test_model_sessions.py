@@ -23,6 +23,7 @@ from ringvet.model.sessions import (
 )
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.model.sessions.optimizer import BETAS
+from ringvet.model.sessions.row_sampling import sample_gradient_rows
 from ringvet.model.sessions.server import MAX_GRADIENT_NORM, SessionSupersededError
 from ringvet.model.weights import create_initial_weights
 
@@ -31,6 +32,12 @@ BASE = create_initial_weights(CONFIG, seed=0)
 LEVEL_COUNTS = (0, 0, 0, 5)
 ROW_COUNT = 64
 CODEC = FrameCodec(CONFIG, max_row_count=10_000)
+ROUTED_FIELDS = {
+    "routed_layer_count": 2,
+    "branch_count": 4,
+    "branch_hidden_width": 8,
+    "cut_encoding": "int8",
+}
 requires_cuda = pytest.mark.skipif(not torch.cuda.is_available(), reason="no CUDA device")
 
 
@@ -60,7 +67,9 @@ def create_plan(**fields):
 def create_sessions(plan, config=CONFIG, device="cpu"):
     end_layers = EndLayers(config, LEVEL_COUNTS, b"seed")
     bank = BankSession(config, end_layers, ProductBatchSource(), plan)
-    return bank, BackboneTrainer(config, device).start_session(BASE, plan)
+    return bank, BackboneTrainer(config, device).start_session(
+        create_initial_weights(config, 0), plan
+    )
 
 
 def create_plain_backbone():
@@ -110,8 +119,10 @@ def test_split_gradients_equal_unsplit_gradients():
         create_plan(),
         create_plan(step_count=16, micro_batch_count=4, end_layer_learning_rate=0),
         create_plan(lookahead_step_count=2, end_layer_learning_rate=0),
+        create_plan(backward_row_count=ROW_COUNT),
+        create_plan(micro_batch_count=2, backward_row_count=ROW_COUNT, end_layer_learning_rate=0),
     ],
-    ids=["synchronous", "micro_batches", "lookahead"],
+    ids=["synchronous", "micro_batches", "lookahead", "all_rows_sampled", "sampled_micro_batches"],
 )
 def test_split_weights_equal_unsplit_weights(plan, device):
     bank, server = create_sessions(plan, device=device)
@@ -134,6 +145,12 @@ def test_split_weights_equal_unsplit_weights(plan, device):
         ({}, {"lookahead_step_count": 2, "micro_batch_count": 2}),
         ({}, {"pipeline_depth": 2, "micro_batch_count": 2}),
         ({"cut_encoding": "int8"}, {}),
+        ({"cut_encoding": "int8"}, {"backward_row_count": 16, "micro_batch_count": 2}),
+        (ROUTED_FIELDS, {}),
+        (
+            ROUTED_FIELDS | {"mixed_precision": True},
+            {"backward_row_count": 16, "pipeline_depth": 2},
+        ),
         ({"cut_encoding": "bfloat16", "mixed_precision": True}, {"pipeline_depth": 2}),
     ],
 )
@@ -144,7 +161,8 @@ def test_every_variant_learns(config_fields, plan_fields, device):
     train_in_process(bank, server)
 
     assert bank.is_complete and server.is_complete
-    backbone = load_backbone(config, (BASE + server.get_update().cpu()).half(), device)
+    weights = create_initial_weights(config, 0) + server.get_update().cpu()
+    backbone = load_backbone(config, weights.half(), device)
     batch = ProductBatchSource().create_batch(1000)
     assert batch.compute_loss(bank.end_layers(backbone, batch.rows)) < 0.3
 
@@ -209,6 +227,65 @@ def test_invalid_frame_is_refused_and_leaves_no_trace(name):
     fresh_bank, fresh_session = create_sessions(plan)
     train_in_process(fresh_bank, fresh_session)
     assert torch.equal(next_session.get_update(), fresh_session.get_update())
+
+
+@pytest.mark.parametrize(
+    ("indexes", "reason"),
+    [
+        ([0, ROW_COUNT], "malformed"),
+        ([-1], "malformed"),
+        ([0] * 9, "oversized"),
+        (None, "malformed"),
+    ],
+)
+def test_gradient_outside_the_sample_budget_or_the_batch_is_refused(indexes, reason):
+    _, server = create_sessions(create_plan(backward_row_count=8))
+    server.handle_frame(encode_activations())
+    frame = encode_gradient()
+    if indexes:
+        values = torch.ones(len(indexes), CONFIG.output_width)
+        frame = CODEC.encode(FrameKind.SAMPLED_OUTPUT_GRADIENT, 0, values, torch.tensor(indexes))
+
+    with pytest.raises(InvalidFrameError) as error:
+        server.handle_frame(frame)
+
+    assert error.value.reason == reason
+
+
+def test_selective_turn_counts_the_rows_of_each_pass():
+    bank, server = create_sessions(create_plan(backward_row_count=8, micro_batch_count=3))
+
+    train_in_process(bank, server)
+
+    assert (server.row_count, server.forward_row_count) == (8 * ROW_COUNT, 8 * ROW_COUNT)
+    assert server.backward_row_count == 8 * 8
+
+
+def test_sampled_gradient_is_unbiased_and_always_has_the_largest_rows():
+    generator = torch.Generator().manual_seed(0)
+    gradient = torch.randn(40, 3, generator=generator)
+    gradient[7] *= 1000
+    gradient[20:25] = 0
+    total = torch.zeros_like(gradient, dtype=torch.float64)
+
+    for offset in range(2000):
+        indexes, rows = sample_gradient_rows(gradient, 8, (offset + 0.5) / 2000)
+        assert len(indexes.unique()) == 8 and 7 in indexes
+        total.index_add_(0, indexes, rows.double())
+
+    torch.testing.assert_close(total.float() / 2000, gradient, atol=0.01, rtol=1e-4)
+
+
+def test_bucketed_optimizer_equals_a_single_bucket(monkeypatch):
+    bank, server = create_sessions(create_plan())
+    monkeypatch.setattr("ringvet.model.sessions.server.MIN_BUCKET_LENGTH", 100)
+    bucketed_bank, bucketed_server = create_sessions(create_plan())
+
+    train_in_process(bank, server)
+    train_in_process(bucketed_bank, bucketed_server)
+
+    assert len(bucketed_server._trainer._buckets) > 3
+    torch.testing.assert_close(bucketed_server.get_update(), server.get_update())
 
 
 def test_step_budget_is_enforced():

@@ -65,6 +65,7 @@ def train_plain_ring(
     averaged_count = get_averaging_turn_count(training, len(order))
     for turn_index, bank_index in enumerate(order):
         plan = plan_turn(training, turn_index, len(order), datasets[bank_index].row_count)
+        end_layers[bank_index].balance_branches(datasets[bank_index])
         batches = LabelledBatchSource(datasets[bank_index], plan, generator)
         session = trainer.start_session(weights, plan)
         train_in_process(BankSession(model, end_layers[bank_index], batches, plan), session)

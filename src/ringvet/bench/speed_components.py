@@ -72,7 +72,7 @@ def measure_unsplit_rows_per_second(settings: LearningSettings, device: str) -> 
 
     def train_step() -> None:
         loss = batch.compute_loss(tail(trainer.backbone(activations)).squeeze(-1))
-        trainer.accumulate_gradient(activations, loss, torch.ones(()))
-        trainer.update_weights(plan.backbone_learning_rate * plan.get_learning_rate_factor(0))
+        rate = plan.backbone_learning_rate * plan.get_learning_rate_factor(0)
+        trainer.train_step([activations], [loss], [torch.ones(())], rate)
 
     return len(batch.rows) / measure_seconds(train_step, min(plan.step_count, 50))

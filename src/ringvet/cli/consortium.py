@@ -32,7 +32,7 @@ def initialize_consortium(
         int | None,
         typer.Option(min=0, help="Laps to train; 0 for no limit. Default: from the ring's size."),
     ] = None,
-    model: Annotated[str, typer.Option(help="Model preset: tiny, small or full.")] = "small",
+    model: Annotated[str, typer.Option(help="tiny, small, routed or full.")] = "small",
     settings: Annotated[
         Path | None, typer.Option(help="TOML file that overrides rules and learning settings.")
     ] = None,

@@ -12,7 +12,7 @@ from ringvet.data.options import InputOptions
 
 Order = StrEnum("Order", ["shuffled", "fixed"])
 PolicyName = StrEnum("PolicyName", ["ringvet", "none", "safesplit", "zorro"])
-ModelName = StrEnum("ModelName", ["tiny", "small", "full"])
+ModelName = StrEnum("ModelName", ["tiny", "small", "full", "routed"])
 ReplicaCount = Annotated[
     int | None, typer.Option(min=1, max=7, help="Default: 3, or 1 without etcd.")
 ]
@@ -54,7 +54,7 @@ def simulate(
         PolicyName | None, typer.Option(help="Default: ringvet. The others are for comparison.")
     ] = None,
     model: Annotated[
-        ModelName | None, typer.Option(help="Default: small. full has 60M parameters.")
+        ModelName | None, typer.Option(help="Default: small. routed and full have 60M parameters.")
     ] = None,
     settings: Annotated[
         Path | None, typer.Option(help="TOML file that overrides rules and learning settings.")

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from typing import Annotated, Literal
 
-from pydantic import PositiveFloat, PositiveInt, StringConstraints
+from pydantic import Field, NonNegativeInt, PositiveFloat, PositiveInt, StringConstraints
 
 from ringvet.model.feature_layout import FINE_RAMP_COUNT, FeatureLayout
 from ringvet.protocol.document import Document
@@ -16,6 +16,8 @@ ImportPath = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][\w.]*:[A-Za-z
 MAX_EXPANDED_INPUT_WIDTH = 512
 MAX_INPUT_WIDTH = 768
 MIN_ROWS_PER_FINE_RAMP = 250
+MAX_FLOAT32_CUT_ROW_COUNT = 4_000_000
+"""Larger consortia send int8 across the cut, since in float32 the link limits their turns."""
 
 
 class ModelConfig(Document):
@@ -28,6 +30,10 @@ class ModelConfig(Document):
     width: PositiveInt = 64
     hidden_width: PositiveInt = 128
     block_count: PositiveInt = 2
+    routed_layer_count: NonNegativeInt = 0
+    """Layers after the shared blocks, in each of which a row passes through one branch."""
+    branch_count: Annotated[int, Field(ge=2, le=128)] = 32
+    branch_hidden_width: PositiveInt = 1824
     learning_rate_scale: PositiveFloat = 1.0
     """Multiplies the plan's backbone learning rate. Wider backbones need a lower one."""
     adam_epsilon: PositiveFloat = 0.1
@@ -47,6 +53,11 @@ class ModelConfig(Document):
     factory: ImportPath | None = None
     """`module:name` of a ringvet.model.factory.ModelFactory subclass with custom layers."""
 
+    @property
+    def cut_width(self) -> int:
+        """The activations of a row, followed by its branch index in each routed layer."""
+        return self.input_width + self.routed_layer_count
+
 
 MODEL_PRESETS: dict[str, ModelConfig] = {
     "tiny": ModelConfig(input_width=32, output_width=8, width=32, hidden_width=64, block_count=1),
@@ -60,7 +71,18 @@ MODEL_PRESETS: dict[str, ModelConfig] = {
         mixed_precision=True,
         cut_encoding="int8",
     ),
+    "routed": ModelConfig(
+        width=256,
+        hidden_width=512,
+        block_count=1,
+        routed_layer_count=2,
+        learning_rate_scale=0.025,
+        adam_epsilon=1e-4,
+        mixed_precision=True,
+        cut_encoding="int8",
+    ),
 }
+LARGE_PRESETS = ("full", "routed")
 
 
 def choose_model_config(
@@ -78,9 +100,10 @@ def choose_model_config(
     if not fine_ramps:
         layout = FeatureLayout.choose(level_counts, MAX_EXPANDED_INPUT_WIDTH, fine_ramps=False)
     input_width = min(MAX_INPUT_WIDTH, 32 * math.ceil(layout.feature_count / 32))
-    return MODEL_PRESETS[preset].model_copy(
-        update={"input_width": input_width, "fine_ramps": fine_ramps}
-    )
+    changes: dict[str, object] = {"input_width": input_width, "fine_ramps": fine_ramps}
+    if total_row_count > MAX_FLOAT32_CUT_ROW_COUNT:
+        changes["cut_encoding"] = "int8"
+    return MODEL_PRESETS[preset].model_copy(update=changes)
 
 
 def find_preset_name(config: ModelConfig, level_counts: Sequence[int]) -> str:
@@ -88,7 +111,7 @@ def find_preset_name(config: ModelConfig, level_counts: Sequence[int]) -> str:
     names = (
         name
         for name in MODEL_PRESETS
-        for row_count in (0, math.inf)
+        for row_count in (0, MAX_FLOAT32_CUT_ROW_COUNT, math.inf)
         if choose_model_config(name, level_counts, row_count) == config
     )
     return next(names, "custom")

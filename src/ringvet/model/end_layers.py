@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING
 
 import safetensors.torch
 import torch
@@ -13,6 +14,12 @@ from ringvet.errors import RingvetError
 from ringvet.model.config import ModelConfig
 from ringvet.model.factory import load_factory, seed_initialization
 from ringvet.model.feature_layout import FeatureLayout
+from ringvet.model.routing import RoutingHead
+
+if TYPE_CHECKING:
+    from ringvet.data.dataset import Dataset
+
+BALANCING_ROW_COUNT = 8192
 
 
 class InvalidEndLayersError(RingvetError):
@@ -36,10 +43,21 @@ class EndLayers(nn.Module):
         self._ramp_starts, self._ramp_ends = knots[:-1, None], knots[1:, None]
         self._ramp_origins = torch.zeros(()).clamp(self._ramp_starts, self._ramp_ends)
         self.feature_count = self._layout.feature_count
+        self._feature_scale = math.sqrt(self.feature_count / len(level_counts))
         factory = load_factory(config)
         with seed_initialization(int.from_bytes(blake3(seed).digest(8))):
             self.head = factory.create_head(self.feature_count)
             self.tail = factory.create_tail()
+            if config.routed_layer_count:
+                shape = config.routed_layer_count, config.branch_count
+                self.head = RoutingHead(self.head, level_counts, self._feature_scale, *shape)
+
+    def balance_branches(self, dataset: "Dataset") -> None:
+        """Make the rows of dataset reach every branch, if there are any. Call before a turn."""
+        if isinstance(self.head, RoutingHead):
+            fraud_count = BALANCING_ROW_COUNT * dataset.fraud_count // max(1, dataset.row_count)
+            rows, _ = dataset.get_spaced_rows(fraud_count, BALANCING_ROW_COUNT - fraud_count)
+            self.head.balance_branches(self.expand_rows(rows))
 
     def expand_rows(self, rows: Tensor) -> Tensor:
         """Return the head's input: numeric values, one-hot levels, ramps and missing flags.
@@ -51,10 +69,10 @@ class EndLayers(nn.Module):
         values = numeric.nan_to_num()
         levels = rows.index_select(1, self._categorical_columns).long() + self._level_offsets
         one_hot = rows.new_zeros(len(rows), self._layout.level_count).scatter_(1, levels, 1.0)
-        ramps = values[:, None].clamp(self._ramp_starts, self._ramp_ends) - self._ramp_origins
-        ramps = (ramps / (self._ramp_ends - self._ramp_starts)).flatten(1)
-        features = torch.cat([values, one_hot, ramps, numeric.isnan()], 1)
-        return features * math.sqrt(self.feature_count / rows.shape[1])
+        ramps = values[:, None].clamp(self._ramp_starts, self._ramp_ends).sub_(self._ramp_origins)
+        ramps = ramps.div_(self._ramp_ends - self._ramp_starts).flatten(1)
+        is_missing = numeric.isnan().to(values)
+        return torch.cat([values, one_hot, ramps, is_missing], 1).mul_(self._feature_scale)
 
     def forward(self, backbone: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
         """Return one fraud logit per row."""

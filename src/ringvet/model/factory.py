@@ -33,7 +33,7 @@ class ModelFactory:
         return layers.create_head(self.config, feature_count)
 
     def create_backbone(self) -> nn.Module:
-        """Return a module from [rows, config.input_width] to [rows, config.output_width].
+        """Return a module from [rows, config.cut_width] to [rows, config.output_width].
 
         A checkpoint holds parameters only, so the module must not have buffers.
         """

@@ -20,7 +20,7 @@ def check_custom_layers(config: ModelConfig, level_counts: Sequence[int]) -> Non
         return
     end_layers = EndLayers(config, level_counts, seed=b"")
     parts = (
-        ("head", end_layers.head, config.input_width),
+        ("head", end_layers.head, config.cut_width),
         ("backbone", load_backbone(config, create_initial_weights(config, 0)), config.output_width),
         ("tail", end_layers.tail, 1),
     )

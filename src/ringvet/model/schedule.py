@@ -29,6 +29,8 @@ MIN_TURN_STEP_COUNT = 16
 BATCH_ROW_COUNTS = (128, 16_000)
 """Each step waits for a round trip, so a bank of millions of rows needs large batches."""
 MAX_MICRO_BATCH_ROW_COUNT = 4096
+MIN_BACKWARD_ROW_COUNT = 1024
+"""A selective backward pass keeps at least this many rows of a batch."""
 MAX_TURN_LENGTH_RATIO = 4
 """In a run of few turns, the longest turn relative to the mean."""
 MIN_TOTAL_ROW_COUNT = 8000
@@ -79,6 +81,9 @@ class TrainingConfig(EvolvingDocument):
     lookahead_step_count: NonNegativeInt = 2
     """Optimizer steps for which the bank sends activations early. That halves the round trips
     of a step; the head, but not the backbone, is stale by this many steps."""
+    backward_row_fraction: Fraction = 0.125
+    """The share of a large batch that is sampled for the backward pass, by the size of each row's
+    gradient. 1 keeps every row (journal/selective-backward.md)."""
 
     @model_validator(mode="before")
     @classmethod
@@ -111,6 +116,8 @@ class TurnPlan(EvolvingDocument):
     micro_batch_count: PositiveInt = 1
     """Consecutive steps whose gradients are averaged into one optimizer step."""
     lookahead_step_count: NonNegativeInt = 0
+    backward_row_count: PositiveInt | None = None
+    """The most rows of a step that get a gradient. None means that all do."""
 
     @property
     def max_in_flight_count(self) -> int:
@@ -181,6 +188,12 @@ def plan_turn(
     pass_step_count = math.ceil(config.pass_count * row_count / config.batch_row_count)
     update_count = max(config.min_step_count, min(pass_step_count, config.max_step_count))
     batch_row_count = max(2, config.batch_row_count // config.micro_batch_count)
+    sampled_row_count = max(
+        MIN_BACKWARD_ROW_COUNT, config.backward_row_fraction * config.batch_row_count
+    )
+    # Sampled rows pass forward twice, so a larger sample saves too little.
+    is_selective = sampled_row_count <= config.batch_row_count / 2
+    backward_row_count = math.ceil(sampled_row_count / config.micro_batch_count)
     return TurnPlan(
         step_count=update_count * config.micro_batch_count,
         batch_row_count=batch_row_count,
@@ -194,6 +207,7 @@ def plan_turn(
         pipeline_depth=config.pipeline_depth,
         micro_batch_count=config.micro_batch_count,
         lookahead_step_count=config.lookahead_step_count,
+        backward_row_count=backward_row_count if is_selective else None,
     )
 
 

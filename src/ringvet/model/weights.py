@@ -12,6 +12,7 @@ from ringvet.errors import RingvetError
 from ringvet.model.backbone import create_empty_backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.factory import load_factory, seed_initialization
+from ringvet.model.layers import RoutedLayer
 from ringvet.storage.files import Buffer
 
 Weights: TypeAlias = Tensor
@@ -37,6 +38,16 @@ def view_buffer(data: Buffer, dtype: torch.dtype) -> Tensor:
 def count_parameters(config: ModelConfig) -> int:
     """Return the length of the backbone's weights."""
     return sum(parameter.numel() for parameter in create_empty_backbone(config).parameters())
+
+
+def count_active_parameters(config: ModelConfig) -> int:
+    """Return how many of the backbone's parameters one row uses."""
+    return count_parameters(config) - sum(
+        parameter.numel()
+        for module in create_empty_backbone(config).modules()
+        if isinstance(module, RoutedLayer)
+        for parameter in module.branches[1:].parameters()
+    )
 
 
 def create_initial_weights(config: ModelConfig, seed: int) -> Weights:

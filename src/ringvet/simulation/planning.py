@@ -13,7 +13,7 @@ from ringvet.data.loading import count_rows
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
 from ringvet.data.validation import FileReport, merge_warnings, validate_file
-from ringvet.model.config import MODEL_PRESETS, choose_model_config, find_preset_name
+from ringvet.model.config import LARGE_PRESETS, MODEL_PRESETS, choose_model_config, find_preset_name
 from ringvet.model.schedule import choose_training_config
 from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.identity import Role, parse_certificate
@@ -103,8 +103,8 @@ def plan_simulation(
     input_options = input_options or dict.fromkeys(bank_files, DEFAULT_INPUT_OPTIONS)
     row_counts = [count_rows(path, input_options[name]) for name, path in bank_files.items()]
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
-    # The small models are faster on one thread. The full one has 7 verifiers working at once.
-    core_count = count_usable_cores() if model == "full" else 1
+    # The small models are faster on one thread. A large one has 7 verifiers working at once.
+    core_count = count_usable_cores() if model in LARGE_PRESETS else 1
     return ClusterSpec(
         bank_files,
         settings,

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Protocol
 
+from ringvet.model.config import LARGE_PRESETS
 from ringvet.vetting.context import AuditFigures, parse_evidence
 
 CLIP_DEVIATION_COUNT = 1.5
@@ -58,7 +59,7 @@ class Estimate:
 
 def choose_audit_panel_size(row_counts: Sequence[int], preset: str) -> int:
     """Return the default minimum_audit_panel_size for banks with row_counts."""
-    if preset == "full":
+    if preset in LARGE_PRESETS:
         return 0  # 63 banks would have to download 30 GB within verdict_timeout_seconds.
     size = math.ceil(AUDIT_PANEL_ROW_COUNT / max(1, statistics.median(row_counts)))
     return min(size, MAX_AUDIT_PANEL_SIZE)

@@ -127,6 +127,7 @@ class Participant:
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
     ) -> BankSession:
         """Return the session of this bank's turn, which trains end_layers in place."""
+        end_layers.balance_branches(self.dataset)
         batch_source = self.create_batch_source(context, plan, end_layers, base, attempt_id)
         return BankSession(self.settings.model, end_layers, batch_source, plan)
 

@@ -1,7 +1,7 @@
 """The bank's end of a turn. Rows, labels and end layers stay on this side."""
 
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import torch
 from torch import Tensor, nn
@@ -14,6 +14,7 @@ from ringvet.model.privacy import SecretGenerator
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
 from ringvet.model.sessions.optimizer import BETAS, Adam
+from ringvet.model.sessions.row_sampling import sample_gradient_rows
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,7 @@ class _OpenStep:
     index: int
     batch: Batch
     row_order: Tensor
+    features: Tensor
     activations: Tensor
 
 
@@ -106,8 +108,9 @@ class BankSession:
         row_order = self._generator.draw_permutation(len(batch.rows))
         features = self.end_layers.expand_rows(batch.rows.index_select(0, row_order))
         features = self._feature_noise.perturb_features(features, self._generator)
-        activations = self.end_layers.head(features)
-        self._awaiting_outputs.append(_OpenStep(step, batch, row_order, activations))
+        with torch.set_grad_enabled(self.plan.backward_row_count is None):
+            activations = self.end_layers.head(features)
+        self._awaiting_outputs.append(_OpenStep(step, batch, row_order, features, activations))
         return self._codec.encode(FrameKind.ACTIVATIONS, step, activations)
 
     def _train_tail(self, frame: Frame) -> bytes:
@@ -115,21 +118,31 @@ class BankSession:
         outputs = torch.empty_like(frame.values).index_copy_(0, step.row_order, frame.values)
         loss = step.batch.compute_loss(self.end_layers.tail(outputs.requires_grad_()).squeeze(-1))
         self._tail_trainer.train_step(step.index, loss)
-        self._awaiting_gradient.append(step)
         assert outputs.grad is not None, "the loss does not depend on the logits"
         gradient = self.transform_gradient(step.index, outputs.grad)
         if len(gradient) == len(outputs):
             gradient = gradient.index_select(0, step.row_order)
-        return self._codec.encode(FrameKind.OUTPUT_GRADIENT, step.index, gradient)
+        kind, indexes = FrameKind.OUTPUT_GRADIENT, None
+        if self.plan.backward_row_count and len(gradient) == len(outputs):
+            kind = FrameKind.SAMPLED_OUTPUT_GRADIENT
+            row_count = min(len(gradient), self.plan.backward_row_count)
+            offset = float(self._generator.draw_uniform(1))
+            indexes, gradient = sample_gradient_rows(gradient, row_count, offset)
+            step = replace(step, features=step.features.index_select(0, indexes))
+        self._awaiting_gradient.append(step)
+        return self._codec.encode(kind, step.index, gradient, indexes)
 
     def _train_head(self, frame: Frame) -> None:
         step = _pop_step(self._awaiting_gradient, frame)
-        self._head_trainer.train_step(step.index, step.activations, frame.values)
+        activations = step.activations
+        if self.plan.backward_row_count:
+            activations = self.end_layers.head(step.features)
+        self._head_trainer.train_step(step.index, activations, frame.values)
         self.completed_step_count += 1
 
 
 def _pop_step(steps: deque[_OpenStep], frame: Frame) -> _OpenStep:
     if not steps:
         frame.require_position(None)
-    frame.require_position(steps[0].index, len(steps[0].activations))
+    frame.require_position(steps[0].index, len(steps[0].features))
     return steps.popleft()

@@ -15,8 +15,8 @@ from ringvet.model.weights import view_buffer
 
 FrameErrorReason = Literal["non_finite", "wrong_shape", "oversized", "malformed"]
 
-# Format version, kind, step, row count, width. The values follow, row by row; in int8 they
-# follow one bfloat16 scale per row.
+# Format version, kind, step, row count, width. Then follow an int32 index for each row of a sampled
+# gradient, a bfloat16 scale for each row in int8, and the values, row by row.
 _HEADER = struct.Struct("<HHIII")
 _VERSION = 1
 _DTYPES = {"float32": torch.float32, "bfloat16": torch.bfloat16, "int8": torch.int8}
@@ -31,12 +31,13 @@ class InvalidFrameError(RingvetError):
 
 
 class FrameKind(IntEnum):
-    """The four messages of one step, in order."""
+    """The four messages of one step, in order, and the third one's selective form."""
 
     ACTIVATIONS = 1
     OUTPUTS = 2
     OUTPUT_GRADIENT = 3
     ACTIVATION_GRADIENT = 4
+    SAMPLED_OUTPUT_GRADIENT = 5
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,7 @@ class Frame:
     kind: FrameKind
     step: int
     values: Tensor
+    row_indexes: Tensor | None = None
 
     def require_position(self, expected_step: int | None, row_count: int | None = None) -> None:
         """Raise InvalidFrameError unless the frame is for expected_step and has row_count rows."""
@@ -61,6 +63,21 @@ class Frame:
                 f"expected {row_count}",
             )
 
+    def get_row_indexes(self, step_row_count: int, max_row_count: int) -> Tensor:
+        """Return the indexes of a sampled gradient's rows among the step_row_count of its step."""
+        indexes = self.row_indexes
+        assert indexes is not None
+        subject = f"{self.kind.name} frame of step {self.step} has"
+        if len(indexes) > max_row_count:
+            raise InvalidFrameError(
+                "oversized", f"{subject} {len(indexes)} rows, at most {max_row_count} allowed"
+            )
+        if indexes.min() < 0 or indexes.max() >= step_row_count:
+            raise InvalidFrameError(
+                "malformed", f"{subject} a row index outside 0 to {step_row_count - 1}"
+            )
+        return indexes
+
 
 class FrameCodec:
     """Encodes and validates the frames of one turn."""
@@ -69,26 +86,35 @@ class FrameCodec:
         self._dtype = _DTYPES[config.cut_encoding]
         self._scale_size = 2 if self._dtype == torch.int8 else 0
         self._max_row_count = max_row_count
+        self._input_width = config.input_width
         self._widths = {
-            FrameKind.ACTIVATIONS: config.input_width,
+            FrameKind.ACTIVATIONS: config.cut_width,
             FrameKind.OUTPUTS: config.output_width,
             FrameKind.OUTPUT_GRADIENT: config.output_width,
-            FrameKind.ACTIVATION_GRADIENT: config.input_width,
+            FrameKind.ACTIVATION_GRADIENT: config.cut_width,
+            FrameKind.SAMPLED_OUTPUT_GRADIENT: config.output_width,
         }
-        self.max_frame_size = self._compute_size(max_row_count, max(self._widths.values()))
+        self.max_frame_size = max(self.compute_size(kind, max_row_count) for kind in FrameKind)
 
-    def _compute_size(self, row_count: int, width: int) -> int:
-        return _HEADER.size + row_count * (width * self._dtype.itemsize + self._scale_size)
+    def compute_size(self, kind: FrameKind, row_count: int) -> int:
+        """Return the length in bytes of a valid frame."""
+        row_size = self._widths[kind] * self._dtype.itemsize + self._scale_size
+        return _HEADER.size + row_count * (row_size + _get_index_size(kind))
 
-    def encode(self, kind: FrameKind, step: int, values: Tensor) -> bytes:
+    def encode(
+        self, kind: FrameKind, step: int, values: Tensor, row_indexes: Tensor | None = None
+    ) -> bytes:
         """Return the frame for values, [row_count, width], which may be on any device."""
         values = values.detach()
+        tensors = [] if row_indexes is None else [row_indexes.int()]
         if self._scale_size:
-            scales = (values.abs().amax(1, keepdim=True).float() / 127).clamp_(min=1e-30).bfloat16()
+            scaled, routes = self._split_routes(kind, values)
+            scales = (scaled.abs().amax(1, keepdim=True).float() / 127).clamp_(min=1e-30).bfloat16()
             codes = (values / scales.float()).round_().clamp_(-127, 127)
-            tensors = [scales, codes.to(torch.int8)]
+            self._split_routes(kind, codes)[1].copy_(routes)
+            tensors += [scales, codes.to(torch.int8)]
         else:
-            tensors = [values.to(self._dtype)]
+            tensors += [values.to(self._dtype)]
         buffers = [tensor.cpu().contiguous().view(torch.uint8).numpy().data for tensor in tensors]
         return b"".join([_HEADER.pack(_VERSION, kind, step, *values.shape), *buffers])
 
@@ -96,17 +122,27 @@ class FrameCodec:
         """Return the frame in data. Nothing is allocated before its size has been validated."""
         kind, step, row_count, width = self._decode_header(data, kinds)
         body = memoryview(data)[_HEADER.size :]
+        row_indexes = None
+        if indexes_size := row_count * _get_index_size(kind):
+            row_indexes = view_buffer(body[:indexes_size], torch.int32).long()
+            body = body[indexes_size:]
         scales_size = row_count * self._scale_size
         values = view_buffer(body[scales_size:], self._dtype).view(row_count, width)
         values = values.to(torch.float32, copy=True)
         if scales_size:
-            values *= view_buffer(body[:scales_size], torch.bfloat16)[:, None]
+            scales = view_buffer(body[:scales_size], torch.bfloat16).float()
+            self._split_routes(kind, values)[0].mul_(scales[:, None])
         # One reduction finds NaN, infinity, and values so large that their sum overflows.
         if not math.isfinite(values.sum()):
             raise InvalidFrameError(
                 "non_finite", f"{kind.name} frame of step {step} contains NaN or infinity"
             )
-        return Frame(kind, step, values)
+        return Frame(kind, step, values, row_indexes)
+
+    def _split_routes(self, kind: FrameKind, values: Tensor) -> tuple[Tensor, ...]:
+        """Return the columns that int8 scales, and the branch indexes, which it keeps exact."""
+        width = self._input_width if kind is FrameKind.ACTIVATIONS else values.shape[1]
+        return values.tensor_split([width], 1)
 
     def _decode_header(
         self, data: bytes, kinds: tuple[FrameKind, ...]
@@ -131,9 +167,13 @@ class FrameCodec:
                 f"{kind.name} frame has shape [{row_count}, {width}], "
                 f"expected [1 to {self._max_row_count}, {self._widths[kind]}]",
             )
-        expected_size = self._compute_size(row_count, width)
+        expected_size = self.compute_size(kind, row_count)
         if len(data) != expected_size:
             raise InvalidFrameError(
                 "malformed", f"{kind.name} frame has {len(data)} bytes, expected {expected_size}"
             )
         return kind, step, row_count, width
+
+
+def _get_index_size(kind: FrameKind) -> int:
+    return torch.int32.itemsize if kind is FrameKind.SAMPLED_OUTPUT_GRADIENT else 0

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
+import torch
 from torch import Tensor
 from torch.optim.adam import adam
 
@@ -10,10 +11,6 @@ from ringvet.model.buffers import allocate_vector
 BETAS = (0.9, 0.99)
 STALE_BETAS = (0.5, BETAS[1])
 """Momentum adds to the delay of stale gradients, and the two together oscillate."""
-
-
-def _allocate_like(tensor: Tensor) -> Tensor:
-    return allocate_vector(tensor.numel(), tensor.dtype, tensor.device).view(tensor.shape)
 
 
 class Adam:
@@ -26,14 +23,18 @@ class Adam:
         self._parameters = [parameter.data for parameter in parameters]
         self._betas = BETAS
         self._epsilon = epsilon
-        self._means = [_allocate_like(parameter) for parameter in self._parameters]
-        self._variances = [_allocate_like(parameter) for parameter in self._parameters]
+        sizes = [parameter.numel() for parameter in self._parameters]
+        device = self._parameters[0].device if sizes else "cpu"
+        self.moments = allocate_vector(2 * sum(sizes), torch.float32, device)
+        views = self.moments.split_with_sizes(2 * sizes)
+        states = list(map(Tensor.view_as, views, 2 * self._parameters))
+        self._means, self._variances = states[: len(sizes)], states[len(sizes) :]
         self._step_counts = [parameter.new_zeros(()) for parameter in self._parameters]
 
     def reset(self, betas: tuple[float, float]) -> None:
         """Forget all earlier gradients. Call before the first step too."""
         self._betas = betas
-        for state in (*self._means, *self._variances, *self._step_counts):
+        for state in (self.moments, *self._step_counts):
             state.zero_()
 
     def apply_gradients(
@@ -42,15 +43,17 @@ class Adam:
         learning_rate: float,
         divisor: Tensor | None = None,
         weight_decay: float = 0.0,
+        start: int = 0,
     ) -> None:
-        """Take one step along gradients / divisor."""
+        """Take one step along gradients / divisor, which belong to the parameters from start."""
+        span = slice(start, start + len(gradients))
         adam(
-            self._parameters,
+            self._parameters[span],
             [gradient.contiguous() for gradient in gradients],
-            self._means,
-            self._variances,
+            self._means[span],
+            self._variances[span],
             [],
-            self._step_counts,
+            self._step_counts[span],
             fused=True,
             grad_scale=divisor,
             amsgrad=False,

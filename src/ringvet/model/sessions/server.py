@@ -3,7 +3,7 @@
 import math
 import threading
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 
@@ -22,6 +22,8 @@ from ringvet.model.weights import Weights, count_parameters
 from ringvet.storage.buffers import MIN_RECYCLED_BYTES, retain_freed_memory
 
 MAX_GRADIENT_NORM = 1.0
+MIN_BUCKET_LENGTH = 1 << 19
+"""The optimizer converts and updates about this many parameters at a time, within the cache."""
 
 
 class SessionSupersededError(RingvetError):
@@ -44,11 +46,17 @@ class BackboneTrainer:
             working_weights = allocate(dtype)
         self.backbone = Backbone(config, working_weights, requires_grad=True)
         self._parameters = list(self.backbone.parameters())
-        self._optimizer = Adam([self.master_weights], config.adam_epsilon)
-        self._gradient = allocate(torch.float32)
-        self._accumulated_count = 0
-        sizes = [parameter.numel() for parameter in self._parameters]
-        self._gradient_views = self._gradient.split_with_sizes(sizes)
+        buckets: list[list[int]] = []
+        for parameter in self._parameters:
+            if not buckets or sum(buckets[-1]) >= MIN_BUCKET_LENGTH:
+                buckets.append([])
+            buckets[-1].append(parameter.numel())
+        lengths = [sum(sizes) for sizes in buckets]
+        masters = self.master_weights.split_with_sizes(lengths)
+        self._optimizer = Adam(masters, config.adam_epsilon)
+        self._gradient = allocate_vector(max(lengths), torch.float32, self.device)
+        workings = working_weights.split_with_sizes(lengths)
+        self._buckets = list(zip(buckets, masters, workings, strict=True))
 
     def start_session(self, base: Weights, plan: TurnPlan) -> "ServerSession":
         """Start a turn from base with a fresh optimizer. Any earlier session becomes invalid."""
@@ -59,40 +67,43 @@ class BackboneTrainer:
             self.master_weights.copy_(base)
             self.backbone.vector.copy_(self.master_weights)
             self._optimizer.reset(STALE_BETAS if plan.pipeline_depth > 1 else BETAS)
-            self._accumulated_count = 0
             self.session = ServerSession(self, base, plan)
             return self.session
 
-    def accumulate_gradient(
-        self, activations: Tensor, outputs: Tensor, output_gradient: Tensor
-    ) -> Tensor:
-        """Back-propagate output_gradient to the weights, and return the gradient of activations."""
-        activation_gradient, *gradients = torch.autograd.grad(
+    def train_step(
+        self,
+        activations: Sequence[Tensor],
+        outputs: Sequence[Tensor],
+        output_gradients: Sequence[Tensor],
+        learning_rate: float,
+        weight_decay: float = 0.0,
+    ) -> Sequence[Tensor]:
+        """Step along the micro-batches' clipped mean gradient. Return that of each activations."""
+        gradients = torch.autograd.grad(
             outputs,
-            [activations, *self._parameters],
-            output_gradient.to(outputs),
+            [*activations, *self._parameters],
+            [gradient.to(outputs[0]) for gradient in output_gradients],
             materialize_grads=True,
         )
-        store = Tensor.add_ if self._accumulated_count else Tensor.copy_
-        for view, gradient in zip(self._gradient_views, gradients, strict=True):
-            store(view, gradient.flatten())
-        self._accumulated_count += 1
-        return activation_gradient
-
-    def update_weights(self, learning_rate: float, weight_decay: float = 0.0) -> None:
-        """Take one optimizer step along the clipped mean of the accumulated gradients."""
-        norm = self._gradient.dot(self._gradient).sqrt_()
+        count = len(activations)
+        norm = torch.nn.utils.get_total_norm(gradients[count:], foreach=True).float()
         if not math.isfinite(norm):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
-        divisor = norm.div_(MAX_GRADIENT_NORM).clamp_(min=self._accumulated_count)
+        divisor = norm.div_(MAX_GRADIENT_NORM).clamp_(min=count)
         learning_rate *= self.config.learning_rate_scale
-        self._optimizer.apply_gradients([self._gradient], learning_rate, divisor, weight_decay)
-        self.backbone.vector.copy_(self.master_weights)
-        self._accumulated_count = 0
+        weight_gradients = iter(gradients[count:])
+        for index, (sizes, master, working) in enumerate(self._buckets):
+            bucket = self._gradient[: len(master)]
+            for view in bucket.split_with_sizes(sizes):
+                view.copy_(next(weight_gradients).flatten())
+            self._optimizer.apply_gradients([bucket], learning_rate, divisor, weight_decay, index)
+            working.copy_(master)
+        return gradients[:count]
 
     def compute_update(self, base: Weights) -> Tensor:
-        """Return the current weights minus base, in the memory of the gradient."""
-        return torch.sub(self.master_weights, self._gradient.copy_(base), out=self._gradient)
+        """Return the current weights minus base, in the memory of the optimizer."""
+        update = self._optimizer.moments[: len(base)].copy_(base)
+        return torch.sub(self.master_weights, update, out=update)
 
 
 class ServerSession:
@@ -103,11 +114,17 @@ class ServerSession:
         self.completed_step_count = 0
         self.row_count = 0
         """Rows trained on so far. Rows beyond plan.batch_row_count in a step do not count."""
+        self.forward_row_count = self.backward_row_count = 0
+        """Rows of each pass so far, repair rows included."""
         self._trainer = trainer
         self._base = base
         self._codec = FrameCodec(trainer.config, plan.max_batch_row_count)
         self._queued_frames: deque[Frame] = deque()
         self._open_steps: deque[tuple[Tensor, Tensor]] = deque()
+        self._micro_batches: list[tuple[Tensor, Tensor, Tensor]] = []
+        self._gradient_kind = FrameKind.OUTPUT_GRADIENT
+        if plan.backward_row_count:
+            self._gradient_kind = FrameKind.SAMPLED_OUTPUT_GRADIENT
 
     @property
     def is_complete(self) -> bool:
@@ -125,16 +142,16 @@ class ServerSession:
 
     def iterate_replies(self, frame: bytes) -> Iterator[bytes]:
         """Like handle_frame, but yield each reply before computing the next one."""
-        decoded = self._codec.decode(frame, (FrameKind.ACTIVATIONS, FrameKind.OUTPUT_GRADIENT))
-        step, gradient = self.completed_step_count, None
+        decoded = self._codec.decode(frame, (FrameKind.ACTIVATIONS, self._gradient_kind))
+        gradients: Sequence[Tensor] = ()
         if decoded.kind is FrameKind.ACTIVATIONS:
             self._queue_activations(decoded)
         else:
-            gradient = self._run_backward(decoded)
+            gradients = self._add_gradient(decoded)
         while self._queued_frames and self._may_run_forward(self._queued_frames[0].step):
             yield self._run_forward(self._queued_frames.popleft())
-        # Last, because it is large and the next step waits only for the outputs.
-        if gradient is not None:
+        # Last, because the bank answers each by preparing a batch, which would delay the outputs.
+        for step, gradient in enumerate(gradients, self.completed_step_count - len(gradients)):
             yield self._codec.encode(FrameKind.ACTIVATION_GRADIENT, step, gradient)
 
     def get_update(self) -> Tensor:
@@ -165,25 +182,41 @@ class ServerSession:
         return missing_update_count < self.plan.pipeline_depth
 
     def _run_forward(self, frame: Frame) -> bytes:
-        with self._use_trainer() as trainer:
+        keeps_graph = self.plan.backward_row_count is None
+        with self._use_trainer() as trainer, torch.set_grad_enabled(keeps_graph):
             activations = frame.values.to(trainer.device).to(trainer.backbone.vector.dtype)
-            outputs = trainer.backbone.layers(activations.requires_grad_())
+            outputs = trainer.backbone.layers(activations.requires_grad_(keeps_graph))
         self._open_steps.append((activations, outputs))
+        self.forward_row_count += len(activations)
         return self._codec.encode(FrameKind.OUTPUTS, frame.step, outputs)
 
-    def _run_backward(self, frame: Frame) -> Tensor:
+    def _add_gradient(self, frame: Frame) -> Sequence[Tensor]:
+        """Return the activations' gradients of a batch if frame is its last micro-batch."""
         step = self.completed_step_count
         if not self._open_steps:
             frame.require_position(None)
         activations, outputs = self._open_steps.popleft()
-        frame.require_position(step, len(activations))
-        with self._use_trainer() as trainer:
-            gradient = trainer.accumulate_gradient(activations, outputs, frame.values)
-            if self.plan.is_update_step(step):
-                factor = self.plan.get_learning_rate_factor(step)
-                trainer.update_weights(
-                    self.plan.backbone_learning_rate * factor, self.plan.weight_decay
-                )
+        row_count = len(activations)
+        if max_row_count := self.plan.backward_row_count:
+            frame.require_position(step)
+            activations = activations.index_select(
+                0, frame.get_row_indexes(row_count, max_row_count)
+            )
+        else:
+            frame.require_position(step, row_count)
+        self._micro_batches.append((activations, outputs, frame.values))
+        gradients = self._run_backward(step) if self.plan.is_update_step(step) else ()
         self.completed_step_count += 1
-        self.row_count += min(len(activations), self.plan.batch_row_count)
-        return gradient
+        self.row_count += min(row_count, self.plan.batch_row_count)
+        self.backward_row_count += len(activations)
+        return gradients
+
+    def _run_backward(self, step: int) -> Sequence[Tensor]:
+        activations, outputs, gradients = zip(*self._micro_batches, strict=True)
+        self._micro_batches = []
+        rate = self.plan.backbone_learning_rate * self.plan.get_learning_rate_factor(step)
+        with self._use_trainer() as trainer:
+            if self.plan.backward_row_count:
+                inputs = torch.cat([rows.requires_grad_() for rows in activations])
+                outputs = trainer.backbone.layers(inputs).split([len(rows) for rows in activations])
+            return trainer.train_step(activations, outputs, gradients, rate, self.plan.weight_decay)

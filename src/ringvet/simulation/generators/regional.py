@@ -108,7 +108,8 @@ class RegionalGenerator(DataGenerator):
                     fixed < 0, 0, np.where(fixed == actual[:, None], matched, -np.inf)
                 )
             scores[indexes] = logsumexp(terms, axis=1)
-        return np.logaddexp(scores + np.log1p(-UNPATTERNED_SHARE), np.log(UNPATTERNED_SHARE))
+        scores += np.log1p(-UNPATTERNED_SHARE)
+        return np.asarray(np.logaddexp(scores, np.log(UNPATTERNED_SHARE)))
 
 
 def _draw_level_weights(name: str, rng: np.random.Generator) -> NDArray[np.float64]:

@@ -1,0 +1,112 @@
+"""The routed backbone, and the bank's choice of branches."""
+
+import pytest
+import torch
+
+from ringvet.data.dataset import Dataset, encode_frame
+from ringvet.model.config import MODEL_PRESETS, choose_model_config
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.layers import BRANCH_GAIN, RoutedLayer
+from ringvet.model.sessions.frames import FrameCodec, FrameKind
+from ringvet.model.weights import count_active_parameters, count_parameters
+from ringvet.simulation.generators import GENERATORS
+
+CONFIG = MODEL_PRESETS["routed"]
+
+
+def create_end_layers(level_counts):
+    return EndLayers(choose_model_config("routed", level_counts), level_counts, b"seed")
+
+
+def compute_routes(end_layers, rows):
+    return end_layers.head.compute_routes(end_layers.expand_rows(rows)).long()
+
+
+def create_bank_rows(name, bank_index=0):
+    """Return level counts, rows and labels."""
+    if name in GENERATORS:
+        generator = GENERATORS[name](0)
+        frame = list(generator.generate_banks(2, 40_000, zipf_exponent=0).values())[bank_index]
+        return generator.schema.level_counts, *encode_frame(frame, generator.schema)
+    rows = torch.randn(40_000, 3, generator=torch.Generator().manual_seed(0)).mul(0.5).exp()
+    if name == "one_level":
+        rows[:, 0] = 7
+    return (100 * (name == "one_level"), 0, 0), rows, torch.zeros(len(rows))
+
+
+def test_row_uses_a_small_part_of_the_sixty_million_parameters():
+    assert 60_000_000 <= count_parameters(CONFIG) < 61_000_000
+    assert 2_100_000 < count_active_parameters(CONFIG) < 2_400_000
+    assert count_active_parameters(MODEL_PRESETS["full"]) == count_parameters(MODEL_PRESETS["full"])
+
+
+@pytest.mark.parametrize("name", [*GENERATORS, "one_level", "skewed_numbers"])
+def test_every_branch_gets_a_quarter_of_an_even_share_of_new_rows(name):
+    level_counts, rows, labels = create_bank_rows(name)
+    end_layers = create_end_layers(level_counts)
+
+    end_layers.balance_branches(Dataset.from_tensors(rows[:20_000], labels[:20_000]))
+
+    for routes in compute_routes(end_layers, rows[20_000:]).T:
+        counts = routes.bincount(minlength=CONFIG.branch_count)
+        assert counts.min() >= 0.25 * len(routes) / CONFIG.branch_count
+
+
+def test_banks_of_different_regions_agree_on_most_routes():
+    level_counts, rows, _ = create_bank_rows("regional")
+    banks = [create_end_layers(level_counts) for _ in range(2)]
+    for index, end_layers in enumerate(banks):
+        end_layers.balance_branches(Dataset.from_tensors(*create_bank_rows("regional", index)[1:]))
+
+    first, second = (compute_routes(end_layers, rows) for end_layers in banks)
+
+    assert 0.9 < (first == second).float().mean() < 1
+
+
+def test_routes_depend_on_neither_the_batch_nor_storage():
+    level_counts, rows, labels = create_bank_rows("transactions")
+    end_layers, restored = create_end_layers(level_counts), create_end_layers(level_counts)
+    end_layers.balance_branches(Dataset.from_tensors(rows, labels))
+    restored.load_bytes(end_layers.to_bytes())
+
+    single_routes = torch.cat([compute_routes(restored, row[None]) for row in rows[:500]])
+
+    assert torch.equal(single_routes, compute_routes(end_layers, rows)[:500])
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 500])
+def test_identical_rows_share_a_branch(row_count):
+    end_layers, rows = create_end_layers((0, 5)), torch.ones(row_count, 2)
+
+    end_layers.balance_branches(Dataset.from_tensors(rows, torch.zeros(row_count)))
+
+    assert len(compute_routes(end_layers, torch.ones(3, 2)).unique(dim=0)) == 1
+
+
+@pytest.mark.parametrize("encoding", ["float32", "bfloat16", "int8"])
+def test_routes_cross_the_cut_exactly(encoding):
+    codec = FrameCodec(CONFIG.model_copy(update={"cut_encoding": encoding}), 128)
+    routes = torch.arange(128.0)[:, None].expand(-1, CONFIG.routed_layer_count)
+    values = torch.cat([0.01 * torch.randn(128, CONFIG.input_width), routes], 1)
+
+    frame = codec.decode(codec.encode(FrameKind.ACTIVATIONS, 0, values), tuple(FrameKind))
+
+    torch.testing.assert_close(frame.values, values, atol=5e-4, rtol=0)
+
+
+def test_routed_layer_equals_each_row_through_its_branch():
+    torch.manual_seed(0)
+    layer, inputs = RoutedLayer(8, 6, 5), torch.randn(70, 8, requires_grad=True)
+    for parameter in layer.parameters():
+        parameter.data.normal_()
+    routes = torch.tensor([0, 1, 1, 3, -1, 103, 2**40]).repeat(10)
+    rows = zip(inputs, (routes % 5).tolist(), strict=True)
+    expected = [row + BRANCH_GAIN * layer.branches[index](BRANCH_GAIN * row) for row, index in rows]
+    results = []
+
+    for outputs in (layer(inputs, routes), torch.stack(expected)):
+        leaves = [inputs, *layer.parameters()]
+        gradients = torch.autograd.grad(outputs.square().mean(), leaves, materialize_grads=True)
+        results.append([outputs, *gradients])
+
+    torch.testing.assert_close(*results, atol=1e-3, rtol=1e-4)
