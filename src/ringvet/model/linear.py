@@ -11,6 +11,7 @@ from torch import Tensor, nn
 
 # Below this many multiplications, oneDNN's call overhead exceeds its gain.
 _MIN_MULTIPLICATION_COUNT = 2_000_000
+_MIN_TRANSPOSED_ROW_COUNT = 128
 _HAS_ONEDNN = hasattr(torch.ops.mkldnn, "_linear_pointwise")
 
 
@@ -20,6 +21,16 @@ def _prefers_onednn(inputs: Tensor, weight: Tensor) -> bool:
         and inputs.is_cpu
         and inputs.dtype == torch.float32
         and inputs.numel() * len(weight) >= _MIN_MULTIPLICATION_COUNT
+    )
+
+
+def _prefers_transposed(inputs: Tensor, weight: Tensor) -> bool:
+    """oneDNN repacks the right operand of a bfloat16 product, so that should be the smaller one."""
+    return (
+        inputs.is_cpu
+        and inputs.dtype == torch.bfloat16
+        and inputs.dim() == 2
+        and _MIN_TRANSPOSED_ROW_COUNT <= len(inputs) < max(weight.shape)
     )
 
 
@@ -43,6 +54,9 @@ class _OneDnnLinear(torch.autograd.Function):
 
 def apply_linear(inputs: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
     """Return inputs @ weight.T + bias through the fastest available library."""
+    if _prefers_transposed(inputs, weight):
+        product = weight @ inputs.T
+        return (product if bias is None else product.add_(bias[:, None])).T
     if not _prefers_onednn(inputs, weight):
         return nn.functional.linear(inputs, weight, bias)
     if inputs.dim() != 2:

@@ -5,6 +5,7 @@ import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 
 import torch
@@ -70,6 +71,13 @@ class BackboneTrainer:
             self.session = ServerSession(self, base, plan)
             return self.session
 
+    def compute_outputs(self, activations: Sequence[Tensor]) -> tuple[Tensor, ...]:
+        """Return the outputs of each micro-batch, from one forward pass."""
+        parts = [rows.requires_grad_(torch.is_grad_enabled()) for rows in activations]
+        if len(parts) == 1:
+            return (self.backbone.layers(parts[0]),)
+        return torch.split(self.backbone.layers(torch.cat(parts)), list(map(len, parts)))
+
     def train_step(
         self,
         activations: Sequence[Tensor],
@@ -86,7 +94,8 @@ class BackboneTrainer:
             materialize_grads=True,
         )
         count = len(activations)
-        norm = torch.nn.utils.get_total_norm(gradients[count:], foreach=True).float()
+        # PyTorch parallelises the norms of rows, but not that of a whole tensor.
+        norm = torch.cat([item.norm(dim=-1).flatten() for item in gradients[count:]]).float().norm()
         if not math.isfinite(norm):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
         divisor = norm.div_(MAX_GRADIENT_NORM).clamp_(min=count)
@@ -148,8 +157,8 @@ class ServerSession:
             self._queue_activations(decoded)
         else:
             gradients = self._add_gradient(decoded)
-        while self._queued_frames and self._may_run_forward(self._queued_frames[0].step):
-            yield self._run_forward(self._queued_frames.popleft())
+        while frames := self._pop_runnable_frames():
+            yield from self._run_forward(frames)
         # Last, because the bank answers each by preparing a batch, which would delay the outputs.
         for step, gradient in enumerate(gradients, self.completed_step_count - len(gradients)):
             yield self._codec.encode(FrameKind.ACTIVATION_GRADIENT, step, gradient)
@@ -174,21 +183,31 @@ class ServerSession:
         step = self.completed_step_count + in_flight_count
         is_allowed = step < self.plan.step_count and in_flight_count < self.plan.max_in_flight_count
         frame.require_position(step if is_allowed else None)
-        self._queued_frames.append(frame)
+        values = frame.values.to(self._trainer.backbone.vector)
+        self._queued_frames.append(replace(frame, values=values))
 
-    def _may_run_forward(self, step: int) -> bool:
-        count = self.plan.micro_batch_count
-        missing_update_count = step // count - self.completed_step_count // count
-        return missing_update_count < self.plan.pipeline_depth
+    def _pop_runnable_frames(self) -> list[Frame]:
+        """Return the activations of the next forward pass, or none if it must wait."""
+        frames, count = self._queued_frames, self.plan.micro_batch_count
+        if not frames:
+            return []
+        missing_update_count = frames[0].step // count - self.completed_step_count // count
+        # A branch gets too few rows of one micro-batch for an efficient matrix product.
+        is_routed = self._trainer.config.routed_layer_count > 0
+        frame_count = min(count, self.plan.step_count - frames[0].step) if is_routed else 1
+        if missing_update_count >= self.plan.pipeline_depth or len(frames) < frame_count:
+            return []
+        return [frames.popleft() for _ in range(frame_count)]
 
-    def _run_forward(self, frame: Frame) -> bytes:
+    def _run_forward(self, frames: Sequence[Frame]) -> list[bytes]:
         keeps_graph = self.plan.backward_row_count is None
         with self._use_trainer() as trainer, torch.set_grad_enabled(keeps_graph):
-            activations = frame.values.to(trainer.device).to(trainer.backbone.vector.dtype)
-            outputs = trainer.backbone.layers(activations.requires_grad_(keeps_graph))
-        self._open_steps.append((activations, outputs))
-        self.forward_row_count += len(activations)
-        return self._codec.encode(FrameKind.OUTPUTS, frame.step, outputs)
+            activations = [frame.values for frame in frames]
+            outputs = trainer.compute_outputs(activations)
+        self._open_steps.extend(zip(activations, outputs, strict=True))
+        self.forward_row_count += sum(map(len, activations))
+        encode = partial(self._codec.encode, FrameKind.OUTPUTS)
+        return list(map(encode, (frame.step for frame in frames), outputs))
 
     def _add_gradient(self, frame: Frame) -> Sequence[Tensor]:
         """Return the activations' gradients of a batch if frame is its last micro-batch."""
@@ -217,6 +236,5 @@ class ServerSession:
         rate = self.plan.backbone_learning_rate * self.plan.get_learning_rate_factor(step)
         with self._use_trainer() as trainer:
             if self.plan.backward_row_count:
-                inputs = torch.cat([rows.requires_grad_() for rows in activations])
-                outputs = trainer.backbone.layers(inputs).split([len(rows) for rows in activations])
+                outputs = trainer.compute_outputs(activations)
             return trainer.train_step(activations, outputs, gradients, rate, self.plan.weight_decay)
