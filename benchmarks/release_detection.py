@@ -27,7 +27,7 @@ from ringvet.model.metrics import compute_pr_auc
 from ringvet.model.weights import Weights
 from ringvet.protocol.document import Document
 from ringvet.protocol.order import select_verifiers
-from ringvet.protocol.state import Attempt, RingState
+from ringvet.protocol.state import RingState
 from ringvet.simulation.attacks.verifiers import invent_audit
 from ringvet.simulation.attacks.workload import GENERATOR_PREVALENCE
 from ringvet.simulation.in_process import InProcessRing
@@ -80,7 +80,6 @@ class ModelFigures(Document):
 
 class RingFigures(Document):
     state: RingState
-    """With the final release's attempt open, as select_verifiers requires."""
     median_held_out_fraud_count: int
     models: list[ModelFigures]
     """The final release, then its noisy copies."""
@@ -153,10 +152,9 @@ def measure_ring(case: Case, is_baseline: bool) -> None:
             models[0].test_pr_auc * (1 - percent / 100),
         )
         models.append(measure_model(percent, *add_noise(release, seed, target, measure_pr_auc)))
-    attempt = Attempt(id=release_id, opening=ring.entries[release_id].record)
     fraud_counts = [bank.held_out.fraud_count for bank in banks.values()]
     result = RingFigures(
-        state=ring.state.model_copy(update={"attempt": attempt}),
+        state=ring.state,
         median_held_out_fraud_count=statistics.median_low(fraud_counts),
         models=models,
     )
@@ -205,7 +203,10 @@ def count_refusals(case: Case, loss_percent: int, is_flagged: bool, has_liars: b
     def select_reports(
         ring: RingFigures, seed: str, reports: Mapping[str, Report]
     ) -> dict[str, Report]:
-        return {name: reports[name] for name in select_verifiers(ring.state, None, (), seed)}
+        return {
+            name: reports[name]
+            for name in select_verifiers(ring.state, None, (), seed, is_release=True)
+        }
 
     def replay_sequence(index: int) -> int:
         generator = random.Random(f"{case.seed} {index}")
@@ -258,7 +259,7 @@ def format_ring_row(case: Case) -> list[str]:
     return [
         case.data_name,
         str(case.bank_count),
-        str(len(select_verifiers(proposal.state, None, (), panel_seed=""))),
+        str(len(select_verifiers(proposal.state, None, (), panel_seed="", is_release=True))),
         str(proposal.median_held_out_fraud_count),
         f"{old_pr_auc:.3f}",
         f"{new_pr_auc:.3f} ({new_pr_auc / old_pr_auc - 1:+.1%})",

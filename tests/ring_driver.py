@@ -2,6 +2,7 @@
 
 import itertools
 import json
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cache
 
@@ -51,7 +52,7 @@ class RingDriver:
 
     def __init__(self, bank_count=20, **rules):
         self.banks = [f"bank-{index:02}" for index in range(bank_count)]
-        self.state, self.entries = None, []
+        self.state, self.entries, self._is_audit_selected = None, [], False
         self._command_ids = itertools.count()
         names = (*REPLICAS, *self.banks, "operator")
         charter = records.Charter(
@@ -63,6 +64,21 @@ class RingDriver:
             seed=0,
         )
         self.append(records.RunStarted(charter=charter, initial_digest=create_digest(0)))
+
+    @property
+    def attempt(self):
+        """The open attempt that the build methods refer to."""
+        state = self.state
+        return state.audit if self._is_audit_selected else state.attempt or state.audit
+
+    @contextmanager
+    def select_audit(self, is_selected=True):
+        """Make the build methods refer to the open release, even beside a turn."""
+        self._is_audit_selected = is_selected
+        try:
+            yield
+        finally:
+            self._is_audit_selected = False
 
     def build_entry(self, record, signer=REPLICAS[0], **overrides):
         fields = {
@@ -102,7 +118,7 @@ class RingDriver:
         )
 
     def build_sealing(self):
-        attempt = self.state.attempt
+        attempt = self.attempt
         opening, fields = attempt.opening, {}
         digest, artifacts = create_digest(attempt.id), {"delta": create_digest("delta", attempt.id)}
         if source := self.state.checkpoints.get(opening.source_id):
@@ -119,23 +135,25 @@ class RingDriver:
         return Completion.create(
             get_member(bank),
             RUN_ID,
-            attempt_id=self.state.attempt.id,
+            attempt_id=self.attempt.id,
             end_layer_attempt_id=end_layer_attempt_id,
         )
 
     def build_seating(self, panel=False, unavailable=()):
-        attempt = self.state.attempt
+        attempt = self.attempt
         panel = panel or attempt.opening.kind in (AttemptKind.RELEASE, AttemptKind.REVIEW)
         seed = create_digest("panel", attempt.id) if panel else None
         return records.VerifiersSelected(
             attempt_id=attempt.id,
-            verifiers=select_verifiers(self.state, attempt.opening.bank, unavailable, seed),
+            verifiers=select_verifiers(
+                self.state, attempt.opening.bank, unavailable, seed, attempt is self.state.audit
+            ),
             unavailable=tuple(unavailable),
             panel_seed=seed,
         )
 
     def build_attestation(self, signer, passed=True, checkpoint=None, **overrides):
-        checkpoint = checkpoint or self.state.attempt.describe_candidate()
+        checkpoint = checkpoint or self.attempt.describe_candidate()
         fields = {
             "attempt_id": checkpoint.id,
             "parent_digest": self.state.checkpoints[checkpoint.parent_id].digest,
@@ -150,12 +168,12 @@ class RingDriver:
     def build_verdicts(self, failing=(), silent=()):
         return tuple(
             self.build_attestation(bank, bank not in failing)
-            for bank in self.state.attempt.verifiers
+            for bank in self.attempt.verifiers
             if bank not in silent and self.state.is_active(bank)
         )
 
     def build_acceptance(self, verdicts=None, receipts=None):
-        attempt = self.state.attempt
+        attempt = self.attempt
         verdicts = self.build_verdicts() if verdicts is None else verdicts
         receipts = (
             tuple(map(self.build_attestation, REPLICAS[:2])) if receipts is None else receipts
@@ -174,7 +192,7 @@ class RingDriver:
         )
 
     def build_refusal(self, reason, verdicts=()):
-        attempt_id = self.state.attempt.id
+        attempt_id = self.attempt.id
         return records.AttemptRefused(attempt_id=attempt_id, reason=reason, verdicts=verdicts)
 
     def build_command(self, action, signer="operator"):
@@ -187,7 +205,7 @@ class RingDriver:
         self.append(self.build_opening(release))
         self.append(self.build_sealing())
         self.append(self.build_seating())
-        return self.state.attempt
+        return self.attempt
 
     def accept_attempts(self, count=1, release=False):
         """Accept the next count attempts and return their ids."""

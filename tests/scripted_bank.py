@@ -62,23 +62,27 @@ class ScriptedBank:
 
     async def wait_for_attempt(self, predicate):
         view = self.view
-        await view.changes.wait_until(
-            lambda: view.leader and view.state.attempt and predicate(view.state.attempt)
-        )
-        return view.state.attempt
+
+        def find_attempt():
+            return view.leader and next(filter(predicate, view.state.open_attempts.values()), None)
+
+        await view.changes.wait_until(find_attempt)
+        return find_attempt()
 
     async def vote_continuously(self):
-        voted_id = 0
+        voted_ids = set()
 
         def is_awaited(attempt):
-            return attempt.id > voted_id and SCRIPTED_BANK in attempt.verifiers and self.assessment
+            return (
+                attempt.id not in voted_ids
+                and SCRIPTED_BANK in attempt.verifiers
+                and self.assessment
+            )
 
         while True:
             attempt = await self.wait_for_attempt(is_awaited)
-            voted_id, verdict = (
-                attempt.id,
-                self.create_verdict(attempt.describe_candidate(), self.assessment),
-            )
+            voted_ids.add(attempt.id)
+            verdict = self.create_verdict(attempt.describe_candidate(), self.assessment)
             with suppress(RequestRefusedError, ClusterUnavailableError):
                 await self.client.submit_attestation(verdict, 10)
 

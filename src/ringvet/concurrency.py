@@ -3,7 +3,7 @@
 import asyncio
 import signal
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Container, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, Generic, ParamSpec, TypeVar
@@ -54,10 +54,15 @@ class ComputeThread:
 
 
 class AsyncCache(Generic[Result]):
-    """A least-recently-used cache whose loads are shared and outlive a cancelled caller."""
+    """A least-recently-used cache whose loads are shared and outlive a cancelled caller.
 
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
+    The values of list_pinned_keys are neither evicted nor counted against capacity.
+    """
+
+    def __init__(
+        self, capacity: int, list_pinned_keys: Callable[[], Container[str]] = tuple
+    ) -> None:
+        self._capacity, self._list_pinned_keys = capacity, list_pinned_keys
         self._values: OrderedDict[str, Result] = OrderedDict()
         self._loads: dict[str, asyncio.Task[Result]] = {}
 
@@ -70,8 +75,10 @@ class AsyncCache(Generic[Result]):
     def put(self, key: str, value: Result) -> None:
         self._values[key] = value
         self._values.move_to_end(key)
-        while len(self._values) > self._capacity:
-            self._values.popitem(last=False)
+        pinned_keys = self._list_pinned_keys()
+        newest_keys = [item for item in reversed(self._values) if item not in pinned_keys]
+        for evicted_key in newest_keys[self._capacity :]:
+            del self._values[evicted_key]
 
     async def get(self, key: str, load: Callable[[str], Awaitable[Result]]) -> Result:
         if key in self._values:
@@ -81,6 +88,11 @@ class AsyncCache(Generic[Result]):
             self._loads[key] = task = asyncio.create_task(self._load(key, load))
             task.add_done_callback(lambda done: done.cancelled() or done.exception())
         return await asyncio.shield(self._loads[key])
+
+    async def read(self, key: str, load: Callable[[str], Awaitable[Result]]) -> Result:
+        """Like get, but a value that is loaded is not cached, so it evicts nothing."""
+        # As tasks, a long chain of loads that call read cannot reach the recursion limit.
+        return await (self.get(key, load) if key in self else asyncio.ensure_future(load(key)))
 
     def clear(self) -> None:
         self._values.clear()

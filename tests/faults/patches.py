@@ -133,7 +133,8 @@ def ruin_releases_on_request(request_path: Path, role: str, name: str) -> None:
     @wrap_attribute(CandidateBuilder, "_apply_delta")
     async def apply_delta(original, builder, state, attempt, delta):
         if attempt.opening.kind is AttemptKind.RELEASE and request_path.exists():
-            weights = (await builder._store.cache.get_weights(state.tip.digest)).float()
+            parent = state.checkpoints[attempt.opening.parent_id]
+            weights = (await builder._store.cache.get_weights(parent.digest)).float()
             backbone = Backbone(MODEL_PRESETS["tiny"], weights.clone())
             detectors = backbone.layers[-1].detectors.weight
             # Unequal detectors would still pool into an outlier score, which catches some fraud.

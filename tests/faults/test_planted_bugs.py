@@ -64,7 +64,7 @@ def test_deposed_leader_forks_the_ledger_only_without_fencing(tmp_path, plant_bu
         await observer.wait_for_turns(3)
         await session.operator.submit_command(PauseRing())
         await observer.wait_until(
-            "pause", lambda: observer.state.pause_reason and not observer.state.attempt
+            "pause", lambda: observer.state.pause_reason and not observer.state.open_attempts
         )
         await session.operator.export_ledger()
         size = history_path.stat().st_size

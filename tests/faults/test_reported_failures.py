@@ -69,7 +69,9 @@ def test_retry_after_a_lost_reply_commits_exactly_once(tmp_path):
         await operator.submit_command(PauseRing())
         await session.observer.wait_until(
             "pause",
-            lambda: not session.observer.state.attempt and session.observer.state.pause_reason,
+            lambda: (
+                not session.observer.state.open_attempts and session.observer.state.pause_reason
+            ),
         )
         session.failpoints.arm_step("leader.after_command_applied", signal.SIGKILL)
         await operator.submit_command(ResumeRing())

@@ -178,7 +178,8 @@ def test_ring_pauses_when_no_release_passes_until_the_reference_is_reset(tmp_pat
         # With no attempt open, exactly the releases opened from first_index on are corrupt.
         await session.operator.apply_command(PauseRing())
         await observer.wait_until(
-            "pause", lambda: observer.state.pause_reason is not None and not observer.state.attempt
+            "pause",
+            lambda: observer.state.pause_reason is not None and not observer.state.open_attempts,
         )
         good_id, first_index = observer.state.release.id, observer.state.length
         request_path.touch()

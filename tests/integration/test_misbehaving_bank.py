@@ -235,7 +235,7 @@ def list_turns(state):
 def test_flag_20_turns_old_retrains_every_later_turn_despite_flags_during_retraining(cluster):
     async def flag_checkpoints(operator):
         await operator.submit_command(PauseRing())
-        before = await wait_for_state(operator, lambda state: state.attempt is None)
+        before = await wait_for_state(operator, lambda state: not state.open_attempts)
         flagged_ids = [before.list_updates()[index] for index in (-21, -25, -1)]
         await operator.submit_command(FlagCheckpoint(checkpoint_id=flagged_ids[0]))
         await operator.submit_command(ResumeRing())

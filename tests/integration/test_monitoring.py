@@ -36,7 +36,7 @@ def cluster(tmp_path_factory):
     with LocalCluster(directory, spec) as cluster:
         wait_until(lambda: fetch_state(cluster).tip.height >= 12)
         submit_command(cluster.operator_config, PauseRing(reason=MARKUP))
-        wait_until(lambda: fetch_state(cluster).attempt is None)
+        wait_until(lambda: not fetch_state(cluster).open_attempts)
         wait_until(lambda: all(map(fetch_state(cluster).is_expert_decided, cluster.bank_configs)))
         yield cluster
 
@@ -146,7 +146,7 @@ def test_metrics_agree_with_the_ledger(cluster):
         families = text_string_to_metric_families(httpx.get(url, trust_env=False).text)
         return {(s.name, *s.labels.values()): s.value for item in families for s in item.samples}
 
-    wait_until(lambda: fetch_state(cluster).attempt is None)
+    wait_until(lambda: not fetch_state(cluster).open_attempts)
     state = fetch_state(cluster)
     wait_until(lambda: read_samples()["ringvet_ledger_length",] == state.length)
     samples = read_samples()

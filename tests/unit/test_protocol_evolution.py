@@ -55,7 +55,8 @@ def test_named_artifacts_stay_with_their_checkpoint():
     assert ring.state.tip.artifacts == artifacts
 
 
-def test_entry_cannot_return_to_the_rules_of_version_1():
+@pytest.mark.parametrize("version", [1, 2])
+def test_entry_cannot_return_to_the_rules_of_an_earlier_version(version):
     ring = RingDriver()
-    with pytest.raises(InvalidRecordError, match="expected version 2"):
-        ring.append_entry(ring.build_entry(ring.build_opening(), version=1))
+    with pytest.raises(InvalidRecordError, match="expected version 3"):
+        ring.append_entry(ring.build_entry(ring.build_opening(), version=version))

@@ -32,7 +32,7 @@ class MemoryLog:
         self.changes.notify()
 
     async def wait_until_closed(self, attempt):
-        await self.changes.wait_until(lambda: self.state.attempt is not attempt)
+        await self.changes.wait_until(lambda: attempt.id not in self.state.open_attempts)
 
 
 def create_runner(ring, verdict_timeout_seconds):
@@ -49,14 +49,14 @@ def create_runner(ring, verdict_timeout_seconds):
 
 async def decide_attempt(ring, runner, votes, get_delay_seconds=lambda _: None):
     """Cast votes at once. Another verifier passes once it has been seated for its delay."""
-    attempt, loop, seated_at = ring.state.attempt, asyncio.get_running_loop(), {}
+    attempt, loop, seated_at = ring.attempt, asyncio.get_running_loop(), {}
 
     async def cast_votes():
         while runner.ballot is None:
             await asyncio.sleep(0)
         for signer, passed in (votes | dict.fromkeys(REPLICAS, True)).items():
             runner.ballot.add(ring.build_attestation(signer, passed))
-        while ring.state.attempt:
+        while ring.attempt:
             for bank in attempt.verifiers:
                 seconds = loop.time() - seated_at.setdefault(bank, loop.time())
                 if seconds >= (get_delay_seconds(bank) or float("inf")):

@@ -13,7 +13,7 @@ class ObservedRing(RingDriver):
         super().__init__(bank_count)
 
     def append_entry(self, entry):
-        attempt = self.state and self.state.attempt
+        attempt = self.state and self.state.find_attempt(entry.record)
         super().append_entry(entry)
         self.evidence.observe(self.state, entry.record, attempt)
 

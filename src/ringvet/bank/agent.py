@@ -1,7 +1,7 @@
 """Follows the ring, and does whatever the ledger asks of this bank."""
 
 import asyncio
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from itertools import islice
 from typing import Any
 
@@ -9,7 +9,9 @@ import grpc
 import structlog
 
 from ringvet.bank.data_watcher import DataWatcher
+from ringvet.bank.priority import PriorityGate
 from ringvet.bank.profile_store import ProfileStore
+from ringvet.bank.release_audit import ReleaseAuditor
 from ringvet.bank.trainer import Turn
 from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import Workspace
@@ -44,18 +46,27 @@ class BankAgent:
         self._participants, self._profiles = participants, profiles
         self._workspace, self._view = workspace, workspace.view
         self._verifier = Verifier(workspace)
+        self._gate = PriorityGate()
+        self._auditor = ReleaseAuditor(workspace, self._verifier, self._gate)
         self._trained_attempt_id: int | None = None
         self._prepared_key: tuple[int, int] | None = None
 
     async def run(self) -> None:
-        await run_until_first_completes(self._run_jobs(), self._verifier.submit_verdicts())
+        await run_until_first_completes(
+            self._repeat_job(self._run_turn_job),
+            self._repeat_job(self._auditor.run_next_audit),
+            self._verifier.submit_verdicts(),
+        )
 
-    async def _run_jobs(self) -> None:
+    async def _run_turn_job(self) -> None:
+        await self._workspace.reconcile_end_layers()
+        self._adopt_new_data()
+        await self._select_job()
+
+    async def _repeat_job(self, run_job: Callable[[], Awaitable[None]]) -> None:
         while True:
             try:
-                await self._workspace.reconcile_end_layers()
-                self._adopt_new_data()
-                await self._select_job()
+                await run_job()
             except RECOVERABLE_ERRORS as error:
                 logger.warning("job_failed", error=str(error))
                 await self._view.changes.wait(RETRY_INTERVAL_SECONDS)
@@ -81,15 +92,24 @@ class BankAgent:
             return self._release_memory()
         if attempt := self._find_assigned_attempt():
             if attempt.candidate:
-                return self._verifier.score_attempt(attempt)
-            return self._train(attempt, self._view.leader)
+                return self._gate.run_first(self._verifier.score_attempt(attempt))
+            return self._gate.run_first(self._train(attempt, self._view.leader))
         state = self._workspace.state
         key = (state.tip.id, state.attempt.id if state.attempt else 0)
+        if self._is_only_auditing():
+            self._prepared_key = key
         if key == self._prepared_key or not state.is_servable(state.tip.id):
             return self._view.changes.wait()
-        return run_until_first_completes(
-            self._prepare(key), self._view.changes.wait_until(self._find_assigned_attempt)
-        )
+        assignment = self._view.changes.wait_until(self._find_assigned_attempt)
+        return self._gate.run_first(run_until_first_completes(self._prepare(key), assignment))
+
+    def _is_only_auditing(self) -> bool:
+        """Return whether this bank follows the ring for an audit, and so does not need the tip."""
+        name, state = self._workspace.name, self._workspace.state
+        if state.audit is None or name not in state.audit.panel:
+            return False
+        count = state.rules.committee_size + state.rules.standby_count + 1
+        return name not in islice(iterate_successors(state, None, ()), count)
 
     async def _release_memory(self) -> None:
         """Drop the cached checkpoints once this bank has been idle for longer than a failover."""

@@ -7,7 +7,6 @@ import structlog
 from ringvet.bank.workspace import Workspace
 from ringvet.model.schedule import TurnPlan
 from ringvet.protocol.decisions import is_reviewable
-from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.protocol.statements import Assessment, Verdict
 from ringvet.storage.failpoints import reach_failpoint
@@ -52,10 +51,14 @@ class Verifier:
         ]
 
     async def _score(self, subject: Checkpoint, context: bytes) -> None:
-        workspace = self._workspace
         assert subject.parent_id is not None
-        parent_digest = workspace.state.checkpoints[subject.parent_id].digest
+        parent_digest = self._workspace.state.checkpoints[subject.parent_id].digest
         report = await self._create_report(subject, parent_digest, context)
+        self.sign_verdict(subject, parent_digest, report)
+
+    def sign_verdict(self, subject: Checkpoint, parent_digest: str, report: Report) -> None:
+        """Keep the verdict for submit_verdicts."""
+        workspace = self._workspace
         reach_failpoint("bank.candidate_scored")
         logger.info("candidate_scored", attempt_id=subject.id, passed=report.passed)
         self._verdicts[subject.id] = Verdict.create(
@@ -79,8 +82,6 @@ class Verifier:
             # A restore has the weights of a checkpoint that was already vetted: the digest decides.
             await cache.get_weights(subject.digest)
             return Report(passed=True, score=0.0, evidence=b"")
-        if subject.kind is AttemptKind.RELEASE:
-            return await self._audit_release(subject, context)
         _, end_layers = await workspace.get_end_layers()
         parent, delta = await asyncio.gather(
             cache.get_weights(parent_digest), cache.get_delta(subject.delta_digest)
@@ -96,29 +97,22 @@ class Verifier:
         )
         return await workspace.thread.run(participant.verify, context, end_layers, candidate)
 
-    async def _audit_release(self, subject: Checkpoint, context: bytes) -> Report:
-        workspace, participant = self._workspace, self._workspace.participant
-        reference = None
-        if context and (release := workspace.state.reference_release):
-            _, end_layers = await workspace.get_end_layers(release.id)
-            reference = end_layers, await workspace.cache.get_weights(release.digest)
-        await workspace.thread.run(participant.prepare_audit, reference)
-        _, end_layers = await workspace.get_end_layers()
-        weights = await workspace.cache.get_weights(subject.digest)
-        return await workspace.thread.run(participant.audit, context, end_layers, weights)
-
     async def submit_verdicts(self) -> None:
-        """Send the open attempt's verdict to each leader in turn, and each objection once."""
+        """Send each open attempt's verdict to each leader in turn, and each objection once."""
         workspace, view = self._workspace, self._workspace.view
-        submitted = None
+        submitted_keys: set[tuple[int, bool, int]] = set()
         while True:
-            attempt = workspace.state.attempt
-            verdict = self._verdicts.get(attempt.id) if attempt else None
             # A new seating or a new snapshot may mean a ballot that lacks the verdict.
-            key = attempt and (attempt.id, workspace.name in attempt.verifiers, view.snapshot_count)
-            if verdict and key != submitted and view.leader:
-                if await self._submit(verdict):
-                    submitted = key
+            keys = [
+                (attempt.id, workspace.name in attempt.verifiers, view.snapshot_count)
+                for attempt in workspace.state.open_attempts.values()
+                if self.has_scored(attempt.id)
+            ]
+            submitted_keys.intersection_update(keys)
+            key = next((item for item in keys if item not in submitted_keys), None)
+            if key and view.leader:
+                if await self._submit(self._verdicts[key[0]]):
+                    submitted_keys.add(key)
             elif objection := self._find_objection():
                 if await self._submit(objection):
                     self._objected_ids.add(objection.attempt_id)

@@ -13,6 +13,7 @@ from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.errors import RingvetError
 from ringvet.protocol.experts.documents import ExpertReview
 from ringvet.protocol.ledger import LedgerEntry, fold_entry, parse_snapshot
+from ringvet.protocol.records import CheckpointAccepted
 from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.storage.files import DiskFullError, write_atomically
@@ -236,7 +237,7 @@ class RingView:
         self.state, self._witness = state, entry
         if state.attempt:
             self.context = state.attempt.opening.context
-        else:
+        if not state.attempt or isinstance(entry.record, CheckpointAccepted):
             self._has_new_decision.set()
         self.changes.notify()
 

@@ -48,6 +48,8 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
     if count := progress.retraining_turn_count:
         yield "Rollback", f"retraining {count:,} rolled-back turns before the next release"
     release = f"checkpoint {progress.release_id}" if progress.release_id else "none"
+    if progress.pending_release_id:
+        release += f"; release {progress.pending_release_id} is in its audit"
     count = progress.failed_audit_count
     yield "Release", release + (f"; failed audits of the next one: {count}" if count else "")
     if any(counts := progress.expert_counts.values()):
@@ -85,6 +87,8 @@ def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
         local_time = status.deadline.astimezone()
         awaited += f", until {local_time:%H:%M:%S} (in {activity.remaining_seconds:.0f} s)"
     yield "Awaiting", awaited
+    if status.audit_activity:
+        yield "Audit", status.audit_activity.describe()
     if status.progress:
         yield from describe_progress(status.progress)
         absent = status.disconnected_banks

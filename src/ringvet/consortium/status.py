@@ -37,6 +37,8 @@ class RingProgress(Document):
     tip_id: int
     lineage_turn_count: int
     release_id: int | None
+    pending_release_id: int | None
+    """The release that a panel is auditing."""
     pause_reason: str | None
     active_banks: tuple[str, ...]
     retraining_turn_count: int
@@ -66,6 +68,8 @@ class ClusterStatus(Document):
     """The connected banks that have not loaded their present data file."""
     expiring_certificates: dict[str, datetime] = Field(default_factory=dict)
     """The members whose certificate expires within 30 days, or has expired, earliest first."""
+    audit_activity: Activity | None = None
+    """What the leader awaits for the pending release."""
 
     def has_reached(self, condition: Condition) -> bool:
         """Return whether condition holds. A complete ring also counts as running and as paused."""
@@ -96,6 +100,7 @@ def summarize_progress(state: RingState) -> RingProgress:
         tip_id=state.tip.id,
         lineage_turn_count=state.tip.height,
         release_id=state.release.id if state.release else None,
+        pending_release_id=state.audit.id if state.audit else None,
         pause_reason=state.pause_reason,
         active_banks=tuple(state.list_members(Role.BANK)),
         retraining_turn_count=state.count_retraining_turns(),
@@ -109,7 +114,7 @@ def _get_phase(state: RingState | None) -> Phase:
         return "unavailable"
     if state.is_complete():
         return "complete"
-    return "paused" if state.pause_reason is not None and state.attempt is None else "running"
+    return "paused" if state.pause_reason is not None and not state.open_attempts else "running"
 
 
 async def _fetch_state(client: RingClient) -> RingState | None:
@@ -138,6 +143,7 @@ async def fetch_status(client: RingClient) -> ClusterStatus:
         progress=progress,
         leader=leader.name if leader else None,
         activity=activity,
+        audit_activity=leader.audit_activity if leader else None,
         deadline=deadline,
         disconnected_banks=tuple(sorted(disconnected)),
         replicas=replicas,

@@ -93,7 +93,7 @@ def find_base_id(state: RingState) -> int | None:
 def rank_window(state: RingState, attempt: Attempt, anomaly: float) -> tuple[int, int | None]:
     """Return the lowest-risk checkpoint and the one to prune once attempt is accepted."""
     if attempt.opening.kind is AttemptKind.RELEASE:
-        return state.tip.id, None
+        return attempt.opening.parent_id, None
     risks = compute_risks(get_window_anomalies(state) | {attempt.id: anomaly})
     is_full = len(risks) > state.rules.window_size
     pruned_id = max(risks, key=risks.__getitem__) if is_full else None
@@ -149,17 +149,17 @@ def find_release_failure(state: RingState) -> str | None:
 
 
 def is_release_due(state: RingState) -> bool:
-    """Return whether the tip should be audited before the next turn."""
-    if state.tip.id == state.last_audit_parent_id or not state.tip.height:
+    """Return whether the tip should be proposed as a release before the next turn."""
+    if state.tip.id == state.audit_origin_id or not state.tip.height:
         return False
-    if state.count_retraining_turns():
+    if state.audit or state.count_retraining_turns():
         return False
-    if state.last_audit_parent_id not in state.lineage:
+    if state.audit_origin_id not in state.lineage:
         return True
-    turn_count = state.tip.height - state.checkpoints[state.last_audit_parent_id].height
+    turn_count = state.tip.height - state.checkpoints[state.audit_origin_id].height
     if not state.is_scheduled(state.slots[0]):
         return state.extra_turn_count == 0 or turn_count >= AUDIT_RETRY_TURNS
     released_id = state.release.parent_id if state.release else 0
-    if released_id != state.last_audit_parent_id and turn_count >= AUDIT_RETRY_TURNS:
+    if released_id != state.audit_origin_id and turn_count >= AUDIT_RETRY_TURNS:
         return True
     return turn_count >= state.rules.release_interval_turns

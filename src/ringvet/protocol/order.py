@@ -5,7 +5,6 @@ from itertools import chain, islice
 
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.identity import Role
-from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
 from ringvet.protocol.voting import compute_audit_panel_size, compute_panel_size
 
@@ -54,7 +53,11 @@ def fill_seats(
 
 
 def select_verifiers(
-    state: RingState, author: str | None, unavailable: Collection[str], panel_seed: str | None
+    state: RingState,
+    author: str | None,
+    unavailable: Collection[str],
+    panel_seed: str | None,
+    is_release: bool = False,
 ) -> tuple[str, ...]:
     """Return the committee for a candidate by author, or the panel drawn with panel_seed."""
     eligible = list_eligible_verifiers(state, author)
@@ -63,7 +66,7 @@ def select_verifiers(
         successors = iterate_successors(state, author, excluded)
         return fill_seats(successors, eligible, state.rules.committee_size, excluded)
     size = compute_panel_size(state.rules, len(eligible))
-    if state.attempt and state.attempt.opening.kind is AttemptKind.RELEASE:
+    if is_release:
         size = compute_audit_panel_size(state.rules, len(eligible))
     return fill_seats(shuffle_banks(eligible, panel_seed), eligible, size, excluded)
 

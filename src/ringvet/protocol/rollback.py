@@ -44,7 +44,7 @@ def flag_banks(state: RingState, names: Collection[str]) -> None:
 
 def remove_checkpoints(state: RingState, targets: Iterable[Checkpoint]) -> list[Checkpoint]:
     """Flag targets with their descendants, and return the updates that left the lineage."""
-    state.abort_attempt()
+    state.abort_attempts(state.attempt, state.audit)
     flagged_ids = set()
     for target in targets:
         target.is_removed = True
@@ -103,6 +103,6 @@ def retrain_replay_queue(state: RingState) -> None:
     """Schedule the turns that a ledger of version 1 had yet to replay."""
     if state.replay_queue:
         load_archive(state)
-        state.abort_attempt()
+        state.abort_attempts(state.attempt)
         queued, state.replay_queue = [state.checkpoints[item] for item in state.replay_queue], []
         schedule_retraining(state, queued)

@@ -12,7 +12,7 @@ from ringvet.protocol.commands import MemberStatus
 from ringvet.protocol.document import Document
 from ringvet.protocol.experts.documents import BankExpert, ExpertReview
 from ringvet.protocol.identity import Identity, Role
-from ringvet.protocol.records import DELTA, AttemptKind, AttemptOpened, CandidateSealed
+from ringvet.protocol.records import DELTA, AttemptKind, AttemptOpened, CandidateSealed, Record
 from ringvet.protocol.rules import RingRules
 
 SERVED_RELEASE_COUNT = 2
@@ -116,6 +116,9 @@ class RingState(MutableState):
     """The lap and bank of each turn that was flagged by itself. None is trained again."""
     slots: list[Slot] = []
     attempt: Attempt | None = None
+    """The open attempt that may change the lineage: any kind but a release."""
+    audit: Attempt | None = None
+    """The open release. Turns continue beside it, unless is_audit_awaited."""
     checkpoints: dict[int, Checkpoint] = {}
     archive: dict[int, Checkpoint] = Field(default={}, exclude=True)
     """The accepted checkpoints that are too old for a snapshot. Only a flag reads them."""
@@ -131,7 +134,8 @@ class RingState(MutableState):
     """Empty from ledger version 2 on."""
     settled_attempts: dict[str, int] = {}
     """For each bank, its last turn in the part of the lineage beyond rollback_horizon."""
-    last_audit_parent_id: int = 0
+    audit_origin_id: int = 0
+    """The checkpoint from which the turns until the next audit are counted."""
     failed_audit_count: int = 0
     last_flag_index: int = 0
     pause_reason: str | None = None
@@ -157,6 +161,11 @@ class RingState(MutableState):
         """The release that a panel compares the next one with on the same rows."""
         release = self.release
         return release if release and release.id > self.reference_index else None
+
+    @property
+    def open_attempts(self) -> dict[int, Attempt]:
+        """By id, with the audit last."""
+        return {item.id: item for item in (self.attempt, self.audit) if item}
 
     @property
     def replica_quorum(self) -> int:
@@ -203,12 +212,36 @@ class RingState(MutableState):
             slot for slot in slots if self.is_active(slot.bank) and slot.turn not in removed_turns
         ]
 
-    def abort_attempt(self) -> None:
-        """Close the open attempt through no fault of its author, who is next again."""
-        slot = self.attempt.slot if self.attempt else None
-        if slot and self.is_active(slot.bank):
-            self.slots.insert(0, slot)
-        self.attempt = None
+    def find_attempt(self, record: Record) -> Attempt | None:
+        """Return the open attempt that record seals, seats or decides."""
+        return self.open_attempts.get(getattr(record, "attempt_id", -1))
+
+    def remove_attempt(self, attempt: Attempt) -> None:
+        if attempt is self.audit:
+            self.audit = None
+        else:
+            self.attempt = None
+
+    def abort_attempts(self, *attempts: Attempt | None) -> None:
+        """Close open attempts through no fault of their author, who is next again."""
+        for attempt in filter(None, attempts):
+            if attempt.slot and self.is_active(attempt.slot.bank):
+                self.slots.insert(0, attempt.slot)
+            self.remove_attempt(attempt)
+
+    def is_audit_awaited(self) -> bool:
+        """Return whether an open audit must be decided before another attempt opens."""
+        if self.audit is None:
+            return False
+        rules, parent = self.rules, self.checkpoints[self.audit.opening.parent_id]
+        # Snapshots must still hold the parent, and each bank's last turn before it.
+        max_turn_count = min(rules.release_interval_turns, rules.rollback_horizon // 2)
+        return (
+            self.version < 3
+            or rules.base_selection == "policy"  # The lineage could leave the parent's branch.
+            or not all(map(self.is_scheduled, self.slots[:1]))
+            or self.tip.height - parent.height >= max_turn_count
+        )
 
     def list_pending_slots(self) -> list[Slot]:
         """Return the open turn and the queued ones, up to the end of the run."""
@@ -226,16 +259,17 @@ class RingState(MutableState):
         return checkpoint_id in self.window or checkpoint_id in self.releases
 
     def list_servable_checkpoints(self) -> list[Checkpoint]:
-        """Return what a bank may download: the window, the releases and the open candidate."""
+        """Return what a bank may download: the window, the releases and the open candidates."""
         checkpoints = [self.checkpoints[item] for item in (*self.window, *self.releases)]
-        if self.attempt and self.attempt.candidate:
-            checkpoints.append(self.attempt.describe_candidate())
-        return checkpoints
+        return checkpoints + self.list_candidates()
+
+    def list_candidates(self) -> list[Checkpoint]:
+        return [item.describe_candidate() for item in self.open_attempts.values() if item.candidate]
 
     def is_complete(self) -> bool:
         """Return whether every lap is trained and the tip is released."""
         return (
-            self.attempt is None
+            not self.open_attempts
             and not self.replay_queue
             and bool(self.slots)
             and not self.is_scheduled(self.slots[0])
@@ -275,9 +309,10 @@ class RingState(MutableState):
         }
 
     def list_lineage_turns(self, bank: str, release_id: int | None = None) -> list[int]:
-        """Return the ids of bank's turns in the lineage, or in a served release, newest first.
+        """Return the ids of bank's turns in the lineage, or in a release, newest first.
 
-        The first is the version of its end layers that is in step with that backbone.
+        The first is the version of its end layers that is in step with that backbone. release_id
+        must be served or in its audit.
         """
         checkpoints = map(self.checkpoints.__getitem__, self.lineage)
         attempt_ids = {item.trained_attempt_id for item in checkpoints if item.bank == bank}

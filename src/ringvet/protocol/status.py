@@ -35,3 +35,5 @@ class ReplicaStatus(Document):
     """The banks of which this replica has refused a second process in the last hour."""
     rejected_data_banks: tuple[str, ...] = ()
     """The connected banks that have not loaded their present data file."""
+    audit_activity: Activity | None = None
+    """What the leader awaits for the open release."""

@@ -84,15 +84,20 @@ class LedgerSummary:
         """The policy's newest calibration and watchlist."""
 
     def add_entry(self, entry: LedgerEntry) -> None:
-        attempt, record = self.state.attempt if self.state else None, entry.record
+        record, open_ids = entry.record, set(self.state.open_attempts if self.state else ())
+        attempt = self.state.find_attempt(record) if self.state else None
         self.state = fold_entry(self.state, entry)
         if isinstance(record, records.AttemptOpened):
             self.context = record.context
             self.attempts[entry.index] = AttemptSummary(
                 entry.index, record.kind, record.parent_id, record.bank, record.lap
             )
-        elif attempt and not isinstance(record, records.ExpertRecord):
+        elif attempt:
             self._update_attempt(self.state, attempt, entry)
+        else:
+            for aborted_id in open_ids - self.state.open_attempts.keys():
+                aborted = self.attempts[aborted_id]
+                aborted.outcome, aborted.reason = "refused", ROLLED_BACK
         if description := describe_intervention(record):
             self._add_intervention(self.state, entry.index, description)
 
@@ -134,8 +139,6 @@ class LedgerSummary:
             case records.ReviewConcluded():
                 summary.outcome = "reviewed"
                 summary.reason = "confirmed" if record.confirmed else "dismissed"
-            case _ if state.attempt is None:
-                summary.outcome, summary.reason = "refused", ROLLED_BACK
 
     def list_turns(self) -> list[AttemptSummary]:
         """Return the decided attempts in which a bank trained."""

@@ -28,6 +28,8 @@ def apply_record(state: RingState, record: records.Record) -> None:
             apply_lap(state, record)
         case records.TurnSkipped():
             defer_slot(state, state.slots.pop(0))
+        case records.AttemptOpened(kind=AttemptKind.RELEASE):
+            state.audit = Attempt(id=state.length, opening=record)
         case records.AttemptOpened():
             slot = state.slots.pop(0) if record.kind is AttemptKind.TRAIN else None
             state.attempt = Attempt(id=state.length, opening=record, slot=slot)
@@ -53,6 +55,7 @@ def apply_record(state: RingState, record: records.Record) -> None:
             flag_checkpoints(state, record.checkpoint_ids)
         case records.RingPaused():
             state.pause_reason = record.reason
+            state.abort_attempts(state.audit)  # It may contain turns that the policy would flag.
         case records.LedgerUpgraded():
             state.version = record.version
             retrain_replay_queue(state)
@@ -96,11 +99,9 @@ def defer_slot(state: RingState, slot: Slot) -> None:
 def close_attempt(state: RingState, attempt: Attempt) -> None:
     if attempt.opening.kind is AttemptKind.REPLAY:
         state.replay_queue.pop(0)
-    if attempt.opening.kind is AttemptKind.RELEASE:
-        state.last_audit_parent_id = attempt.opening.parent_id
     if attempt.opening.kind is AttemptKind.REVIEW and attempt.opening.source_id is not None:
         state.checkpoints[attempt.opening.source_id].judged_by_panel = True
-    state.attempt = None
+    state.remove_attempt(attempt)
 
 
 def update_standing(
@@ -136,6 +137,7 @@ def apply_acceptance(state: RingState, record: records.CheckpointAccepted) -> No
     update_standing(state, attempt, record.verdicts, passed=True)
     if opening.kind is AttemptKind.RELEASE:
         update_served_releases(state)
+        state.audit_origin_id = opening.parent_id
         state.extra_turn_count = state.failed_audit_count = 0
     else:
         state.window = [item for item in (*state.window, attempt.id) if item != record.pruned_id]
@@ -157,11 +159,15 @@ def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
     is_undecided = record.reason is records.RefusalReason.VOTE_UNDECIDED
     is_replay = attempt.opening.kind is AttemptKind.REPLAY
     if record.reason in records.RETRIED_REASONS or (is_undecided and is_replay):
-        state.abort_attempt()
+        state.abort_attempts(attempt)
         return
     if record.reason in records.VOTE_REASONS:
         update_standing(state, attempt, record.verdicts, passed=False)
-    state.failed_audit_count += attempt.opening.kind is AttemptKind.RELEASE
+    if attempt.opening.kind is AttemptKind.RELEASE:
+        state.failed_audit_count += 1
+        state.audit_origin_id = (
+            state.tip.id
+        )  # The turns beside the audit repaired no finding of it.
     if attempt.slot and (is_undecided or record.reason in records.DEFERRED_REASONS):
         defer_slot(state, attempt.slot)
     close_attempt(state, attempt)
@@ -218,10 +224,9 @@ def resume_ring(state: RingState) -> None:
 
 def reset_reference(state: RingState) -> None:
     """Forget the earlier releases' quality, and audit the tip again if its audit failed."""
-    if state.attempt and state.attempt.opening.kind is AttemptKind.RELEASE:
-        state.abort_attempt()
+    state.abort_attempts(state.audit)
     if state.failed_audit_count:
-        state.last_audit_parent_id = 0
+        state.audit_origin_id = 0
     state.reference_index = state.length
     resume_ring(state)
 

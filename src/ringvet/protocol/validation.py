@@ -76,6 +76,7 @@ def validate_signature(state: RingState, statement: Statement, role: Role) -> No
 
 def require_idle(state: RingState) -> None:
     require(state.attempt is None, "an attempt is still open")
+    require(not state.is_audit_awaited(), "the open release must be decided first")
     require(state.pause_reason is None, f"the ring is paused: {state.pause_reason}")
 
 
@@ -84,9 +85,8 @@ def require_next_bank(state: RingState, bank: str | None) -> None:
 
 
 def get_open_attempt(state: RingState, attempt_id: int) -> Attempt:
-    if state.attempt is None or state.attempt.id != attempt_id:
-        raise InvalidRecordError(f"attempt {attempt_id} is not open")
-    return state.attempt
+    require(attempt_id in state.open_attempts, f"attempt {attempt_id} is not open")
+    return state.open_attempts[attempt_id]
 
 
 def validate_lap(state: RingState, record: records.LapPlanned) -> None:
@@ -102,8 +102,10 @@ def validate_opening(state: RingState, record: records.AttemptOpened) -> None:
     kind, source = decisions.find_required_attempt(state) or (None, None)
     allowed_kinds = (kind,) if kind else (AttemptKind.TRAIN, AttemptKind.RELEASE)
     require(record.kind in allowed_kinds, f"a {record.kind} attempt is not due")
-    is_early = record.kind is AttemptKind.RELEASE and state.count_retraining_turns()
-    require(not is_early, "a release is not due before the rolled-back turns are trained again")
+    if record.kind is AttemptKind.RELEASE:
+        require(state.audit is None, "a release is still open")
+        is_early = state.count_retraining_turns()
+        require(not is_early, "a release is not due before the rolled-back turns are trained again")
     require(record.source_id == (source.id if source else None), "source_id is not the one due")
     if source and kind is AttemptKind.REVIEW:
         parent_id = source.parent_id
@@ -158,7 +160,9 @@ def validate_verifiers(state: RingState, record: records.VerifiersSelected) -> N
         require(attempt.panel_seed in (None, record.panel_seed), f"{subject}: second panel draw")
     limit = get_max_unavailable_count(state)
     require(len(record.unavailable) <= limit, f"{subject}: over {limit} banks are passed over")
-    expected = select_verifiers(state, attempt.opening.bank, record.unavailable, record.panel_seed)
+    expected = select_verifiers(
+        state, attempt.opening.bank, record.unavailable, record.panel_seed, attempt is state.audit
+    )
     require(record.verifiers == expected, f"{subject}: the verifiers must be {expected}")
 
 

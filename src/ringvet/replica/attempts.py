@@ -29,7 +29,7 @@ STORAGE_RETRY_SECONDS = 0.5
 
 
 class AttemptRunner:
-    """The one gate at which a candidate is accepted or refused."""
+    """The one gate at which a candidate is accepted or refused. It runs one attempt at a time."""
 
     def __init__(
         self,
@@ -44,16 +44,14 @@ class AttemptRunner:
         self._term, self._store, self._builder, self._policy = term, store, builder, policy
         self._evidence = evidence
 
-    async def run_new_attempt(
-        self, opening: records.AttemptOpened, read_length: int, coefficients: Mapping[int, float]
-    ) -> None:
+    async def run_new_attempt(self, opening: records.AttemptOpened, read_length: int) -> None:
         if opening.kind is AttemptKind.TRAIN and opening.bank:
             # The bank may call Train as soon as the record is applied, before the append returns.
             self.stream = TrainingStream(opening.bank)
         try:
             await self._term.append(opening, read_length)
             if attempt := self._term.state.attempt:
-                await self._run(attempt, coefficients)
+                await self.run_attempt(attempt, {})
         finally:
             self._close_stream()
 
@@ -62,14 +60,15 @@ class AttemptRunner:
         if attempt.candidate is None:
             await self._refuse(attempt, RefusalReason.INTERRUPTED, "the leader changed")
         else:
-            await self._run(attempt, {})
+            await self.run_attempt(attempt, {})
 
     def _close_stream(self) -> None:
         if self.stream:
             self.stream.closed.set()
             self.stream = None
 
-    async def _run(self, attempt: Attempt, coefficients: Mapping[int, float]) -> None:
+    async def run_attempt(self, attempt: Attempt, coefficients: Mapping[int, float]) -> None:
+        """Seal and decide an open attempt. Only an unsealed release has coefficients."""
         # A step that a command superseded is repeated, and banks send a leader each verdict once.
         if self.ballot is None or self.ballot.attempt is not attempt:
             panel_seed = self._evidence.find_panel_seed(self._term.state, attempt)
@@ -81,7 +80,7 @@ class AttemptRunner:
                 self._term.log.wait_until_closed(attempt),
             )
         finally:
-            if self._term.state.attempt is not attempt:
+            if attempt.id not in self._term.state.open_attempts:
                 self.ballot = None
 
     async def _seal_and_decide(self, ballot: Ballot, coefficients: Mapping[int, float]) -> None:

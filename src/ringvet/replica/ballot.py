@@ -1,5 +1,6 @@
 """Collects verdicts and receipts for the open candidate until they decide it."""
 
+from math import inf
 from time import monotonic
 
 from ringvet.protocol.decisions import PANEL_KINDS, decide_vote, is_vote_split
@@ -15,6 +16,8 @@ from ringvet.replica.term import Term
 POLL_INTERVAL_SECONDS = 0.25
 SILENCE_FACTOR = 5
 """A verifier is replaced once it has taken this many times as long as the majority did."""
+AUDIT_TIMEOUT_FACTOR = 4
+"""Extends verdict_timeout_seconds for an audit beside training, which pauses for every turn."""
 
 
 class Ballot:
@@ -27,7 +30,13 @@ class Ballot:
         self._passed_over: set[str] = set()
         self._minimum_allowance = 2 * term.timeouts.heartbeat_timeout_seconds
         self._seated_at = monotonic()
-        self._deadline = self._seated_at + term.timeouts.verdict_timeout_seconds
+        self._deadline = self._seated_at + self._get_timeout_seconds()
+
+    def _get_timeout_seconds(self) -> float:
+        state = self._term.state
+        is_training = state.pause_reason is None and not state.is_audit_awaited()
+        factor = AUDIT_TIMEOUT_FACTOR if self.attempt is state.audit and is_training else 1
+        return factor * self._term.timeouts.verdict_timeout_seconds
 
     def add(self, attestation: Attestation) -> None:
         """Record a member's first attestation. Raises InvalidRecordError for an invalid one."""
@@ -69,7 +78,7 @@ class Ballot:
         term, attempt = self._term, self.attempt
         if not attempt.verifiers:
             await self._seat_verifiers(draw_panel=attempt.opening.kind in PANEL_KINDS)
-        grace_deadline = None
+        grace_deadline = inf
         while True:
             seats = attempt.panel or attempt.committee
             voters = {verdict.signer for verdict in self.verdicts}
@@ -84,17 +93,17 @@ class Ballot:
                 await self._seat_verifiers(draw_panel=True)
                 continue
             if outcome is Outcome.UNDECIDED:
-                grace_deadline = None
+                grace_deadline = inf
                 if await self._replace_silent_verifiers(silent, has_majority):
                     continue
-                is_overdue = now - self._seated_at >= term.timeouts.verdict_timeout_seconds
+                is_overdue = now - self._seated_at >= self._get_timeout_seconds()
                 if is_overdue and is_vote_split(term.state, attempt, self.verdicts):
                     return outcome
                 term.set_activity(f"verdicts on attempt {attempt.id}", silent, self._deadline)
             elif missing_replicas := self._list_awaited_replicas(outcome):
                 term.set_activity(f"storage receipts for attempt {attempt.id}", missing_replicas)
             else:
-                grace_deadline = grace_deadline or self._get_grace_deadline(outcome, now)
+                grace_deadline = min(grace_deadline, self._get_grace_deadline(outcome, now))
                 if now >= grace_deadline or not any(map(term.sessions.is_alive, silent)):
                     return outcome
                 timeout = min(timeout, grace_deadline - now)
@@ -105,7 +114,7 @@ class Ballot:
         timeouts = self._term.timeouts
         if outcome is Outcome.PASSED and self.attempt.opening.kind is AttemptKind.RELEASE:
             # The largest banks answer last, and their figures weigh most in the release check.
-            return self._seated_at + timeouts.verdict_timeout_seconds
+            return self._seated_at + self._get_timeout_seconds()
         return min(now + (now - self._seated_at) * timeouts.straggler_wait_fraction, self._deadline)
 
     def _list_awaited_replicas(self, outcome: Outcome) -> list[str]:
@@ -117,7 +126,8 @@ class Ballot:
         return [name for name in state.list_members(Role.REPLICA) if name not in signers]
 
     async def _replace_silent_verifiers(self, silent: list[str], has_majority: bool) -> bool:
-        now, timeouts = monotonic(), self._term.timeouts
+        now, timeout_seconds = monotonic(), self._get_timeout_seconds()
+        self._deadline = min(self._deadline, now + timeout_seconds)
         if has_majority:
             allowance = SILENCE_FACTOR * (now - self._seated_at)
             allowance = max(allowance, self._minimum_allowance)
@@ -125,10 +135,8 @@ class Ballot:
         if now >= self._deadline:
             self._passed_over.update(silent)
             # A replacement may have to download the parent, which the majority already held.
-            self._minimum_allowance = min(
-                2 * self._minimum_allowance, timeouts.verdict_timeout_seconds
-            )
-            self._deadline = now + timeouts.verdict_timeout_seconds
+            self._minimum_allowance = min(2 * self._minimum_allowance, timeout_seconds)
+            self._deadline = now + timeout_seconds
         elif all(map(self._term.sessions.is_alive, silent)):
             return False
         return await self._seat_verifiers(draw_panel=False)
@@ -151,7 +159,9 @@ class Ballot:
             # The next bank's verdict is required under a panel too, so its seat is refilled first.
             committee = select_verifiers(state, attempt.opening.bank, unavailable, None)
             panel_seed = panel_seed if committee == attempt.committee else None
-        verifiers = select_verifiers(state, attempt.opening.bank, unavailable, panel_seed)
+        verifiers = select_verifiers(
+            state, attempt.opening.bank, unavailable, panel_seed, attempt is state.audit
+        )
         if not draw_panel and verifiers == (attempt.panel if panel_seed else attempt.committee):
             return False
         await self._term.append(
@@ -163,5 +173,5 @@ class Ballot:
             )
         )
         self._seated_at = monotonic()
-        self._deadline = self._seated_at + self._term.timeouts.verdict_timeout_seconds
+        self._deadline = self._seated_at + self._get_timeout_seconds()
         return True

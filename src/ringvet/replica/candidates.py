@@ -30,6 +30,7 @@ class CandidateBuilder:
     def __init__(self, store: CheckpointStore, policy: Policy, trainer: BackboneTrainer) -> None:
         self._store, self._policy, self._trainer = store, policy, trainer
         self._thread = ComputeThread("backbone")
+        self._release_thread = ComputeThread("release")
         self._last_step_at: float | None = None
 
     def forget_last_step(self) -> None:
@@ -85,19 +86,19 @@ class CandidateBuilder:
         self, state: RingState, attempt: Attempt, coefficients: Mapping[int, float]
     ) -> CandidateSealed:
         """Build a review from its source, a release from coefficients, or a restore."""
-        get_delta = self._store.cache.get_delta
+        read_delta = self._store.cache.read_delta
         if attempt.opening.source_id is not None:
-            delta = await get_delta(state.checkpoints[attempt.opening.source_id].artifacts[DELTA])
+            delta = await read_delta(state.checkpoints[attempt.opening.source_id].artifacts[DELTA])
         elif attempt.opening.kind is AttemptKind.RELEASE:
             coefficients = coefficients or {state.list_updates()[-1]: 0.0}
             loop = asyncio.get_running_loop()
             digests = [state.checkpoints[item].artifacts[DELTA] for item in coefficients]
             # A generator, so that one delta at a time is in memory.
             terms = (
-                (weight, asyncio.run_coroutine_threadsafe(get_delta(digest), loop).result())
+                (weight, asyncio.run_coroutine_threadsafe(read_delta(digest), loop).result())
                 for digest, weight in zip(digests, coefficients.values(), strict=True)
             )
-            delta = await self._thread.run(combine_deltas, terms)
+            delta = await self._release_thread.run(combine_deltas, terms)
         else:
             digest = state.checkpoints[attempt.opening.parent_id].digest
             await self._store.cache.get_weights(digest)
@@ -110,7 +111,7 @@ class CandidateBuilder:
         cache = self._store.cache
         parent = await cache.get_weights(state.get_checkpoint(attempt.opening.parent_id).digest)
         (weights, digest), delta_digest = await asyncio.gather(
-            self._thread.run(build_candidate, parent, delta),
+            asyncio.to_thread(build_candidate, parent, delta),
             asyncio.to_thread(hash_object, delta.payload),
         )
         cache.weights.put(digest, weights)

@@ -1,6 +1,8 @@
 """The leader's loop: decides what the ring does next."""
 
 import asyncio
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import replace
 from time import monotonic
 
 import structlog
@@ -11,8 +13,10 @@ from ringvet.protocol.decisions import find_required_attempt, is_release_due
 from ringvet.protocol.order import derive_lap_seed, get_max_unavailable_count
 from ringvet.protocol.state import Slot
 from ringvet.protocol.statements import Receipt, Verdict
+from ringvet.protocol.status import Activity
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.attempts import AttemptRunner
+from ringvet.replica.ballot import Ballot
 from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.history import EvidenceLog
 from ringvet.replica.next_record import choose_next_record, consult_policy
@@ -41,6 +45,9 @@ class Coordinator:
     ) -> None:
         self.term = term
         self.attempts = AttemptRunner(term, store, builder, policy, evidence)
+        self._audit_term = replace(term, phase_seconds={})  # With an activity of its own, too.
+        self._audits = AttemptRunner(self._audit_term, store, builder, policy, evidence)
+        self._release_coefficients: Mapping[int, float] | None = None
         self._settings, self._policy, self._evidence = settings, policy, evidence
         self._store, self._builder = store, builder
         self._started_at = monotonic()
@@ -50,34 +57,55 @@ class Coordinator:
         self._builder.forget_last_step()
         if self.term.state.version < records.LEDGER_VERSION:
             await self.term.append(records.LedgerUpgraded(version=records.LEDGER_VERSION))
-        await run_until_first_completes(self._run_steps(), self.term.sessions.inform_banks())
+        await run_until_first_completes(
+            self._repeat_step(self.run_step),
+            self._repeat_step(self.run_audit),
+            self.term.sessions.inform_banks(),
+        )
+
+    def get_audit_activity(self) -> Activity | None:
+        return self._audit_term.get_activity() if self.term.state.audit else None
+
+    def find_ballot(self, attempt_id: int) -> Ballot | None:
+        ballots = filter(None, (self.attempts.ballot, self._audits.ballot))
+        return next((ballot for ballot in ballots if ballot.attempt.id == attempt_id), None)
 
     async def add_verdict(self, verdict: Verdict) -> None:
-        """Count a verdict on the open candidate, or record a failing late one as an objection."""
-        attempt, ballot = self.term.state.attempt, self.attempts.ballot
-        if attempt and attempt.id == verdict.attempt_id:
-            if ballot is None:
+        """Count a verdict on an open candidate, or record a failing late one as an objection."""
+        if verdict.attempt_id in self.term.state.open_attempts:
+            if (ballot := self.find_ballot(verdict.attempt_id)) is None:
                 raise LeadershipLostError("the ballot is not open yet")
             ballot.add(verdict)
         elif not verdict.assessment.passed:
             await self.term.append(records.ObjectionRaised(verdict=verdict))
 
     async def add_receipt(self, receipt: Receipt) -> None:
-        """Count a receipt for the open candidate, and ignore a late one."""
-        if (ballot := self.attempts.ballot) and ballot.attempt.id == receipt.attempt_id:
+        """Count a receipt for an open candidate, and ignore a late one."""
+        if ballot := self.find_ballot(receipt.attempt_id):
             ballot.add(receipt)
 
-    async def _run_steps(self) -> None:
+    async def _repeat_step(self, run_step: Callable[[], Awaitable[None]]) -> None:
         while True:
             try:
-                await self.run_step()
+                await run_step()
             except InvalidRecordError as error:
                 # An operator's command was appended between this step's read and its append.
                 logger.warning("step_superseded", error=str(error))
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
+    async def run_audit(self) -> None:
+        """Wait until a release is open, and run it to its decision."""
+        while (audit := self.term.state.audit) is None:
+            await self.term.log.changes.wait()
+        coefficients, self._release_coefficients = self._release_coefficients, None
+        if coefficients is None:
+            await self._audits.resume_attempt(audit)
+        else:
+            self._audit_term.set_activity(f"the sum of {len(coefficients)} deltas")
+            await self._audits.run_attempt(audit, coefficients)
+
     async def run_step(self) -> None:
-        """Append one record, run one attempt to its decision, or wait briefly."""
+        """Append one record, run any attempt but a release to its decision, or wait briefly."""
         state = self.term.state
         if state.attempt:
             await self.attempts.resume_attempt(state.attempt)
@@ -86,6 +114,8 @@ class Coordinator:
         elif state.pause_reason is not None:
             self._builder.forget_last_step()
             await self._wait(f"an operator to resume the ring ({state.pause_reason})")
+        elif state.audit and state.is_audit_awaited():
+            await self._wait(f"the audit of release {state.audit.id}")
         elif state.is_complete():
             self._builder.forget_last_step()
             await self._wait("nothing: every lap is trained and the model is released")
@@ -148,8 +178,11 @@ class Coordinator:
         record = choose_next_record(
             state, advice, self._settings.training, self.term.timeouts, row_count
         )
-        if isinstance(record, records.AttemptOpened):
-            await self.attempts.run_new_attempt(record, read_length, advice.coefficients or {})
+        if isinstance(record, records.AttemptOpened) and record.kind is records.AttemptKind.RELEASE:
+            self._release_coefficients = advice.coefficients
+            await self.term.append(record, read_length)
+        elif isinstance(record, records.AttemptOpened):
+            await self.attempts.run_new_attempt(record, read_length)
         elif isinstance(record, records.TurnSkipped):
             await self._skip_turn(slot)
         else:

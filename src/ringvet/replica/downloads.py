@@ -4,12 +4,14 @@ One copy of each object is free for a bank that is about to vet or train, and on
 for any bank. Everything else is paid from the bank's token bucket, and delayed while that is empty.
 """
 
+import asyncio
 from collections import Counter, defaultdict
-from functools import partial
+from time import monotonic
 
 from ringvet.concurrency import run_until_first_completes
 from ringvet.model.weights import WEIGHTS_DTYPE, count_parameters, serialize_weights
 from ringvet.protocol.identity import Identity
+from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Checkpoint
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.node import Replica
@@ -20,6 +22,10 @@ from ringvet.transport.download import send_object
 
 CREDITED_CHECKPOINT_COUNT = 3
 """Added to the bucket for a turn or a panel, which may need a base or a release a second time."""
+SATURATING_BYTES_PER_SECOND = 20e6
+"""While the downloads of turns reach this rate, those of releases pause."""
+MAX_RELEASE_PAUSE_SECONDS = 1.0
+"""For each chunk. It is below the time after which a bank takes a download for stalled."""
 
 
 class DownloadServer:
@@ -28,7 +34,8 @@ class DownloadServer:
         self._checkpoint_bytes = count_parameters(replica.settings.model) * WEIGHTS_DTYPE.itemsize
         self._free_usage = defaultdict[str, Counter[tuple[str, str]]](Counter)
         """For each servable digest, the free bytes that a (bank, "read" or "send") has had."""
-        self._credited_attempt_ids: dict[str, int] = {}
+        self._credited_attempt_ids: dict[tuple[str, AttemptKind], int] = {}
+        self._releases_resume_at = 0.0
 
     async def serve_object(
         self, request: messages.FetchRequest, context: Context, identity: Identity
@@ -48,6 +55,13 @@ class DownloadServer:
             else:
                 await self._replica.access.count_download(identity, byte_count)
 
+        async def admit_chunk(byte_count: int, object_size: int) -> None:
+            await count_bytes("send", byte_count, object_size)
+            if checkpoint.kind is AttemptKind.RELEASE:
+                await self._wait_for_turn_downloads()
+            elif is_needed:
+                self._releases_resume_at = monotonic() + byte_count / SATURATING_BYTES_PER_SECOND
+
         async def load_object(digest: str) -> Buffer:
             is_weights = checkpoint.digest == digest
             # A request for one byte of an object that is not in memory costs a whole read.
@@ -62,18 +76,24 @@ class DownloadServer:
         relayed = self._replica.peers.downloads
         # Otherwise each unread download would keep one more checkpoint in memory.
         await run_until_first_completes(
-            send_object(request, context, load_object, relayed, partial(count_bytes, "send")),
+            send_object(request, context, load_object, relayed, admit_chunk),
             self._raise_once_unservable(digest),
         )
 
+    async def _wait_for_turn_downloads(self) -> None:
+        deadline = monotonic() + MAX_RELEASE_PAUSE_SECONDS
+        while (remaining_seconds := min(deadline, self._releases_resume_at) - monotonic()) > 0:
+            await asyncio.sleep(remaining_seconds)
+
     def _add_credit(self, identity: Identity) -> None:
-        attempt, bank = self._log.state.attempt, identity.name
-        if attempt is None or self._credited_attempt_ids.get(bank) == attempt.id:
-            return
-        if bank in attempt.panel or (attempt.slot and attempt.slot.bank == bank):
-            self._credited_attempt_ids[bank] = attempt.id
-            bucket = self._replica.access.get_download_bucket(identity)
-            bucket.add(CREDITED_CHECKPOINT_COUNT * self._checkpoint_bytes)
+        bank = identity.name
+        for attempt in self._log.state.open_attempts.values():
+            key = bank, attempt.opening.kind
+            is_credited = bank in attempt.panel or (attempt.slot and attempt.slot.bank == bank)
+            if is_credited and self._credited_attempt_ids.get(key) != attempt.id:
+                self._credited_attempt_ids[key] = attempt.id
+                bucket = self._replica.access.get_download_bucket(identity)
+                bucket.add(CREDITED_CHECKPOINT_COUNT * self._checkpoint_bytes)
 
     def _forget_unservable_objects(self) -> None:
         for digest in self._free_usage.keys() - self._index_servable_checkpoints().keys():
@@ -84,7 +104,7 @@ class DownloadServer:
             await self._log.changes.wait()
 
     def _index_servable_checkpoints(self) -> dict[str, Checkpoint]:
-        """P3: banks get the window, the releases and the open candidate, and nothing else."""
+        """P3: banks get the window, the releases and the open candidates, and nothing else."""
         return {
             digest: checkpoint
             for checkpoint in self._log.state.list_servable_checkpoints()

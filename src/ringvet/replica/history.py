@@ -60,7 +60,7 @@ class EvidenceLog:
         self._has_policy_flagged = False
 
     def observe(self, state: RingState, record: Record, attempt: Attempt | None) -> None:
-        """Call after record is applied to state, with the attempt that was open before it."""
+        """Call after record is applied to state, with the attempt that record names."""
         if isinstance(record, AttemptOpened):
             self._context = record.context
         if state.last_flag_index == state.length - 1 and state.tip.id != self._tip_id:
@@ -72,7 +72,7 @@ class EvidenceLog:
         if attempt.opening.kind not in UPDATE_KINDS or not record.receipts:
             return
         server_check = max((item.assessment for item in record.receipts), key=lambda a: a.score)
-        self._updates.append(
+        self._append_update(
             VettedUpdate(
                 attempt_id=attempt.id,
                 kind=UPDATE_KINDS[attempt.opening.kind],
@@ -86,16 +86,26 @@ class EvidenceLog:
         if isinstance(record, CheckpointAccepted) and attempt.opening.kind is AttemptKind.RELEASE:
             self._releases.append(self._updates[-1])
             self._release_panel_seed = attempt.panel_seed
+
+    def _append_update(self, update: VettedUpdate) -> None:
+        self._updates.append(update)
         if len(self._updates) > HISTORY_LENGTH:
             self._compressed_updates.append(zlib.compress(pickle.dumps(self._updates.popleft())))
 
     def _rewind_updates(self, tip_id: int) -> None:
         """Return to the evidence as of tip_id. Limits from later turns do not suit its weights."""
-        while self._updates and self._updates[-1].attempt_id > tip_id:
-            self._updates.pop()
+        removed = []
+        # Updates are in order of decision, so the audit of an ancestor may follow later turns.
+        while self._updates and (
+            self._updates[-1].attempt_id > tip_id or self._updates[-1].kind == "release"
+        ):
+            removed.append(self._updates.pop())
             if self._compressed_updates:
                 data = zlib.decompress(self._compressed_updates.pop())
                 self._updates.appendleft(pickle.loads(data))
+        for update in reversed(removed):
+            if update.attempt_id < tip_id:
+                self._append_update(update)
 
     def find_panel_seed(self, state: RingState, attempt: Attempt) -> str | None:
         """Return the seed of attempt's panel, or None if it is drawn at random.

@@ -17,7 +17,7 @@ from ringvet.storage.ledger import Leadership, Ledger
 logger = structlog.get_logger()
 
 Observer = Callable[[LedgerEntry, Attempt | None], None]
-"""Called after each entry is applied, with the attempt that was open before it."""
+"""Called after each entry is applied, with the attempt that it sealed, seated or decided."""
 
 
 class RingLog:
@@ -44,7 +44,10 @@ class RingLog:
         return self._state.length if self._state else 0
 
     def has_ring_changed(self, read_length: int) -> bool:
-        """Return whether an entry from index read_length on is about anything but experts."""
+        """Return whether an entry from index read_length on may change which turn is due.
+
+        Those about experts do not, nor those that advance an open audit.
+        """
         return self._last_ring_index >= read_length
 
     async def follow(self, ledger: Ledger, stored_length: int) -> None:
@@ -69,7 +72,7 @@ class RingLog:
         await self.changes.wait_until(lambda: self.length >= length)
 
     async def wait_until_closed(self, attempt: Attempt) -> None:
-        await self.changes.wait_until(lambda: self.state.attempt is not attempt)
+        await self.changes.wait_until(lambda: attempt.id not in self.state.open_attempts)
 
     async def append(
         self,
@@ -112,10 +115,11 @@ class RingLog:
                 self._apply(state, entry)
 
     def _apply(self, state: RingState, entry: LedgerEntry) -> None:
-        attempt = state.attempt
+        attempt = state.find_attempt(entry.record)
+        is_audit = attempt is not None and attempt is state.audit
         apply_entry(state, entry)
         self._state, self.last_entry = state, entry
-        if not isinstance(entry.record, ExpertRecord):
+        if not (is_audit or isinstance(entry.record, ExpertRecord)):
             self._last_ring_index = entry.index
         logger.info(
             "entry_applied", index=entry.index, type=entry.record.type, hash=state.head_hash

@@ -123,6 +123,7 @@ class Replica:
             activity=activity,
             duplicate_banks=tuple(self.arbiter.list_duplicate_banks()),
             rejected_data_banks=tuple(self.sessions.list_rejected_data_banks()),
+            audit_activity=self.coordinator.get_audit_activity() if self.coordinator else None,
         )
 
     async def run(self, ledger: ReplicaLedger) -> None:

@@ -8,7 +8,7 @@ import structlog
 from ringvet.concurrency import ComputeThread, run_until_first_completes
 from ringvet.model.schedule import TurnPlan
 from ringvet.protocol.records import AttemptKind, CandidateSealed, list_objects
-from ringvet.protocol.state import Attempt
+from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Assessment, Receipt, Signer
 from ringvet.replica.log import RingLog
 from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
@@ -36,16 +36,20 @@ class ReceiptWriter:
         self._thread = ComputeThread("server-check")
 
     async def run(self) -> None:
+        await run_until_first_completes(
+            self._attest_each(lambda state: state.attempt),
+            self._attest_each(lambda state: state.audit),
+        )
+
+    async def _attest_each(self, get_attempt: Callable[[RingState], Attempt | None]) -> None:
         log = self._log
         while True:
-            await log.changes.wait_until(
-                lambda: log.length and log.state.attempt and log.state.attempt.candidate
-            )
-            attempt = log.state.attempt
-            assert attempt is not None and attempt.candidate is not None
-            await run_until_first_completes(
-                self._attest(attempt, attempt.candidate), log.wait_until_closed(attempt)
-            )
+            if log.length and (attempt := get_attempt(log.state)) and attempt.candidate:
+                await run_until_first_completes(
+                    self._attest(attempt, attempt.candidate), log.wait_until_closed(attempt)
+                )
+            else:
+                await log.changes.wait()
 
     async def _attest(self, attempt: Attempt, candidate: CandidateSealed) -> None:
         """Deliver the receipt until the attempt closes, since a new leader needs it again."""

@@ -153,7 +153,7 @@ class SessionRegistry:
         # Between attempts, the next trainer is one of the successors.
         count = rules.committee_size + rules.standby_count + (trainer is None)
         needed = {*islice(iterate_successors(state, trainer, self), count)}
-        needed.update(attempt.verifiers if attempt else ())
+        needed.update(*(item.verifiers for item in state.open_attempts.values()))
         if trainer:
             needed.add(trainer)
         return set(filter(self.is_alive, needed))

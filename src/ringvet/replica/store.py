@@ -9,7 +9,7 @@ from ringvet.model.weights import count_parameters, create_initial_weights, seri
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CheckpointAccepted, RunStarted, list_objects
-from ringvet.protocol.state import Attempt
+from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.replica.log import RingLog
 from ringvet.storage.files import Buffer, DiskFullError
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
@@ -55,18 +55,23 @@ class CheckpointStore:
             min(capacity, MAXIMUM_CACHE_CAPACITY),
             self._load_object,
             self._find_derivation,
+            self._list_pinned_digests,
         )
+        self._open_objects: set[str] = set()
+        """The artifacts of the candidates that await a decision."""
         log.observers.append(self._observe)
 
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
         record, state = entry.record, self._log.state
-        candidate = attempt.candidate if attempt else None
+        sealed = (item.candidate for item in state.open_attempts.values() if item.candidate)
+        open_objects = {digest for item in sealed for digest in list_objects(item)}
+        closed_objects, self._open_objects = self._open_objects - open_objects, open_objects
         if isinstance(record, RunStarted):
             self._derivations[record.initial_digest] = None
             self._require(record.initial_digest)
-        elif not (attempt and candidate) or state.attempt:
-            return
-        elif isinstance(record, CheckpointAccepted):
+        elif (
+            isinstance(record, CheckpointAccepted) and attempt and (candidate := attempt.candidate)
+        ):
             if candidate.delta_digest:
                 parent = state.get_checkpoint(attempt.opening.parent_id)
                 derivation = parent.digest, candidate.delta_digest
@@ -75,9 +80,22 @@ class CheckpointStore:
                 self._require(digest)
             if attempt.opening.bank and state.tip.height % KEYFRAME_INTERVAL == 0:
                 self._require(candidate.digest)
+        elif closed_objects:
+            self.garbage |= closed_objects
         else:
-            self.garbage.update(list_objects(candidate))
+            return
         self.changes.notify()
+
+    def _list_pinned_digests(self) -> set[str]:
+        """Return what a turn and an audit must not evict for each other."""
+        if not self._log.length:
+            return set()
+        state = self._log.state
+        checkpoints: list[Checkpoint | None] = [state.tip]
+        if state.audit:
+            parent = state.checkpoints[state.audit.opening.parent_id]
+            checkpoints += [parent, state.reference_release, *state.list_candidates()]
+        return self._open_objects | {item.digest for item in checkpoints if item}
 
     def set_experts(self, required: set[str], retained: set[str]) -> None:
         """Repair the required experts, and delete those that are no longer retained."""
@@ -99,12 +117,13 @@ class CheckpointStore:
     def _find_derivation(self, digest: str) -> Derivation | None:
         if self._objects.contains(digest):
             return None
-        attempt = self._log.state.attempt
-        candidate = attempt.candidate if attempt else None
-        if attempt and candidate and candidate.delta_digest and digest not in self._derivations:
-            parent = self._log.state.checkpoints[attempt.opening.parent_id]
-            return (parent.digest, candidate.delta_digest) if candidate.digest == digest else None
-        return self._derivations.get(digest)
+        if digest in self._derivations:
+            return self._derivations[digest]
+        for candidate in self._log.state.list_candidates():
+            if candidate.digest == digest and candidate.delta_digest:
+                parent = self._log.state.checkpoints[candidate.parent_id or 0]
+                return parent.digest, candidate.delta_digest
+        return None
 
     async def read_local_object(self, digest: str) -> Buffer:
         """Return an object from memory or disk without asking a peer."""
@@ -198,9 +217,8 @@ class CheckpointStore:
                 await self.store_object(item)
 
     def _is_retained(self, digest: str) -> bool:
-        attempt = self._log.state.attempt
-        is_open = attempt and attempt.candidate and digest in list_objects(attempt.candidate)
-        return bool(is_open) or digest in self.required or digest in self._retained_experts
+        groups = self._open_objects, self.required, self._retained_experts
+        return any(digest in group for group in groups)
 
     def delete_garbage(self) -> None:
         """Delete the artifacts of refused candidates, and the experts that are out of use."""

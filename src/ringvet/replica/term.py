@@ -57,7 +57,7 @@ class Term:
         """Append record. See RingLog.append for read_length."""
         phase_seconds = {phase: round(value, 4) for phase, value in self.phase_seconds.items()}
         self.phase_seconds.clear()
-        attempt = self.state.attempt if self.log.length else None
+        attempt = self.state.find_attempt(record) or self.state.attempt if self.log.length else None
         opening = record if isinstance(record, AttemptOpened) else attempt and attempt.opening
         step = f"{record.type}.{opening.kind}" if opening else record.type
         reach_failpoint(f"leader.before_{step}")
@@ -84,7 +84,8 @@ class Term:
         def is_ledger_idle() -> bool:
             if attempt := self.state.attempt:
                 return attempt.candidate is None
-            return self.state.pause_reason is not None or self.state.is_complete()
+            state = self.state
+            return state.pause_reason is not None or state.is_audit_awaited() or state.is_complete()
 
         with suppress(TimeoutError):
             async with asyncio.timeout(MAX_HANDOFF_WAIT_SECONDS):

@@ -62,8 +62,8 @@ class RunDisplay(Progress):
                         console.print(f"{title}: {message}")
                     elif not console.is_terminal and len(shown_ids) % LOGGED_TURN_INTERVAL == 0:
                         console.print(f"{title}: {turn_count} turns decided")
-            opening = state.attempt.opening if state.attempt else None
-            activity = f"{opening.kind} {opening.bank or ''}" if opening else ""
+            openings = (attempt.opening for attempt in state.open_attempts.values())
+            activity = ", ".join(f"{item.kind} {item.bank or ''}".strip() for item in openings)
             total = turn_count + sum(map(state.is_scheduled, state.slots))
             total += bank_count * max(0, (state.lap_count or 0) - state.planned_lap)
             self.update(task, completed=turn_count, total=total, activity=activity)

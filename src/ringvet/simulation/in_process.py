@@ -6,12 +6,14 @@ validated ledger. Banks work one at a time and no timeout expires, so a seed fix
 
 import asyncio
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from itertools import count
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.priority import PriorityGate
+from ringvet.bank.release_audit import ReleaseAuditor
 from ringvet.bank.trainer import Turn
 from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import Workspace
@@ -71,7 +73,10 @@ def found_ring(
 
 
 class InProcessRing:
-    """Trains participants in ring order, which is their order in the mapping if it is fixed."""
+    """Trains participants in ring order, which is their order in the mapping if it is fixed.
+
+    An audit is decided once audit_turn_count turns were accepted beside it, or the ring awaits it.
+    """
 
     def __init__(
         self,
@@ -79,7 +84,9 @@ class InProcessRing:
         rules: RingRules,
         participants: Mapping[str, Participant],
         seed: int,
+        audit_turn_count: int = 0,
     ) -> None:
+        self._audit_turn_count = audit_turn_count
         self.settings, self.participants, self.seed = settings, participants, seed
         self.policy, self.evidence = create_policy(settings), EvidenceLog()
         self.entries: list[LedgerEntry] = []
@@ -131,6 +138,12 @@ class InProcessRing:
         workspace.cache, workspace.thread = self._store.cache, links.InlineThread(name)
         return workspace
 
+    def _create_auditor(self, name: str) -> ReleaseAuditor:
+        workspace = self._workspaces[name]
+        auditor = ReleaseAuditor(workspace, self._verifiers[name], PriorityGate())
+        auditor.cache, auditor.thread = workspace.cache, workspace.thread
+        return auditor
+
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
         self.entries.append(entry)
         self.evidence.observe(self._log.state, entry.record, attempt)
@@ -162,25 +175,32 @@ class InProcessRing:
 
     def run(self, on_release: Callable[[Checkpoint], None] = lambda release: None) -> None:
         """Run until the tip is released or the ring pauses."""
-        length = self.state.length
+        audit = self.state.audit
         while self.run_step():
-            if (release := self.state.release) and release.id >= length:
+            if audit and (release := self.state.release) and release.id == audit.id:
                 on_release(release)
-            length = self.state.length
+            audit = self.state.audit
 
     def run_step(self) -> bool:
-        """Plan a lap, or decide the attempt that is due. Return False if the run is over."""
+        """Plan a lap, open a release or decide an attempt. Return False if the run is over."""
         if self.state.is_complete() or self.state.pause_reason is not None:
             return False
-        self.loop.run_until_complete(
-            run_until_first_completes(
-                self._coordinator.run_step(), self._receipts.run(), self._run_banks()
+        if (audit := self.state.audit) and self._is_decision_due(audit):
+            leader = self._coordinator.run_audit()
+            banks = self._cast_votes(
+                audit, lambda name: self._create_auditor(name).audit_release(audit)
             )
-        )
+        else:
+            leader, banks = self._coordinator.run_step(), self._run_banks()
+        self.loop.run_until_complete(run_until_first_completes(leader, self._receipts.run(), banks))
         upcoming = {slot.bank for slot in self.state.slots[: self.state.rules.committee_size]}
         for name in self.participants.keys() - upcoming:
             self.participants[name].release_memory()
         return True
+
+    def _is_decision_due(self, audit: Attempt) -> bool:
+        turn_count = self.state.tip.height - self.state.checkpoints[audit.opening.parent_id].height
+        return turn_count >= self._audit_turn_count or self.state.is_audit_awaited()
 
     async def _run_banks(self) -> None:
         """Train and vet one attempt, then wait to be cancelled."""
@@ -194,11 +214,18 @@ class InProcessRing:
             await run_until_first_completes(
                 turn.run(links.REPLICA_NAME), verifier.submit_verdicts()
             )
+        await self._cast_votes(attempt, lambda name: self._verifiers[name].score_attempt(attempt))
+
+    async def _cast_votes(self, attempt: Attempt, score: Callable[[str], Awaitable[None]]) -> None:
+        """Let each seated bank in turn score attempt and vote, until cancelled."""
         while True:
-            await changes.wait_until(lambda: state.attempt and self._find_verifier(attempt))
-            verifier = self._verifiers[name := self._find_verifier(attempt)]
-            await verifier.score_attempt(attempt)
-            await run_until_first_completes(verifier.submit_verdicts(), self._wait_for_vote(name))
+            await self._log.changes.wait_until(
+                lambda: attempt.id in self.state.open_attempts and self._find_verifier(attempt)
+            )
+            await score(name := self._find_verifier(attempt))
+            await run_until_first_completes(
+                self._verifiers[name].submit_verdicts(), self._wait_for_vote(attempt, name)
+            )
 
     def _find_verifier(self, attempt: Attempt) -> str:
         """Return the first seated bank that has not scored attempt, or the empty string."""
@@ -207,8 +234,8 @@ class InProcessRing:
         )
         return next(names, "")
 
-    async def _wait_for_vote(self, bank: str) -> None:
-        ballot = self._coordinator.attempts.ballot
+    async def _wait_for_vote(self, attempt: Attempt, bank: str) -> None:
+        ballot = self._coordinator.find_ballot(attempt.id)
         await self._log.changes.wait_until(
             lambda: ballot is None or any(item.signer == bank for item in ballot.verdicts)
         )

@@ -131,7 +131,13 @@ class MemoryClient:
         assert self.coordinator.attempts.stream is not None
         return MemoryCall(self.coordinator.attempts.stream)
 
-    async def fetch_object(self, digest: str, first_replica: str | None = None) -> Buffer:
+    async def fetch_object(
+        self,
+        digest: str,
+        first_replica: str | None = None,
+        *,
+        may_read: asyncio.Event | None = None,
+    ) -> Buffer:
         raise ClusterUnavailableError(f"no other process holds {digest[:16]}")
 
     async def submit_attestation(

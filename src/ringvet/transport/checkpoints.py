@@ -1,7 +1,8 @@
 """Checkpoints in memory, each loaded whole or rebuilt from its parent and delta."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
+from functools import partial
 from typing import Protocol
 
 from ringvet.concurrency import AsyncCache
@@ -18,7 +19,13 @@ Derivation = tuple[str, str]
 class ObjectSource(Protocol):
     """Other processes that hold objects. See RingClient."""
 
-    async def fetch_object(self, digest: str, first_replica: str | None = None) -> Buffer: ...
+    async def fetch_object(
+        self,
+        digest: str,
+        first_replica: str | None = None,
+        *,
+        may_read: asyncio.Event | None = None,
+    ) -> Buffer: ...
 
 
 class DigestMismatchError(RingvetError):
@@ -38,10 +45,11 @@ class CheckpointCache:
         capacity: int,
         load_object: Callable[[str], Awaitable[Buffer]],
         find_derivation: Callable[[str], Derivation | None],
+        list_pinned_digests: Callable[[], Container[str]] = tuple,
     ) -> None:
-        self.weights = AsyncCache[Weights](capacity)
-        self.deltas = AsyncCache[Delta](capacity)
-        self._parameter_count = parameter_count
+        self.weights = AsyncCache[Weights](capacity, list_pinned_digests)
+        self.deltas = AsyncCache[Delta](capacity, list_pinned_digests)
+        self.parameter_count = parameter_count
         self._load_object = load_object
         self._find_derivation = find_derivation
 
@@ -51,6 +59,10 @@ class CheckpointCache:
     async def get_delta(self, digest: str) -> Delta:
         return await self.deltas.get(digest, self._load_delta)
 
+    async def read_delta(self, digest: str) -> Delta:
+        """Return one of many deltas that are used once, without evicting what a turn needs."""
+        return await self.deltas.read(digest, self._load_delta)
+
     def clear(self) -> None:
         self.weights.clear()
         self.deltas.clear()
@@ -58,17 +70,19 @@ class CheckpointCache:
 
     async def _load_delta(self, digest: str) -> Delta:
         data = await self._load_object(digest)
-        return await asyncio.to_thread(Delta.from_bytes, data, self._parameter_count)
+        return await asyncio.to_thread(Delta.from_bytes, data, self.parameter_count)
 
-    async def _load_weights(self, digest: str) -> Weights:
+    async def _load_weights(self, digest: str, is_ancestor: bool = False) -> Weights:
         derivation = self._find_derivation(digest)
         if derivation is None:
             data = await self._load_object(digest)
-            return await asyncio.to_thread(deserialize_weights, data, self._parameter_count)
+            return await asyncio.to_thread(deserialize_weights, data, self.parameter_count)
         parent_digest, delta_digest = derivation
         # The parent comes first, so that a long chain holds one delta in memory at a time.
-        parent = await self.get_weights(parent_digest)
-        delta = await self.get_delta(delta_digest)
+        parent = await self.weights.read(
+            parent_digest, partial(self._load_weights, is_ancestor=True)
+        )
+        delta = await (self.read_delta if is_ancestor else self.get_delta)(delta_digest)
         weights, actual_digest = await asyncio.to_thread(build_candidate, parent, delta)
         if actual_digest != digest:
             raise DigestMismatchError(f"checkpoint {digest[:16]} rebuilt as {actual_digest[:16]}")

@@ -152,11 +152,17 @@ class RingClient(ExpertClient):
         await self._call(submit, timeout_seconds)
 
     async def fetch_object(
-        self, digest: str, first_replica: str | None = None, stall_seconds: float = 3.0
+        self,
+        digest: str,
+        first_replica: str | None = None,
+        stall_seconds: float = 3.0,
+        *,
+        may_read: asyncio.Event | None = None,
     ) -> memoryview:
         """Download an object and verify its digest, resuming on the next replica after a stall.
 
-        A replica that made progress, or is still loading the object, is asked again last.
+        A replica that made progress, or is still loading the object, is asked again last. While
+        may_read is clear, no chunk is read, so flow control stops the sender.
         """
         download, errors, loop = Download(), {}, asyncio.get_running_loop()
         self.downloads[digest] = download
@@ -173,6 +179,9 @@ class RingClient(ExpertClient):
                     async for chunk in call:
                         if not (is_loading := chunk.object_size == 0):
                             download.append(chunk)
+                            if may_read:
+                                deadline.reschedule(None)
+                                await may_read.wait()
                         if not is_loading or loop.time() < load_deadline:
                             deadline.reschedule(loop.time() + stall_seconds)
             except TimeoutError:

@@ -113,7 +113,8 @@ class RingvetPolicy(Policy):
         if failed := release.list_failed_audits(history):
             # The checkpoints that have been repaired must dominate the average. Their newer half
             # stays in it, since a single checkpoint is too poor to pass the quality check.
-            repaired_count = sum(item.attempt_id > failed[0].attempt_id for item, _ in lineage)
+            later_updates = history.updates[history.updates.index(failed[0]) :]
+            repaired_count = sum(item.status == "in_lineage" for item in later_updates)
             count = max(1, count >> len(failed), min(count, repaired_count // 2))
         totals = list(accumulate(weights[-count:]))
         return {

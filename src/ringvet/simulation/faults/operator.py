@@ -101,7 +101,7 @@ class RingOperator:
         while True:
             await self.apply_command(PauseRing())
             await observer.wait_until(
-                "decision on the open attempt", lambda: not observer.state.attempt
+                "decision on the open attempts", lambda: not observer.state.open_attempts
             )
             if not observer.state.count_retraining_turns():
                 await observer.wait_until("decision on every expert", self._are_experts_decided)

@@ -15,7 +15,8 @@ PANEL_REASONS = ("format", "false_positives")
 def check_expert_records(entries: Sequence[Json]) -> Violations:
     model = LedgerModel(entries[0])
     for entry in entries:
-        record, subject, attempt = entry["record"], f"entry {entry['index']}", model.open_attempt
+        record, subject = entry["record"], f"entry {entry['index']}"
+        attempt = model.find_open_attempt(record)
         match record["type"]:
             case "experts_submitted":
                 yield from check_submissions(model, subject, record)

@@ -48,9 +48,11 @@ def check_ledger(entries: Sequence[Json]) -> tuple[LedgerModel, list[Violation]]
 
 
 def check_record(model: LedgerModel, index: int, record: Json) -> Violations:
-    attempt = model.open_attempt
+    attempt = model.find_open_attempt(record)
     if record["type"] == "attempt_opened":
-        yield from expect(not attempt, "P4", f"attempt {index} opens before the last is decided")
+        kinds = [record["kind"], *(item.kind for item in model.open_attempts.values())]
+        is_free = len(kinds) - 1 <= kinds.count("release") <= 1
+        yield from expect(is_free, "P4", f"attempt {index} opens before the last is decided")
         yield from check_base(model, index, record)
     elif record["type"] == "certificate_renewed":
         is_renewal = model.members.is_renewal(record["certificate"])

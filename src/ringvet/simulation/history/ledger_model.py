@@ -75,7 +75,7 @@ class LedgerModel:
         self.members = Membership(record["charter"])
         initial = AttemptModel(0, {"kind": "initial"}, {"digest": record["initial_digest"]})
         self.attempts = {0: initial}
-        self.open_attempt: AttemptModel | None = None
+        self.open_attempts: dict[int, AttemptModel] = {}
         self.lineage = [0]
         self.window = [0]
         self.releases: list[int] = []
@@ -108,14 +108,18 @@ class LedgerModel:
     def get_parent_digest(self, attempt: AttemptModel) -> str:
         return str(self.attempts[attempt.opening["parent_id"]].candidate["digest"])
 
+    def find_open_attempt(self, record: Json) -> AttemptModel | None:
+        return self.open_attempts.get(record.get("attempt_id", -1))
+
     def apply_entry(self, entry: Json) -> None:
         index, record = entry["index"], entry["record"]
         attempt = self.attempts.get(record.get("attempt_id", -1))
         if attempt and record["type"] in CLOSING_TYPES:
-            attempt.decision, attempt.closed_index, self.open_attempt = record, index, None
+            attempt.decision, attempt.closed_index = record, index
+            self.open_attempts.pop(attempt.id, None)
         match record["type"]:
             case "attempt_opened":
-                self.open_attempt = self.attempts[index] = AttemptModel(index, record)
+                self.open_attempts[index] = self.attempts[index] = AttemptModel(index, record)
             case "candidate_sealed" if attempt:
                 attempt.candidate = record
             case "verifiers_selected" if attempt:
@@ -128,6 +132,7 @@ class LedgerModel:
                 self._flag_checkpoints(record["checkpoint_ids"], index)
             case "ring_paused":
                 self.is_paused = True
+                self._abort_attempts(index, "release")
             case "certificate_renewed":
                 self.members.admit(record["certificate"])
             case "command_applied":
@@ -138,7 +143,7 @@ class LedgerModel:
 
     def _create_view(self) -> LedgerView:
         served = [self.attempts[i] for i in (*self.window, *self.releases[-SERVED_RELEASE_COUNT:])]
-        served += [self.open_attempt] if self.open_attempt else []
+        served += self.open_attempts.values()
         digests = (d for item in served for d in (item.candidate.get("digest"), item.delta_digest))
         return LedgerView(
             release_id=self.releases[-1] if self.releases else None,
@@ -179,7 +184,7 @@ class LedgerModel:
         self._flag_descendants({target.id for target in targets}, index)
 
     def _flag_descendants(self, flagged_ids: set[int], index: int) -> None:
-        self._abort_attempt(index)
+        self._abort_attempts(index)
         for attempt in self.attempts.values():
             if attempt.id in flagged_ids or attempt.opening.get("parent_id") in flagged_ids:
                 flagged_ids.add(attempt.id)
@@ -187,9 +192,10 @@ class LedgerModel:
         for ids in (self.lineage, self.window, self.releases):
             ids[:] = [item for item in ids if item not in flagged_ids]
 
-    def _abort_attempt(self, index: int) -> None:
-        if self.open_attempt:
-            self.open_attempt.closed_index, self.open_attempt = index, None
+    def _abort_attempts(self, index: int, kind: str | None = None) -> None:
+        for attempt in list(self.open_attempts.values()):
+            if kind in (None, attempt.kind):
+                self.open_attempts.pop(attempt.id).closed_index = index
 
     def _apply_action(self, action: Json, index: int) -> None:
         match action["type"]:
@@ -214,5 +220,4 @@ class LedgerModel:
             case "reset_reference":
                 self.is_paused = False
                 self.reset_indices.append(index)
-                if self.open_attempt and self.open_attempt.kind == "release":
-                    self._abort_attempt(index)
+                self._abort_attempts(index, "release")

@@ -39,7 +39,7 @@ class RollbackTracker:
 
     def check_entry(self, entry: Json) -> Violations:
         model, index, record = self._model, entry["index"], entry["record"]
-        attempt, tip_id = model.open_attempt, model.lineage[-1]
+        attempt, tip_id = model.find_open_attempt(record), model.lineage[-1]
         if attempt and record["type"] == "checkpoint_accepted":
             yield from self._check_acceptance(attempt)
         elif attempt and attempt.turn and record["type"] == "attempt_refused":

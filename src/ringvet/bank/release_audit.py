@@ -1,0 +1,88 @@
+"""Audits releases beside the bank's turns and verdicts. See journal/release-beside-training.md."""
+
+import zlib
+
+from ringvet.bank.priority import GatedThread, PriorityGate
+from ringvet.bank.verifier import Verifier
+from ringvet.bank.workspace import Workspace
+from ringvet.concurrency import ComputeThread, run_until_first_completes
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.weights import Weights
+from ringvet.protocol.state import Attempt, Checkpoint
+from ringvet.storage.files import Buffer
+from ringvet.transport.checkpoints import CheckpointCache, Derivation
+
+
+class ReleaseAuditor:
+    """Has its own thread and cache, so that no turn queues behind an audit or loses its base."""
+
+    def __init__(self, workspace: Workspace, verifier: Verifier, gate: PriorityGate) -> None:
+        self._workspace, self._verifier, self._gate = workspace, verifier, gate
+        self.thread: ComputeThread = GatedThread("audit", gate)
+        self.cache = CheckpointCache(
+            workspace.cache.parameter_count, 2, self._fetch_object, self._find_derivation
+        )
+        """For the proposed release and the served one."""
+
+    async def run_next_audit(self) -> None:
+        """Audit the open release if it awaits this bank's verdict, or else wait for a change."""
+        workspace = self._workspace
+        if (audit := self._find_assigned_audit()) is None:
+            self.cache.weights.clear()
+            self.cache.deltas.clear()
+            await workspace.view.changes.wait()
+            return
+        await run_until_first_completes(
+            self.audit_release(audit),
+            workspace.view.changes.wait_until(
+                lambda: audit.id not in workspace.state.open_attempts
+            ),
+        )
+
+    def _find_assigned_audit(self) -> Attempt | None:
+        workspace, audit = self._workspace, self._workspace.state.audit
+        if audit and workspace.view.leader and workspace.name in audit.panel:
+            return None if self._verifier.has_scored(audit.id) else audit
+        return None
+
+    async def audit_release(self, audit: Attempt) -> None:
+        workspace, participant = self._workspace, self._workspace.participant
+        candidate, context = audit.describe_candidate(), audit.opening.context
+        parent_digest = workspace.state.checkpoints[audit.opening.parent_id].digest
+        self._copy_cached_weights(parent_digest)
+        end_layers, weights = await self._load_model(candidate)
+        release = workspace.state.reference_release if context else None
+        await self.thread.run(
+            participant.prepare_audit, await self._load_model(release) if release else None
+        )
+        report = await self.thread.run(participant.audit, context, end_layers, weights)
+        self._verifier.sign_verdict(candidate, parent_digest, report)
+
+    def _copy_cached_weights(self, digest: str) -> None:
+        if (weights := self._workspace.cache.weights.peek(digest)) is not None:
+            self.cache.weights.put(digest, weights)
+
+    async def _load_model(self, release: Checkpoint) -> tuple[EndLayers, Weights]:
+        """Return release with the end layers of the bank's last turn in it, not of a later one."""
+        workspace, store = self._workspace, self._workspace.end_layer_store
+        version = store.find_version(workspace.state, workspace.name, release.id)
+        # Building layers seeds the global generator, from which a training step may draw.
+        end_layers = await workspace.thread.run(store.load, version)
+        return end_layers, await self.cache.get_weights(release.digest)
+
+    async def _fetch_object(self, digest: str) -> Buffer:
+        """Prefer a follower, since the leader's link carries the training stream."""
+        workspace, may_read = self._workspace, self._gate.open_for_tasks
+        await may_read.wait()
+        names = [name for name in workspace.client.replica_names if name != workspace.view.leader]
+        follower = names[zlib.crc32(workspace.name.encode()) % len(names)] if names else None
+        return await workspace.client.fetch_object(digest, follower, may_read=may_read)
+
+    def _find_derivation(self, digest: str) -> Derivation | None:
+        """A parent that is not in memory is never downloaded: it may have left the window."""
+        state = self._workspace.state
+        if state.audit and (candidate := state.audit.candidate) and candidate.delta_digest:
+            parent_digest = state.checkpoints[state.audit.opening.parent_id].digest
+            if digest == candidate.digest != parent_digest and parent_digest in self.cache.weights:
+                return parent_digest, candidate.delta_digest
+        return None
