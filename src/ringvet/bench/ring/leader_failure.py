@@ -1,10 +1,10 @@
-"""Kills a run's first leader, with its etcd member, in the middle of a turn."""
+"""Kills or freezes a run's first leader, with its etcd member, in the middle of a turn."""
 
-import os
 import signal
 import time
 from pathlib import Path
 
+import psutil
 import structlog
 
 from ringvet.storage.failpoints import set_failpoint_hook
@@ -13,7 +13,9 @@ DOWNTIME_SECONDS = 20.0
 """Much longer than a failover, so that the restarted replica has no part in it."""
 
 
-def arm_leader_failure(marker_directory: Path, turn_number: int, role: str, name: str) -> None:
+def arm_leader_failure(
+    marker_directory: Path, turn_number: int, is_frozen: bool, role: str, name: str
+) -> None:
     """A ProcessInitializer. turn_number is at least 2: the turn before it gives its length."""
     marker_path, frame_counts = marker_directory / f"{name}.killed", list[int]()
 
@@ -27,7 +29,8 @@ def arm_leader_failure(marker_directory: Path, turn_number: int, role: str, name
             if len(frame_counts) > turn_number and 2 * frame_counts[-1] >= frame_counts[-2]:
                 marker_path.touch()
                 structlog.get_logger().warning("leader_killed")
-                os.killpg(0, signal.SIGKILL)  # Each child of a Supervisor leads its own session.
+                for process in (*psutil.Process().children(), psutil.Process()):
+                    process.send_signal(signal.SIGSTOP if is_frozen else signal.SIGKILL)
 
     if marker_path.exists():
         time.sleep(DOWNTIME_SECONDS)

@@ -43,6 +43,7 @@ class RingWorkload(Document):
     slow_bank_count: int = 0
     slow_megabits_per_second: float | None = None
     leader_failure_turn: int | None = None
+    is_leader_frozen: bool = False
     replica_count: int = 3
     hosts: tuple[str, ...] = ("127.0.0.1",)
     port: int = 0
@@ -161,6 +162,8 @@ def _choose_slow_banks(
 def _validate_workload(workload: RingWorkload) -> None:
     if 2 * workload.malicious_bank_count >= workload.bank_count:
         raise RingvetError(f"--malicious-banks must be under half of --banks {workload.bank_count}")
+    if workload.is_leader_frozen and not workload.leader_failure_turn:
+        raise RingvetError("--freeze-leader needs --kill-leader-turn")
     if (turn := workload.leader_failure_turn) and (
         turn >= workload.turn_count or workload.replica_count < 3
     ):

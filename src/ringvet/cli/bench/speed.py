@@ -58,6 +58,9 @@ def measure_ring(
     kill_leader_turn: Annotated[
         Count, typer.Option(min=1, help="Kill the leader in the middle of this measured turn.")
     ] = None,
+    freeze_leader: Annotated[
+        bool, typer.Option(help="Kill it silently, as a power loss does, by stopping it.")
+    ] = False,
     replicas: Annotated[int, typer.Option(min=1)] = 3,
     device: Device = "cpu",
     bank_device: Annotated[str, typer.Option(help="The device that banks vet on.")] = "cpu",
@@ -120,6 +123,7 @@ def measure_ring(
         malicious_bank_count=malicious_banks,
         attack=attack,
         leader_failure_turn=kill_leader_turn,
+        is_leader_frozen=freeze_leader,
         replica_count=replicas,
         hosts=hosts,
         port=port or (DEFAULT_PORT if machines else 0),
