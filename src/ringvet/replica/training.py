@@ -133,8 +133,8 @@ class TurnTrainer:
             attempt_id=(attempt := self._term.state.attempt) and attempt.id,
             train_seconds=self.last_step_at - self.first_step_at,
             update_count=self._plan.step_count // self._plan.micro_batch_count,
-            forward_row_count=session.row_count,
-            backward_row_count=session.row_count,
+            forward_row_count=session.forward_row_count,
+            backward_row_count=session.backward_row_count,
             received_byte_count=self._received_byte_count,
             sent_byte_count=self._sent_byte_count,
         )

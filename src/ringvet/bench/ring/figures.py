@@ -11,7 +11,7 @@ from ringvet.bench.ring.messages import Hardware, MachineReport, Network
 from ringvet.bench.ring.roofline import compute_handoff_limits, compute_training_limits
 from ringvet.bench.ring.turns import Turn, TurnLog
 from ringvet.bench.ring.workload import RingPlan
-from ringvet.model.weights import count_parameters
+from ringvet.model.weights import count_active_parameters, count_parameters
 from ringvet.protocol.records import AttemptKind, ExpertReviewClosed
 
 Figures = dict[str, Any]
@@ -41,7 +41,7 @@ def compute_figures(
         "forward_rows_per_turn": counts.get("forward_row_count"),
         "backward_rows_per_turn": counts.get("backward_row_count"),
         "parameter_count": count_parameters(plan.settings.model),
-        "active_parameter_count": count_parameters(plan.settings.model),
+        "active_parameter_count": count_active_parameters(plan.settings.model),
         "megabytes_to_banks_per_turn": fetched / len(turns) / 1e6,
         **_summarize_resources(log, reports, leader),
         "startup_seconds": log.entries[log.turns[0].attempt.id].unix_seconds - started_at,

@@ -55,7 +55,9 @@ class Machine(ExitStack):
         self._used_memory_peak_bytes, initialize = 0, None
         if turn := plan.workload.leader_failure_turn:
             turn += plan.workload.warmup_turn_count
-            initialize = partial(arm_leader_failure, directory, turn, plan.workload.is_leader_frozen)
+            initialize = partial(
+                arm_leader_failure, directory, turn, plan.workload.is_leader_frozen
+            )
         self._supervisor = Supervisor(directory / "processes.json", initialize)
 
     def create_requests(self) -> tuple[SigningRequest, ...]:

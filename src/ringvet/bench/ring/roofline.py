@@ -11,7 +11,7 @@ from ringvet.model.devices import choose_compute_dtype, parse_device
 from ringvet.model.linear import apply_linear
 from ringvet.model.schedule import TrainingConfig
 from ringvet.model.threads import set_thread_count
-from ringvet.model.weights import count_parameters
+from ringvet.model.weights import count_active_parameters, count_parameters
 
 MATRIX_SHAPE = (4096, 1024)
 COPY_BYTE_COUNT = 256 << 20
@@ -51,7 +51,7 @@ def compute_training_limits(
 ) -> dict[str, float]:
     """Return seconds. counts has the means of the leader's training_finished events."""
     pass_row_count = counts["forward_row_count"] + 2 * counts["backward_row_count"]
-    matrix = 2e-9 * count_parameters(config) * pass_row_count / hardware.matrix_gigaflops
+    matrix = 2e-9 * count_active_parameters(config) * pass_row_count / hardware.matrix_gigaflops
     optimizer_bytes = OPTIMIZER_BYTES_PER_PARAMETER * count_parameters(config)
     memory = 1e-9 * optimizer_bytes * counts["update_count"] / hardware.memory_gigabytes_per_second
     link_byte_count = max(counts["received_byte_count"], counts["sent_byte_count"])
