@@ -50,7 +50,8 @@ def create_digest(*parts):
 class RingDriver:
     """The build methods return the record that an honest leader would append next."""
 
-    def __init__(self, bank_count=20, **rules):
+    def __init__(self, bank_count=20, version=records.LEDGER_VERSION, **rules):
+        self._first_version = version
         self.banks = [f"bank-{index:02}" for index in range(bank_count)]
         self.state, self.entries, self._is_audit_selected = None, [], False
         self._command_ids = itertools.count()
@@ -82,6 +83,7 @@ class RingDriver:
 
     def build_entry(self, record, signer=REPLICAS[0], **overrides):
         fields = {
+            "version": self.state.version if self.state else self._first_version,
             "index": len(self.entries),
             "previous_hash": self.state.head_hash if self.state else "",
             "record": record,

@@ -12,6 +12,7 @@ import grpc
 from aetcd import rpc
 
 from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.release_audit import ReleaseAuditor
 from ringvet.bank.verifier import Verifier
 from ringvet.model.backbone import Backbone
 from ringvet.model.config import MODEL_PRESETS
@@ -141,6 +142,31 @@ def ruin_releases_on_request(request_path: Path, role: str, name: str) -> None:
             detectors[:] = RUINING_COEFFICIENT * detectors.mean(0)
             delta = encode_delta(backbone.vector - weights, bit_count=8)
         return await original(builder, state, attempt, delta)
+
+
+def block_audits(permit_path: Path, role: str, name: str) -> None:
+    """Block each audit with an id above the one in permit_path.
+
+    Half of the banks wait before their downloads, and the others inside their computation.
+    """
+    audit_id = 0
+
+    def is_blocked():
+        return audit_id > int(permit_path.read_text())
+
+    @wrap_attribute(ReleaseAuditor, "audit_release")
+    async def audit_release(original, auditor, audit):
+        nonlocal audit_id
+        audit_id = audit.id
+        while int(name[-1]) % 2 and is_blocked():
+            await asyncio.sleep(0.05)
+        await original(auditor, audit)
+
+    @wrap_attribute(Participant, "measure_quality")
+    def measure_quality(original, *arguments):
+        while is_blocked():
+            time.sleep(0.05)
+        return original(*arguments)
 
 
 def plant_no_quality_check(request_path: Path, role: str, name: str) -> None:

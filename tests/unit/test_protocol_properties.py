@@ -30,10 +30,11 @@ class RingMachine(RuleBasedStateMachine):
         self.ring = RingDriver(bank_count, order=order, window_size=WINDOW_SIZE)
         self.parents, self.releases, self.flagged, self.pruned = {0: None}, set(), set(), set()
         self.turns, self.restores, self.removed_turns = {}, set(), set()
+        self.release_turn_ids = {}
 
     @property
     def attempt(self):
-        return self.ring.state.attempt
+        return self.ring.attempt
 
     def try_append(self, record):
         """Return whether the fold took record. A refused record must change nothing."""
@@ -55,7 +56,7 @@ class RingMachine(RuleBasedStateMachine):
     def find_tip(self):
         return max(self.parents.keys() - self.flagged - self.releases)
 
-    @precondition(lambda self: not self.attempt)
+    @precondition(lambda self: not self.ring.state.attempt)
     @rule(
         release=st.booleans(), parent_index=st.none() | INDICES, kind=st.sampled_from(AttemptKind)
     )
@@ -68,6 +69,30 @@ class RingMachine(RuleBasedStateMachine):
             # P3: the base is the newest clean checkpoint, and a pruned one is vetted again first.
             assert record.parent_id == self.find_tip()
             assert (record.parent_id in self.pruned) == (record.kind is AttemptKind.RESTORE)
+            if record.kind is AttemptKind.RELEASE:
+                state = self.ring.state
+                turn_ids = {bank: state.list_lineage_turns(bank) for bank in self.ring.banks}
+                self.release_turn_ids[state.audit.id] = turn_ids
+
+    @precondition(lambda self: self.ring.state.tip.height and not self.attempt)
+    @rule()
+    def open_release(self):
+        self.open_attempt(True, None, None)
+
+    @precondition(lambda self: self.ring.state.audit)
+    @rule(reason=st.none() | st.sampled_from(RefusalReason), failing=INDEX_SETS)
+    def advance_audit(self, reason, failing):
+        """No record of an audit touches the turns."""
+        fields = {"attempt", "slots", "lineage", "window", "members"}
+        before = self.ring.state.model_dump(include=fields)
+        with self.ring.select_audit():
+            if not self.attempt.verifiers:
+                self.seal_and_seat(set())
+            elif reason:
+                self.propose_refusal(reason, failing)
+            else:
+                self.accept(self.ring.build_acceptance())
+        assert self.ring.state.model_dump(include=fields) == before
 
     @precondition(lambda self: self.attempt and not self.attempt.verifiers)
     @rule(unavailable=INDEX_SETS)
@@ -124,7 +149,7 @@ class RingMachine(RuleBasedStateMachine):
     @rule(count=st.integers(1, 4))
     def run_honest_attempts(self, count):
         for _ in range(count):
-            if not self.attempt:
+            if not self.ring.state.attempt:
                 self.open_attempt(False, None, None)
             if self.attempt and not self.attempt.verifiers:
                 self.seal_and_seat(set())
@@ -232,6 +257,17 @@ class RingMachine(RuleBasedStateMachine):
         turns = {self.turns[item] for item in state.lineage if item in self.turns}
         assert not self.removed_turns & (turns | {slot.turn for slot in state.slots})
         assert len(set(self.list_turns())) == len(self.list_turns())
+
+    @invariant()
+    def check_releases(self):
+        state = self.ring.state
+        assert not state.audit or state.audit.opening.parent_id not in self.flagged
+        servable_ids = {checkpoint.id for checkpoint in state.list_servable_checkpoints()}
+        assert not servable_ids & (self.flagged | self.pruned)
+        # P6: later turns do not change which end layers belong to a pending or served release.
+        for release_id in servable_ids & self.release_turn_ids.keys():
+            for bank, turn_ids in self.release_turn_ids[release_id].items():
+                assert state.list_lineage_turns(bank, release_id) == turn_ids
 
     def teardown(self):
         # P2: an observer that starts from the stored bytes, or from a snapshot, agrees.

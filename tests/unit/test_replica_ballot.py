@@ -99,6 +99,15 @@ def test_replacement_verifiers_get_time_to_download_and_score():
     assert sum(entry.record.type == "verifiers_selected" for entry in ring.entries) <= 6
 
 
+def test_audit_beside_training_waits_for_a_bank_that_is_busy_with_a_turn():
+    ring = RingDriver(5)
+    ring.accept_attempts()
+    votes = dict.fromkeys(ring.open_vote(release=True).panel[:4], True)
+    runner, _ = create_runner(ring, 0.5)
+    runner._policy = SimpleNamespace(check_release=lambda *_: None)
+    assert len(asyncio.run(decide_attempt(ring, runner, votes, lambda _: 0.7)).verdicts) == 5
+
+
 def test_verdicts_survive_an_append_that_a_command_superseded():
     ring = RingDriver(4)
     votes = dict.fromkeys(ring.open_vote().committee, True)

@@ -34,3 +34,16 @@ def test_rollback_of_any_depth_restores_the_evidence_of_the_new_tip(kept_count, 
 
     assert len(expected_updates) == min(kept_count, HISTORY_LENGTH)
     assert ring.list_updates() == expected_updates
+
+
+def test_rollback_keeps_the_audit_of_an_ancestor_that_was_decided_after_the_flagged_turn():
+    ring = ObservedRing(bank_count=3)
+    kept_ids = ring.accept_attempts(2)
+    release_id = ring.open_vote(release=True).id
+    later_id, flagged_id = ring.accept_attempts(2)
+    ring.append(ring.build_acceptance())
+    ring.accept_attempts()
+
+    ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=flagged_id)))
+
+    assert [item.attempt_id for item in ring.list_updates()] == [*kept_ids, later_id, release_id]
