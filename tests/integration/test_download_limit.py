@@ -12,6 +12,7 @@ from ringvet.replica.service import run_replica
 from ringvet.simulation.cluster import find_free_address
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import PeerLimits
+from ringvet.transport.compression import decompress_chunk
 from tests.commands import wait_until
 from tests.live_cluster import (
     create_cluster,
@@ -74,7 +75,7 @@ def test_bank_that_downloads_in_a_loop_gets_only_its_bucket(cluster):
                 while True:
                     request = messages.FetchRequest(digest=state.release.digest)
                     async for chunk in client.get_stub(REPLICA).Fetch(request):
-                        byte_count += len(chunk.data)
+                        byte_count += len(decompress_chunk(chunk.data))
 
     call_ring(cluster.bank_configs["bank-000"], download_continuously)
 

@@ -1,7 +1,6 @@
 """Audits releases beside the bank's turns and verdicts. See journal/release-beside-training.md."""
 
-import zlib
-
+from ringvet.bank.download_source import choose_source
 from ringvet.bank.priority import GatedThread, PriorityGate
 from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import Workspace
@@ -71,12 +70,11 @@ class ReleaseAuditor:
         return end_layers, await self.cache.get_weights(release.digest)
 
     async def _fetch_object(self, digest: str) -> Buffer:
-        """Prefer a follower, since the leader's link carries the training stream."""
         workspace, may_read = self._workspace, self._gate.open_for_tasks
         await may_read.wait()
-        names = [name for name in workspace.client.replica_names if name != workspace.view.leader]
-        follower = names[zlib.crc32(workspace.name.encode()) % len(names)] if names else None
-        return await workspace.client.fetch_object(digest, follower, may_read=may_read)
+        client = workspace.client
+        source = choose_source(client.replica_names, workspace.view.leader, workspace.name)
+        return await client.fetch_object(digest, source, may_read=may_read)
 
     def _find_derivation(self, digest: str) -> Derivation | None:
         """A parent that is not in memory is never downloaded: it may have left the window."""

@@ -1,9 +1,9 @@
 """What a bank's training and verifying share once the run's settings are known."""
 
-import zlib
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
+from ringvet.bank.download_source import choose_source
 from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.concurrency import ChangeNotifier, ComputeThread
 from ringvet.model.end_layers import EndLayers
@@ -123,12 +123,9 @@ class Workspace:
     async def _fetch_object(self, digest: str) -> Buffer:
         first_replica = None
         if self._is_large:
-            # The leader has a delta first, so it serves seat 0, whose verdict is always required.
-            names = sorted(self.client.replica_names, key=lambda name: name != self.view.leader)
-            attempt = self.state.attempt
-            seats = attempt.verifiers if attempt else ()
-            index = seats.index(self.name) if self.name in seats else zlib.crc32(self.name.encode())
-            first_replica = names[index % len(names)]
+            seats = self.state.attempt.verifiers if self.state.attempt else ()
+            replicas = self.client.replica_names
+            first_replica = choose_source(replicas, self.view.leader, self.name, seats)
         return await self.client.fetch_object(digest, first_replica)
 
     def _find_derivation(self, digest: str) -> Derivation | None:

@@ -18,18 +18,19 @@ from ringvet.replica.node import Replica
 from ringvet.storage.files import Buffer
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context
-from ringvet.transport.download import send_object
+from ringvet.transport.download import ObjectSender
 
 CREDITED_CHECKPOINT_COUNT = 3
 """Added to the bucket for a turn or a panel, which may need a base or a release a second time."""
-SATURATING_BYTES_PER_SECOND = 20e6
-"""While the downloads of turns reach this rate, those of releases pause."""
+SATURATING_BYTES_PER_SECOND = 60e6
+"""While the downloads of turns reach this rate before compression, those of releases pause."""
 MAX_RELEASE_PAUSE_SECONDS = 1.0
 """For each chunk. It is below the time after which a bank takes a download for stalled."""
 
 
 class DownloadServer:
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, sender: ObjectSender) -> None:
+        self._sender = sender
         self._replica, self._log, self._cache = replica, replica.log, replica.store.cache
         self._checkpoint_bytes = count_parameters(replica.settings.model) * WEIGHTS_DTYPE.itemsize
         self._free_usage = defaultdict[str, Counter[tuple[str, str]]](Counter)
@@ -76,7 +77,7 @@ class DownloadServer:
         relayed = self._replica.peers.downloads
         # Otherwise each unread download would keep one more checkpoint in memory.
         await run_until_first_completes(
-            send_object(request, context, load_object, relayed, admit_chunk),
+            self._sender.send_object(request, context, load_object, relayed, admit_chunk),
             self._raise_once_unservable(digest),
         )
 

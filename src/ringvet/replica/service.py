@@ -29,7 +29,7 @@ from ringvet.transport.access import Context, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
 from ringvet.transport.client import LEDGER_PAGE_SIZE
 from ringvet.transport.decoding import DecodingInterceptor
-from ringvet.transport.download import send_object
+from ringvet.transport.download import ObjectSender
 from ringvet.transport.echo import create_echo_handler
 from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
 from ringvet.transport.roster_exchange import create_roster_handler
@@ -48,7 +48,8 @@ class RingService(ExpertService):
 
     def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
         super().__init__(replica, ledger)
-        self._downloads = DownloadServer(replica)
+        self._sender = ObjectSender()
+        self._downloads = DownloadServer(replica, self._sender)
         replica.access.catch_up = self._catch_up
 
     def _get_coordinator(self) -> Coordinator:
@@ -126,7 +127,8 @@ class RingService(ExpertService):
     async def Fetch(self, request: messages.FetchRequest, context: Context) -> None:
         async with self._serve(context, Role.BANK, Role.REPLICA) as identity:
             if identity.role is Role.REPLICA:
-                await send_object(request, context, self._replica.store.read_local_object, {})
+                read_object = self._replica.store.read_local_object
+                await self._sender.send_object(request, context, read_object, {})
                 return
             await self._catch_up()
             await start_reply_stream(context)

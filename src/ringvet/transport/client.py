@@ -166,6 +166,8 @@ class RingClient(ExpertClient):
         """
         download, errors, loop = Download(), {}, asyncio.get_running_loop()
         self.downloads[digest] = download
+        if first_replica:  # The caller spreads its downloads, so a later one uses another replica.
+            self._connect_bulk_channels()
         replicas = self._order_replicas(first_replica or self.preferred_replica)
         sources = deque((replica, 0.0) for replica in replicas)
         while sources:
@@ -193,7 +195,7 @@ class RingClient(ExpertClient):
                 errors[replica] = self._handle_error(replica, error)
             else:
                 if download.hasher.hexdigest() == digest:
-                    logger.info("object_fetched", digest=digest, byte_count=download.offset)
+                    logger.info("object_fetched", digest=digest, byte_count=download.wire_bytes)
                     return download.data
                 errors[replica] = "the data does not match its digest"
                 download.restart()

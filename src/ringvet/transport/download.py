@@ -2,71 +2,102 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
 from time import monotonic
 
 from blake3 import blake3
+from zstandard import ZstdError
 
 from ringvet.storage.buffers import allocate_buffer
 from ringvet.storage.files import Buffer
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context
+from ringvet.transport.compression import CHUNK_BYTES, compress_chunk, decompress_chunk
 
-CHUNK_BYTES = 1 << 20
 KEEPALIVE_INTERVAL_SECONDS = 0.5
-RELAY_POLL_SECONDS = 0.01
+RELAY_POLL_SECONDS = 0.005
+CACHED_CHUNK_COUNT = 128
+LOOKAHEAD_CHUNK_COUNT = 4
+"""Chunks that are compressed at once, since one thread cannot fill a 1 Gbit/s link."""
 
 
 class Download:
     """An object that is being received, hashed chunk by chunk into one allocation."""
 
     def __init__(self) -> None:
+        self.wire_bytes = 0
+        """The compressed size of all chunks so far."""
         self.restart()
 
     def restart(self) -> None:
         self.data, self.offset, self.hasher = allocate_buffer(0), 0, blake3()
 
     def append(self, chunk: messages.Chunk) -> None:
+        self.wire_bytes += len(chunk.data)
         if self.offset == 0:
             self.data = allocate_buffer(chunk.object_size)
-        piece = chunk.data[: len(self.data) - self.offset]
-        self.data[self.offset : self.offset + len(piece)] = piece
-        self.hasher.update(piece)
-        self.offset += len(piece)
+        with suppress(ZstdError):  # The digest then differs, as after any other corruption.
+            piece = decompress_chunk(chunk.data)[: len(self.data) - self.offset]
+            self.data[self.offset : self.offset + len(piece)] = piece
+            self.hasher.update(piece)
+            self.offset += len(piece)
 
 
-async def send_object(
-    request: messages.FetchRequest,
-    context: Context,
-    load: Callable[[str], Awaitable[Buffer]],
-    downloads: Mapping[str, Download],
-    count_bytes: Callable[[int, int], Awaitable[None]] | None = None,
-) -> None:
-    """Stream the result of load. If it is among downloads, relay its bytes as they arrive.
+class ObjectSender:
+    """Compresses each chunk once for all the callers that download it at about the same time."""
 
-    Relayed bytes are not verified yet. The caller verifies the digest in any case. count_bytes is
-    awaited before each chunk, with the sizes of the chunk and of the object.
-    """
-    offset, written_at = request.offset, monotonic()
+    def __init__(self) -> None:
+        self._frames: dict[tuple[str, range], asyncio.Future[bytes]] = {}
 
-    async def write_range(data: memoryview, end: int) -> None:
-        nonlocal offset, written_at
-        while offset < end:
-            if count_bytes:
-                await count_bytes(min(CHUNK_BYTES, end - offset), len(data))
-            piece = bytes(data[offset : min(offset + CHUNK_BYTES, end)])
-            await context.write(messages.Chunk(data=piece, object_size=len(data)))
-            offset, written_at = offset + len(piece), monotonic()
+    async def send_object(
+        self,
+        request: messages.FetchRequest,
+        context: Context,
+        load: Callable[[str], Awaitable[Buffer]],
+        downloads: Mapping[str, Download],
+        count_bytes: Callable[[int, int], Awaitable[None]] | None = None,
+    ) -> None:
+        """Stream the result of load. If it is among downloads, relay its bytes as they arrive.
 
-    loading = asyncio.ensure_future(load(request.digest))
-    try:
-        while not (await asyncio.wait([loading], timeout=RELAY_POLL_SECONDS))[0]:
-            if download := downloads.get(request.digest):
-                await write_range(download.data, download.offset)
-            # A slow disk or a long rebuild must not look like a stalled replica to the caller.
-            if monotonic() - written_at >= KEEPALIVE_INTERVAL_SECONDS:
-                await context.write(messages.Chunk())
-                written_at = monotonic()
-    finally:
-        loading.cancel()
-    data = memoryview(loading.result())
-    await write_range(data, len(data))
+        Relayed bytes are not verified yet. The caller verifies the digest in any case. count_bytes
+        is awaited before each chunk, with the uncompressed sizes of the chunk and of the object.
+        """
+        offset, written_at = request.offset, monotonic()
+
+        async def write_range(source: str, data: memoryview, end: int) -> None:
+            nonlocal offset, written_at
+            while (size := min(CHUNK_BYTES, end - offset)) > 0:
+                if count_bytes:
+                    await count_bytes(size, len(data))
+                frame = await self._get_frame(source, data[:end], offset)
+                await context.write(messages.Chunk(data=frame, object_size=len(data)))
+                offset, written_at = offset + size, monotonic()
+
+        loading = asyncio.ensure_future(load(request.digest))
+        try:
+            while not (await asyncio.wait([loading], timeout=RELAY_POLL_SECONDS))[0]:
+                if download := downloads.get(request.digest):
+                    source = f"unverified {request.digest}"
+                    await write_range(source, download.data, download.offset)
+                # A slow disk or a long rebuild must not look like a stalled replica to the caller.
+                if monotonic() - written_at >= KEEPALIVE_INTERVAL_SECONDS:
+                    await context.write(messages.Chunk())
+                    written_at = monotonic()
+        finally:
+            loading.cancel()
+        data = memoryview(loading.result())
+        await write_range(request.digest, data, len(data))
+
+    async def _get_frame(self, source: str, data: memoryview, offset: int) -> bytes:
+        """Return the compressed chunk of data at offset, and start to compress the next ones."""
+        starts = range(offset, len(data), CHUNK_BYTES)[:LOOKAHEAD_CHUNK_COUNT]
+        spans = [range(start, min(start + CHUNK_BYTES, len(data))) for start in starts]
+        for span in spans:
+            if (source, span) not in self._frames:
+                self._frames[source, span] = asyncio.get_running_loop().run_in_executor(
+                    None, compress_chunk, data[span.start : span.stop]
+                )
+        frame = self._frames[source, spans[0]]
+        while len(self._frames) > CACHED_CHUNK_COUNT:
+            del self._frames[next(iter(self._frames))]
+        return await asyncio.shield(frame)

@@ -308,6 +308,7 @@ class Chunk(_message.Message):
     DATA_FIELD_NUMBER: _builtins.int
     OBJECT_SIZE_FIELD_NUMBER: _builtins.int
     data: _builtins.bytes
+    """Compressed: see compression.py."""
     object_size: _builtins.int
     """Of the whole object, so that the receiver allocates once. 0 marks a keep-alive message,
     which a replica sends while it reads or rebuilds the object.

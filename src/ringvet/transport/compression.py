@@ -1,0 +1,32 @@
+"""Lossless compression of the chunks of a checkpoint or a delta. See journal/hand-off.md."""
+
+import numpy as np
+import zstandard
+
+from ringvet.storage.files import Buffer
+
+CHUNK_BYTES = 1 << 20
+
+# Weights have few repeated strings, so the search for them is minimal: the gain is Huffman coding.
+# Without a content size in the frame, max_output_size limits what the receiver allocates.
+_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(
+    1, hash_log=6, min_match=7, write_content_size=False
+)
+
+
+def compress_chunk(data: Buffer) -> bytes:
+    """Return a Zstandard frame of the bytes at even offsets, followed by those at odd offsets.
+
+    The two bytes of a float16 value have different distributions, and so get separate tables.
+    """
+    values = np.frombuffer(data, np.uint8)
+    planes = np.concatenate([values[::2], values[1::2]])
+    return zstandard.ZstdCompressor(compression_params=_PARAMETERS).compress(planes.data)
+
+
+def decompress_chunk(frame: bytes) -> memoryview:
+    """Invert compress_chunk. Raises ZstdError for an invalid frame or more than CHUNK_BYTES."""
+    planes = np.frombuffer(zstandard.decompress(frame, max_output_size=CHUNK_BYTES), np.uint8)
+    values = np.empty_like(planes)
+    values[::2], values[1::2] = np.array_split(planes, 2)
+    return values.data
