@@ -17,6 +17,7 @@ from ringvet.model.delta import (
     compute_delta_size,
     decode_delta,
     encode_delta,
+    encode_update,
 )
 from ringvet.model.weights import (
     InvalidWeightsError,
@@ -68,6 +69,46 @@ def test_quantization_error_is_bounded(device, bit_count, max_error):
     assert delta.scale == -0.25
     assert len(delta.payload) == compute_delta_size(PARAMETER_COUNT, bit_count)
     assert compute_relative_error(decode_delta(delta, device), -0.25 * update) < max_error
+
+
+@pytest.mark.parametrize("size", [1e-6, 1e-3, 10.0])
+def test_weights_stay_multiples_of_the_resolution(device, size):
+    config = MODEL_PRESETS["small"].model_copy(update={"weight_fraction_bit_count": 10})
+    initial = create_initial_weights(config, 0)
+    update = create_update(0, len(initial)).to(device) * 1e3
+
+    delta = encode_update(config, update, size)
+    average = combine_deltas([(-0.3, delta)], config.weight_resolution)
+    weights = apply_delta(apply_delta(initial, delta), average)
+
+    assert not weights.equal(initial)
+    assert not (weights.double() * 2**10).frac().any()
+
+
+def test_updates_far_below_the_resolution_add_up(device):
+    expected, total = create_update(0) / 10, torch.zeros(PARAMETER_COUNT)
+    expected[:1000] = 0
+    for index in range(100):
+        update = expected * (1 + 1e-6 * index)
+        total += decode_delta(encode_delta(update.to(device), resolution=2**-10))
+
+    assert float(total @ expected / (expected @ expected)) == pytest.approx(100, rel=0.02)
+    assert compute_relative_error(total / 100, expected) < 0.3
+    assert not total[:1000].any()
+
+
+def test_stochastic_rounding_is_reproducible(device):
+    first, second = (encode_delta(create_update().to(device), 1.0, 4, 2**-10) for _ in range(2))
+
+    assert first.payload == second.payload
+
+
+@pytest.mark.parametrize("value", [float("nan"), float("inf")])
+def test_non_finite_update_is_refused_with_a_resolution(device, value):
+    update = create_update().index_fill_(0, torch.tensor(5), value)
+
+    with pytest.raises(InvalidDeltaError):
+        encode_delta(update.to(device), resolution=2**-10)
 
 
 @pytest.mark.parametrize("bit_count", [2, 4, 8])

@@ -11,7 +11,7 @@ from ringvet.data.dataset import Dataset
 from ringvet.model.backbone import load_backbone
 from ringvet.model.batches import LabelledBatchSource
 from ringvet.model.config import ModelConfig
-from ringvet.model.delta import apply_delta, encode_delta
+from ringvet.model.delta import apply_delta, encode_update
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.privacy import RowNoise
 from ringvet.model.schedule import TrainingConfig, get_averaging_turn_count, plan_turn
@@ -69,7 +69,7 @@ def train_plain_ring(
         batches = LabelledBatchSource(datasets[bank_index], plan, generator)
         session = trainer.start_session(weights, plan)
         train_in_process(BankSession(model, end_layers[bank_index], batches, plan), session)
-        delta = encode_delta(session.get_update(), plan.damping, model.delta_bit_count)
+        delta = encode_update(model, session.get_update(), plan.damping)
         weights = apply_delta(weights, delta)
         if turn_index >= len(order) - averaged_count:
             release.add_(weights, alpha=1 / averaged_count)

@@ -11,7 +11,7 @@ from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.model.backbone import load_backbone
 from ringvet.model.batches import LabelledBatchSource
 from ringvet.model.config import MODEL_PRESETS
-from ringvet.model.delta import apply_delta, decode_delta, encode_delta
+from ringvet.model.delta import apply_delta, decode_delta, encode_update
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import plan_turn
 from ringvet.model.sessions import BackboneTrainer
@@ -40,10 +40,10 @@ def measure_codec(preset: str, device: str) -> dict[str, float]:
     stored_weights = create_initial_weights(config, seed=0)
     weights = stored_weights.to(device)
     update = 1e-3 * torch.randn(len(weights), device=device)
-    delta = encode_delta(update, bit_count=config.delta_bit_count)
+    delta = encode_update(config, update)
     operations: dict[str, Callable[[], object]] = {
         "copy": partial(torch.empty_like(weights).copy_, weights),
-        "encode": partial(encode_delta, update, bit_count=config.delta_bit_count),
+        "encode": partial(encode_update, config, update),
         "decode": partial(decode_delta, delta, device),
         "apply": partial(apply_delta, weights, delta),
         "digest": partial(compute_weights_digest, stored_weights),

@@ -18,9 +18,13 @@ def allocate_vector(length: int, dtype: torch.dtype, device: str | torch.device 
 
 def convert_vector(source: Tensor, dtype: torch.dtype, device: torch.device) -> Tensor:
     """Return a copy of source in dtype on device."""
-    target = allocate_vector(len(source), dtype, device)
-    if not (target.is_cpu and dtype == torch.bfloat16):
-        return target.copy_(source.to(device))
+    return copy_vector(source, allocate_vector(len(source), dtype, device))
+
+
+def copy_vector(source: Tensor, target: Tensor) -> Tensor:
+    """Overwrite target, which may have another type or device, and return it."""
+    if not (target.is_cpu and target.dtype == torch.bfloat16):
+        return target.copy_(source.to(target.device))
     # PyTorch vectorises conversions to and from float32, but not float16 to bfloat16.
     scratch = torch.empty(_CHUNK_LENGTH)
     for start in range(0, len(source), _CHUNK_LENGTH):

@@ -46,12 +46,23 @@ class ModelConfig(Document):
     delta_bit_count: DeltaBitCount = 4
     """Bits per parameter in a delta. 2 halves transfers and disk use. It is off because the
     defence was evaluated at 4; use it on slow links (journal/delta-codec.md)."""
+    weight_fraction_bit_count: Annotated[int, Field(ge=6, le=24)] | None = None
+    """Keep every weight a multiple of 2 ** -weight_fraction_bit_count, so that checkpoints and
+    deltas compress to about a third. Off outside the routed preset, since it must suit the size of
+    a turn's update; set it for a large custom model (journal/hand-off.md)."""
     fine_ramps: bool = False
     """Expand numeric columns into 24 ramps instead of 8, which gains 2 to 3 points of PR-AUC at
     sharp thresholds. It overfits few rows and widens the cut, so choose_model_config turns it on
     only for enough rows (journal/fine-ramps.md)."""
     factory: ImportPath | None = None
     """`module:name` of a ringvet.model.factory.ModelFactory subclass with custom layers."""
+
+    @property
+    def weight_resolution(self) -> float:
+        """The value of which every weight is a multiple, or 0 if there is none."""
+        if self.weight_fraction_bit_count is None or self.delta_bit_count == 2:
+            return 0.0  # 2-bit codes have no zero, so a minimum step would move every weight.
+        return 2.0**-self.weight_fraction_bit_count
 
     @property
     def cut_width(self) -> int:

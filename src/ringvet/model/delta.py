@@ -2,6 +2,7 @@
 
 import math
 import struct
+import zlib
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -11,8 +12,9 @@ from torch import Tensor
 
 from ringvet.errors import RingvetError
 from ringvet.model.buffers import allocate_vector
+from ringvet.model.config import ModelConfig
 from ringvet.model.quantization import BLOCK_SIZE, MAX_STEP, MIN_STEP, ZERO_CODES, Blocks
-from ringvet.model.weights import WEIGHTS_DTYPE, Weights, view_buffer
+from ringvet.model.weights import WEIGHTS_DTYPE, Weights, count_parameters, view_buffer
 from ringvet.storage.buffers import allocate_buffer
 from ringvet.storage.files import Buffer
 
@@ -21,6 +23,7 @@ _HEADER = struct.Struct("<4sHHQd")
 _MAGIC, _VERSION = b"RVDL", 1
 # CPU temporaries stay in the cache; CUDA chunks are long enough to hide kernel launches.
 _CHUNK_BLOCK_COUNTS = {"cpu": 1 << 10, "cuda": 1 << 16}
+_SEED_SAMPLE_COUNT = 4096
 MIN_COMPILED_PARAMETER_COUNT = 4_000_000
 """Smaller models use PyTorch operations, so that their processes never load a compiler."""
 
@@ -85,14 +88,26 @@ def _can_compile_kernels() -> bool:
     return bool(capabilities.get("f16c") or capabilities.get("neon"))
 
 
-def _choose_blocks_class(delta: Delta, device: torch.device) -> type[Blocks]:
-    """Return the fastest implementation for the whole blocks of delta."""
-    is_large = delta.parameter_count >= MIN_COMPILED_PARAMETER_COUNT
+def _choose_blocks_class(parameter_count: int, device: torch.device) -> type[Blocks]:
+    """Return the fastest implementation for the whole blocks of a delta."""
+    is_large = parameter_count >= MIN_COMPILED_PARAMETER_COUNT
     if is_large and device.type == "cpu" and _can_compile_kernels():
         from ringvet.model.quantization_compiled import CompiledBlocks
 
         return CompiledBlocks
     return Blocks
+
+
+def compile_codec(config: ModelConfig, is_replica: bool) -> None:
+    """Run each kernel that a bank or a replica needs, since its first call takes about a second."""
+    bit_count, values = config.delta_bit_count, torch.zeros(BLOCK_SIZE)
+    blocks = _choose_blocks_class(count_parameters(config), values.device)(
+        *encode_delta(values, bit_count=bit_count).get_tensors(), bit_count
+    )
+    blocks.apply(values.to(WEIGHTS_DTYPE), values.to(WEIGHTS_DTYPE))
+    if is_replica:
+        blocks.quantize(values, 1.0, 0.0, values)
+        blocks.decode(values)
 
 
 def _process_blocks(
@@ -106,7 +121,7 @@ def _process_blocks(
         process(blocks, slice(start * BLOCK_SIZE, stop * BLOCK_SIZE))
 
     compiled_count = 0
-    if (blocks_class := _choose_blocks_class(delta, device)) is not Blocks:
+    if (blocks_class := _choose_blocks_class(delta.parameter_count, device)) is not Blocks:
         compiled_count = delta.parameter_count // BLOCK_SIZE
         thread_count = torch.get_num_threads()
         bounds = [compiled_count * index // thread_count for index in range(thread_count + 1)]
@@ -117,14 +132,38 @@ def _process_blocks(
         process_range(Blocks, start, start + chunk_block_count)
 
 
-def encode_delta(update: Tensor, scale: float = 1.0, bit_count: int = 4) -> Delta:
-    """Quantise scale * update on the device that holds update."""
+def encode_delta(
+    update: Tensor, scale: float = 1.0, bit_count: int = 4, resolution: float = 0.0
+) -> Delta:
+    """Quantise scale * update on the device that holds update.
+
+    With a resolution, which must be a power of two, each step is a multiple of it. Rounding is then
+    stochastic, or an update far below resolution would be lost.
+    """
     update = update.detach().float().contiguous()
+    dither = torch.zeros(len(update) // BLOCK_SIZE + BLOCK_SIZE)
+    if resolution:
+        dither.uniform_(-0.5, 0.5, generator=_create_generator(update))
     payload = allocate_buffer(compute_delta_size(len(update), bit_count))
     _HEADER.pack_into(payload, 0, _MAGIC, _VERSION, bit_count, len(update), scale)
     delta = Delta(payload, len(update), bit_count, scale)
-    _process_blocks(delta, update.device, lambda blocks, span: blocks.quantize(update[span], scale))
+
+    def quantize(blocks: Blocks, span: slice) -> None:
+        blocks.quantize(update[span], scale, resolution, dither[span.start // BLOCK_SIZE :])
+
+    _process_blocks(delta, update.device, quantize)
     return Delta.from_bytes(payload, len(update))
+
+
+def encode_update(config: ModelConfig, update: Tensor, scale: float = 1.0) -> Delta:
+    """Like encode_delta, with the bit count and the resolution of config."""
+    return encode_delta(update, scale, config.delta_bit_count, config.weight_resolution)
+
+
+def _create_generator(update: Tensor) -> torch.Generator:
+    """Return a generator that a sample of update seeds, so that a run is reproducible."""
+    sample = update[:: len(update) // _SEED_SAMPLE_COUNT | 1].cpu().numpy()
+    return torch.Generator().manual_seed(zlib.crc32(sample.tobytes()))
 
 
 def decode_delta(delta: Delta, device: str | torch.device = "cpu") -> Tensor:
@@ -137,8 +176,8 @@ def decode_delta(delta: Delta, device: str | torch.device = "cpu") -> Tensor:
 def decode_blocks(delta: Delta, start: int, matrix: Tensor) -> None:
     """Overwrite the rows of matrix with the blocks of delta from index start, then with zeros."""
     packed, steps = (item[start : start + len(matrix)] for item in delta.get_tensors())
-    blocks = _choose_blocks_class(delta, matrix.device)(packed, steps, delta.bit_count)
-    blocks.decode(matrix[: len(steps)].view(-1))
+    blocks_class = _choose_blocks_class(delta.parameter_count, matrix.device)
+    blocks_class(packed, steps, delta.bit_count).decode(matrix[: len(steps)].view(-1))
     matrix[len(steps) :] = 0
 
 
@@ -163,7 +202,7 @@ def accumulate_delta(total: Tensor, coefficient: float, delta: Delta) -> None:
     )
 
 
-def combine_deltas(terms: Iterable[tuple[float, Delta]]) -> Delta:
+def combine_deltas(terms: Iterable[tuple[float, Delta]], resolution: float = 0.0) -> Delta:
     """Return the quantised sum of coefficient * delta. terms is consumed lazily, one at a time."""
     total, bit_count = None, 4
     for coefficient, delta in terms:
@@ -173,4 +212,4 @@ def combine_deltas(terms: Iterable[tuple[float, Delta]]) -> Delta:
         accumulate_delta(total, coefficient, delta)
     if total is None:
         raise InvalidDeltaError("combine_deltas needs at least one term")
-    return encode_delta(total, bit_count=bit_count)
+    return encode_delta(total, bit_count=bit_count, resolution=resolution)

@@ -27,16 +27,24 @@ class Blocks:
     steps: Tensor
     bit_count: int
 
-    def quantize(self, values: Tensor, scale: float) -> None:
-        """Overwrite the blocks with the encoding of scale * values."""
+    def quantize(self, values: Tensor, scale: float, resolution: float, dither: Tensor) -> None:
+        """Overwrite the blocks with the encoding of scale * values.
+
+        Steps are multiples of resolution, unless it is 0. Before it is rounded, value j of block i
+        gains dither[i + j] steps.
+        """
         zero_code, bit_count = ZERO_CODES[self.bit_count], self.bit_count
         values = functional.pad(values * scale, (0, -len(values) % BLOCK_SIZE)).view(-1, BLOCK_SIZE)
         if bit_count == 2:  # Four levels one standard deviation apart minimise a Gaussian's error.
             steps = torch.linalg.vector_norm(values, dim=1) / BLOCK_SIZE**0.5
         else:
             steps = values.abs().amax(1) / (zero_code - 1)
-        steps = steps.clamp_(min=MIN_STEP).bfloat16()
-        values.div_(steps.float()[:, None]).add_(zero_code).round_().clamp_(0, 2**bit_count - 1)
+        steps = steps.clamp_(min=MIN_STEP)
+        if resolution:
+            steps = steps.div_(resolution).ceil_().mul_(resolution)
+        steps, dither = steps.bfloat16(), dither[: len(steps) + BLOCK_SIZE - 1].to(values)
+        offsets = (dither + zero_code).unfold(0, BLOCK_SIZE, 1)
+        values.div_(steps.float()[:, None]).add_(offsets).round_().clamp_(0, 2**bit_count - 1)
         packed, *planes = values.to(torch.uint8).view(len(values), 8 // bit_count, -1).unbind(1)
         for index, plane in enumerate(planes, 1):
             packed = packed | plane << index * bit_count

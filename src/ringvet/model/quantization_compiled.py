@@ -59,7 +59,9 @@ def _create_kernels(bit_count: int) -> dict[str, Kernel]:
 
     read_value = numba.njit(get_value, inline="always")
 
-    def quantize(packed: Any, steps: Any, values: Any, scale: Any) -> None:
+    def quantize(
+        packed: Any, steps: Any, values: Any, scale: Any, resolution: Any, dither: Any
+    ) -> None:
         for block in range(len(steps)):
             start = block * BLOCK_SIZE
             if bit_count == 2:
@@ -73,13 +75,17 @@ def _create_kernels(bit_count: int) -> dict[str, Kernel]:
                 for index in range(BLOCK_SIZE):
                     max_bits = max(max_bits, np.uint32(_get_bits(values[start + index]) << 1))
                 step = _from_bits(np.uint32(max_bits >> 1)) / (zero_code - np.float32(1))
-            step_bits = _get_bits(np.maximum(step * abs(scale), np.float32(MIN_STEP)))
-            steps[block] = min(step_bits + 0x8000, 0x7FFFFFFF) >> 16
+            step = np.maximum(step * abs(scale), np.float32(MIN_STEP))
+            if resolution:
+                step = np.ceil(step / resolution) * resolution
+            steps[block] = min(_get_bits(step) + 0x8000, 0x7FFFFFFF) >> 16
             factor = scale / _from_bits(np.uint32(steps[block] << 16))
             for index in range(plane_size):
                 byte = np.uint8(0)
                 for plane in range(plane_count):
-                    code = np.rint(values[start + plane * plane_size + index] * factor + zero_code)
+                    offset = plane * plane_size + index
+                    code = dither[block + offset] + zero_code
+                    code = np.rint(values[start + offset] * factor + code)
                     code = min(max(code, np.float32(0)), np.float32(max_code))
                     byte = np.uint8(byte | np.uint8(code) << plane * bit_count)
                 packed[block * plane_size + index] = byte
@@ -125,8 +131,10 @@ def _to_array(tensor: Tensor) -> Any:
 class CompiledBlocks(Blocks):
     """Whole blocks and contiguous CPU tensors only. The kernels do not check bounds."""
 
-    def quantize(self, values: Tensor, scale: float) -> None:
-        self._run_kernel("quantize", [values], np.float32(scale))
+    def quantize(self, values: Tensor, scale: float, resolution: float, dither: Tensor) -> None:
+        assert len(dither) >= len(self.steps) + BLOCK_SIZE - 1
+        arguments = np.float32(scale), np.float32(resolution), dither.numpy()
+        self._run_kernel("quantize", [values], *arguments)
 
     def decode(self, values: Tensor) -> None:
         self._run_kernel("decode", [values])
@@ -137,7 +145,7 @@ class CompiledBlocks(Blocks):
     def apply(self, parent: Tensor, weights: Tensor) -> None:
         self._run_kernel("apply", [parent, weights])
 
-    def _run_kernel(self, name: str, vectors: list[Tensor], *scalars: np.float32) -> None:
+    def _run_kernel(self, name: str, vectors: list[Tensor], *arguments: object) -> None:
         assert all(len(vector) == len(self.steps) * BLOCK_SIZE for vector in vectors)
         arrays = [_to_array(tensor) for tensor in (self.packed, self.steps, *vectors)]
-        _create_kernels(self.bit_count)[name](*arrays, *scalars)
+        _create_kernels(self.bit_count)[name](*arrays, *arguments)

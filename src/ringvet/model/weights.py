@@ -55,7 +55,11 @@ def create_initial_weights(config: ModelConfig, seed: int) -> Weights:
     factory = load_factory(config)
     with seed_initialization(seed):
         parameters = factory.create_backbone().parameters()
-    return torch.cat([parameter.detach().flatten().to(WEIGHTS_DTYPE) for parameter in parameters])
+    vectors = [parameter.detach().flatten() for parameter in parameters]
+    if resolution := config.weight_resolution:
+        for vector in vectors:
+            vector.div_(resolution).round_().mul_(resolution)
+    return torch.cat([vector.to(WEIGHTS_DTYPE) for vector in vectors])
 
 
 def serialize_weights(weights: Weights) -> memoryview:

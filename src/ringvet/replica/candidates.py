@@ -98,7 +98,8 @@ class CandidateBuilder:
                 (weight, asyncio.run_coroutine_threadsafe(read_delta(digest), loop).result())
                 for digest, weight in zip(digests, coefficients.values(), strict=True)
             )
-            delta = await self._release_thread.run(combine_deltas, terms)
+            resolution = self._trainer.config.weight_resolution
+            delta = await self._release_thread.run(combine_deltas, terms, resolution)
         else:
             digest = state.checkpoints[attempt.opening.parent_id].digest
             await self._store.cache.get_weights(digest)

@@ -8,6 +8,7 @@ from ringvet.concurrency import run_until_first_completes
 from ringvet.consortium.config import ReplicaConfig
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_charter
+from ringvet.model.delta import compile_codec
 from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
@@ -57,6 +58,7 @@ class Replica:
         self.credentials.roster.add_certificates(charter.certificates)
         self.settings = LearningSettings.model_validate_json(charter.settings)
         set_thread_count(self.settings.model, config.thread_count)
+        compile_codec(self.settings.model, is_replica=True)
         self.log = RingLog(charter, self.credentials)
         self.access = AccessControl(self._is_member, config.limits)
         self.peers = create_client(config, self.credentials)

@@ -9,8 +9,9 @@ from blake3 import blake3
 from torch import Tensor
 
 from ringvet.data.dataset import Dataset
-from ringvet.model.backbone import load_backbone
+from ringvet.model.backbone import Backbone, load_backbone
 from ringvet.model.batches import BatchSource, LabelledBatchSource
+from ringvet.model.buffers import copy_vector
 from ringvet.model.delta import Delta
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.privacy import RowNoise
@@ -85,6 +86,7 @@ class Participant:
         self._held_out_secret = repr((seed, name, "held-out rows")).encode()
         self._profile: BankProfile | None = None
         self._parent: _PreparedParent | None = None
+        self._candidate: tuple[Weights, Backbone] | None = None
         self._reference = AuditFigures()
 
     def create_generator(self, *purpose: str | int) -> torch.Generator:
@@ -100,6 +102,7 @@ class Participant:
             return
         self._parent = None
         backbone = load_backbone(self.settings.model, parent, self.device)
+        self._load_candidate(parent)  # So that verify finds the module built and its memory mapped.
         self._get_profile(end_layers)
         self._parent = _PreparedParent(parent_digest, backbone)
 
@@ -117,7 +120,7 @@ class Participant:
         watchlist = select_repair_entries(parse_context(context).watchlist, profile, config)
         if not (watchlist and profile.confidence):
             return labelled
-        backbone = load_backbone(self.settings.model, base, self.device)
+        backbone = self._load_candidate(base)
         search = self._create_search(end_layers, len(base), "repair", attempt_id)
         objective = _create_objective(backbone, end_layers)
         repair = RepairBatchSource(labelled, search, objective, watchlist, config)
@@ -137,7 +140,7 @@ class Participant:
             return Report.from_score(0.0)
         self.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
         assert self._parent is not None
-        backbone = load_backbone(self.settings.model, candidate.weights, self.device)
+        backbone = self._load_candidate(candidate.weights)
         return verify_candidate(
             self._create_search(end_layers, len(candidate.weights), "verify", candidate.attempt_id),
             parse_context(context),
@@ -181,7 +184,18 @@ class Participant:
 
     def release_memory(self) -> None:
         """Drop cached models. Call it when the bank leaves the committee."""
-        self._parent = None
+        self._parent = self._candidate = None
+
+    def _load_candidate(self, weights: Weights) -> Backbone:
+        """Return a backbone that the next call overwrites. A turn's base is the last candidate."""
+        if self._candidate is None:
+            backbone = load_backbone(self.settings.model, weights, self.device)
+        else:
+            loaded_weights, backbone = self._candidate
+            if loaded_weights is not weights:
+                copy_vector(weights, backbone.vector)
+        self._candidate = weights, backbone
+        return backbone
 
     def _has_checks(self, context: bytes) -> bool:
         return bool(context) and self.dataset.row_count > 0

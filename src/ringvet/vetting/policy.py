@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from torch import Tensor
 
-from ringvet.model.delta import Delta, encode_delta
+from ringvet.model.delta import Delta, encode_update
 from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
 from ringvet.model.weights import Weights
 from ringvet.vetting.evidence import History, Report
@@ -38,7 +38,7 @@ class Policy:
 
     def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:
         """Return the delta that stands for a turn's update. This one neither clips nor damps."""
-        return encode_delta(update, 1.0, self.settings.model.delta_bit_count)
+        return encode_update(self.settings.model, update)
 
     def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
         """Return the server check of delta, which every replica recomputes."""

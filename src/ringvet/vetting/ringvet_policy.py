@@ -7,7 +7,7 @@ from itertools import accumulate
 import torch
 from torch import Tensor
 
-from ringvet.model.delta import Delta, encode_delta
+from ringvet.model.delta import Delta, encode_update
 from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
 from ringvet.vetting import calibration, release
 from ringvet.vetting.context import Context, WatchedTrigger, parse_context
@@ -56,7 +56,7 @@ class RingvetPolicy(Policy):
         size = float(torch.dot(update, update) / len(update)) ** 0.5 / _get_size_unit(plan)
         clip_size = parse_context(context).clip_size
         factor = clip_size / size if clip_size and clip_size < size < math.inf else 1.0
-        return encode_delta(update, plan.damping * factor, self.settings.model.delta_bit_count)
+        return encode_update(self.settings.model, update, plan.damping * factor)
 
     def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
         if plan is None:
