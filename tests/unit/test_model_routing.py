@@ -1,14 +1,12 @@
 """The routed backbone, and the bank's choice of branches."""
 
-from functools import partial
-
 import pytest
 import torch
 
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.model.config import MODEL_PRESETS, choose_model_config
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.routed_layer import BRANCH_GAIN, RoutedLayer
+from ringvet.model.layers import BRANCH_GAIN, RoutedLayer
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.model.weights import count_active_parameters, count_parameters
 from ringvet.simulation.generators import GENERATORS
@@ -96,27 +94,19 @@ def test_routes_cross_the_cut_exactly(encoding):
     torch.testing.assert_close(frame.values, values, atol=5e-4, rtol=0)
 
 
-@pytest.mark.parametrize("thread_count", [1, 3])
-def test_routed_layer_equals_each_row_through_its_branch(thread_count, monkeypatch, request):
+def test_routed_layer_equals_each_row_through_its_branch():
     torch.manual_seed(0)
     layer, inputs = RoutedLayer(8, 6, 5), torch.randn(70, 8, requires_grad=True)
     for parameter in layer.parameters():
         parameter.data.normal_()
     routes = torch.tensor([0, 1, 1, 3, -1, 103, 2**40]).repeat(10)
-    first, biases, second = (parameter[routes % 5] for parameter in layer.parameters())
-    hidden = (BRANCH_GAIN * first @ inputs[..., None] + biases[..., None]).relu()
-    expected = inputs + BRANCH_GAIN * (second @ hidden)[..., 0]
-    monkeypatch.setattr("ringvet.model.routed_layer.MAX_TILE_ROW_COUNT", 8)
-    request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))
-    torch.set_num_threads(thread_count)
+    rows = zip(inputs, (routes % 5).tolist(), strict=True)
+    expected = [row + BRANCH_GAIN * layer.branches[index](BRANCH_GAIN * row) for row, index in rows]
     results = []
 
-    for outputs in (layer(inputs, routes), expected):
+    for outputs in (layer(inputs, routes), torch.stack(expected)):
         leaves = [inputs, *layer.parameters()]
         gradients = torch.autograd.grad(outputs.square().mean(), leaves, materialize_grads=True)
         results.append([outputs, *gradients])
 
     torch.testing.assert_close(*results, atol=1e-3, rtol=1e-4)
-    with torch.no_grad():
-        torch.testing.assert_close(layer(inputs, routes), expected, atol=1e-3, rtol=1e-4)
-    assert torch.get_num_threads() == thread_count

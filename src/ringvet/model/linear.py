@@ -11,34 +11,34 @@ from torch import Tensor, nn
 
 # Below this many multiplications, oneDNN's call overhead exceeds its gain.
 _MIN_MULTIPLICATION_COUNT = 2_000_000
-_ONEDNN_LINEAR = torch.ops.mkldnn._linear_pointwise.default
+_MIN_TRANSPOSED_ROW_COUNT = 128
+_HAS_ONEDNN = hasattr(torch.ops.mkldnn, "_linear_pointwise")
 
 
 def _prefers_onednn(inputs: Tensor, weight: Tensor) -> bool:
     return (
-        inputs.is_cpu
+        _HAS_ONEDNN
+        and inputs.is_cpu
         and inputs.dtype == torch.float32
         and inputs.numel() * len(weight) >= _MIN_MULTIPLICATION_COUNT
     )
 
 
-def compute_linear(
-    inputs: Tensor, weight: Tensor, bias: Tensor | None = None, applies_relu: bool = False
-) -> Tensor:
-    """Like apply_linear, for a matrix and without autograd. oneDNN fuses the ReLU."""
-    if inputs.is_cpu and (applies_relu or inputs.dtype == torch.float32):
-        activation = "relu" if applies_relu else "none"
-        outputs: Tensor = _ONEDNN_LINEAR(inputs, weight, bias, activation, [], "")
-        return outputs
-    outputs = nn.functional.linear(inputs, weight, bias)
-    return outputs.relu_() if applies_relu else outputs
+def _prefers_transposed(inputs: Tensor, weight: Tensor) -> bool:
+    """oneDNN repacks the right operand of a bfloat16 product, so that should be the smaller one."""
+    return (
+        inputs.is_cpu
+        and inputs.dtype == torch.bfloat16
+        and inputs.dim() == 2
+        and _MIN_TRANSPOSED_ROW_COUNT <= len(inputs) < max(weight.shape)
+    )
 
 
 class _OneDnnLinear(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Any:
         context.save_for_backward(inputs, weight)
-        return compute_linear(inputs, weight, bias)
+        return torch.ops.mkldnn._linear_pointwise.default(inputs, weight, bias, "none", [], "")
 
     @staticmethod
     def backward(context: Any, *output_gradients: Tensor) -> tuple[Tensor | None, ...]:
@@ -54,6 +54,9 @@ class _OneDnnLinear(torch.autograd.Function):
 
 def apply_linear(inputs: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
     """Return inputs @ weight.T + bias through the fastest available library."""
+    if _prefers_transposed(inputs, weight):
+        product = weight @ inputs.T
+        return (product if bias is None else product.add_(bias[:, None])).T
     if not _prefers_onednn(inputs, weight):
         return nn.functional.linear(inputs, weight, bias)
     if inputs.dim() != 2:

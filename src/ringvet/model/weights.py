@@ -12,7 +12,7 @@ from ringvet.errors import RingvetError
 from ringvet.model.backbone import create_empty_backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.factory import load_factory, seed_initialization
-from ringvet.model.routed_layer import RoutedLayer
+from ringvet.model.layers import RoutedLayer
 from ringvet.storage.files import Buffer
 
 Weights: TypeAlias = Tensor
@@ -43,10 +43,10 @@ def count_parameters(config: ModelConfig) -> int:
 def count_active_parameters(config: ModelConfig) -> int:
     """Return how many of the backbone's parameters one row uses."""
     return count_parameters(config) - sum(
-        parameter[1:].numel()
+        parameter.numel()
         for module in create_empty_backbone(config).modules()
         if isinstance(module, RoutedLayer)
-        for parameter in module.parameters()
+        for parameter in module.branches[1:].parameters()
     )
 
 
