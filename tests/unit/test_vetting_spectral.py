@@ -12,6 +12,7 @@ from ringvet.vetting.context import DeltaEvidence
 from ringvet.vetting.evidence import History
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.settings import LearningSettings
+from ringvet.vetting.spectral import measure_delta
 
 SCHEMA = Schema(label="label", columns=(NumericColumn(name="x"),))
 POLICY = create_policy(LearningSettings(data_schema=SCHEMA, model=MODEL_PRESETS["tiny"]))
@@ -76,3 +77,15 @@ def test_result_does_not_depend_on_the_thread_count() -> None:
         torch.set_num_threads(thread_count)
 
     assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("parameter_count", [1 << 20, 1 << 22])
+@pytest.mark.parametrize("deviation", [2e-4, 2e-3])
+def test_stochastic_rounding_does_not_change_the_sizes(parameter_count, deviation):
+    update = deviation * torch.randn(parameter_count, generator=torch.Generator().manual_seed(0))
+
+    expected = measure_delta(encode_delta(update, 0.6, bit_count=8), 1.0)
+    actual = measure_delta(encode_delta(update, 0.6, resolution=2**-10), 1.0)
+
+    assert actual.size == pytest.approx(expected.size, rel=0.001)
+    assert actual.spectral_size == pytest.approx(expected.spectral_size, rel=0.08)

@@ -18,8 +18,8 @@ from ringvet.model.weights import WEIGHTS_DTYPE, Weights, count_parameters, view
 from ringvet.storage.buffers import allocate_buffer
 from ringvet.storage.files import Buffer
 
-# Magic, format version, bit count, parameter count, scale. The codes and the steps follow.
-_HEADER = struct.Struct("<4sHHQd")
+# Magic, format version, bit count, parameter count, noise variance, scale. Codes and steps follow.
+_HEADER = struct.Struct("<4sHHIfd")
 _MAGIC, _VERSION = b"RVDL", 1
 # CPU temporaries stay in the cache; CUDA chunks are long enough to hide kernel launches.
 _CHUNK_BLOCK_COUNTS = {"cpu": 1 << 10, "cuda": 1 << 16}
@@ -46,13 +46,15 @@ class Delta:
     parameter_count: int
     bit_count: int
     scale: float
+    noise_variance: float = 0.0
+    """What stochastic rounding has added to the mean square of the values."""
 
     @classmethod
     def from_bytes(cls, data: Buffer, parameter_count: int) -> "Delta":
         """Validate data and wrap it without copying. The result decodes to finite values."""
         if len(data) < _HEADER.size:
             raise InvalidDeltaError(f"delta has {len(data)} bytes, fewer than its header")
-        magic, version, bit_count, encoded_count, scale = _HEADER.unpack_from(data)
+        magic, version, bit_count, encoded_count, variance, scale = _HEADER.unpack_from(data)
         if (magic, version) != (_MAGIC, _VERSION):
             raise InvalidDeltaError(
                 f"delta has format {magic!r} version {version}, "
@@ -60,13 +62,15 @@ class Delta:
             )
         if bit_count not in ZERO_CODES or not math.isfinite(scale):
             raise InvalidDeltaError(f"delta has invalid bit_count {bit_count} or scale {scale}")
+        if not 0 <= variance < math.inf:
+            raise InvalidDeltaError(f"delta has invalid noise_variance {variance}")
         expected_size = compute_delta_size(parameter_count, bit_count)
         if (encoded_count, len(data)) != (parameter_count, expected_size):
             raise InvalidDeltaError(
                 f"delta has {encoded_count} parameters in {len(data)} bytes, "
                 f"expected {parameter_count} in {expected_size}"
             )
-        delta = cls(data, parameter_count, bit_count, scale)
+        delta = cls(data, parameter_count, bit_count, scale, variance)
         smallest, largest = delta.get_tensors()[1].float().aminmax()
         if not MIN_STEP <= float(smallest) <= float(largest) <= MAX_STEP:
             raise InvalidDeltaError(
@@ -145,13 +149,15 @@ def encode_delta(
     if resolution:
         dither.uniform_(-0.5, 0.5, generator=_create_generator(update))
     payload = allocate_buffer(compute_delta_size(len(update), bit_count))
-    _HEADER.pack_into(payload, 0, _MAGIC, _VERSION, bit_count, len(update), scale)
-    delta = Delta(payload, len(update), bit_count, scale)
+    increases = []
 
     def quantize(blocks: Blocks, span: slice) -> None:
-        blocks.quantize(update[span], scale, resolution, dither[span.start // BLOCK_SIZE :])
+        span_dither = dither[span.start // BLOCK_SIZE :]
+        increases.append(blocks.quantize(update[span], scale, resolution, span_dither))
 
-    _process_blocks(delta, update.device, quantize)
+    _process_blocks(Delta(payload, len(update), bit_count, scale), update.device, quantize)
+    variance = min(max(0.0, sum(sorted(increases)) / len(update)), resolution**2)
+    _HEADER.pack_into(payload, 0, _MAGIC, _VERSION, bit_count, len(update), variance, scale)
     return Delta.from_bytes(payload, len(update))
 
 

@@ -27,11 +27,12 @@ class Blocks:
     steps: Tensor
     bit_count: int
 
-    def quantize(self, values: Tensor, scale: float, resolution: float, dither: Tensor) -> None:
+    def quantize(self, values: Tensor, scale: float, resolution: float, dither: Tensor) -> float:
         """Overwrite the blocks with the encoding of scale * values.
 
         Steps are multiples of resolution, unless it is 0. Before it is rounded, value j of block i
-        gains dither[i + j] steps.
+        gains dither[i] + dither[i + j] steps modulo 1, which makes the errors pairwise independent.
+        Return by how much rounding raised the sum of squares.
         """
         zero_code, bit_count = ZERO_CODES[self.bit_count], self.bit_count
         values = functional.pad(values * scale, (0, -len(values) % BLOCK_SIZE)).view(-1, BLOCK_SIZE)
@@ -43,13 +44,16 @@ class Blocks:
         if resolution:
             steps = steps.div_(resolution).ceil_().mul_(resolution)
         steps, dither = steps.bfloat16(), dither[: len(steps) + BLOCK_SIZE - 1].to(values)
-        offsets = (dither + zero_code).unfold(0, BLOCK_SIZE, 1)
-        values.div_(steps.float()[:, None]).add_(offsets).round_().clamp_(0, 2**bit_count - 1)
+        offsets = dither[: len(steps), None] + dither.unfold(0, BLOCK_SIZE, 1)
+        squares = values.div_(steps.float()[:, None]).square()
+        values.add_(offsets - offsets.round() + zero_code).round_().clamp_(0, 2**bit_count - 1)
+        increases = (values - zero_code).square_().sub_(squares).sum(1) * steps.double().square()
         packed, *planes = values.to(torch.uint8).view(len(values), 8 // bit_count, -1).unbind(1)
         for index, plane in enumerate(planes, 1):
             packed = packed | plane << index * bit_count
         self.packed.copy_(packed)
         self.steps.copy_(steps)
+        return float(increases.sum())
 
     def decode(self, values: Tensor) -> None:
         """Overwrite float32 values with those of the blocks."""

@@ -17,7 +17,7 @@ from torch import Tensor
 
 from ringvet.model.quantization import BLOCK_SIZE, MAX_WEIGHT, MIN_STEP, ZERO_CODES, Blocks
 
-Kernel = Callable[..., None]
+Kernel = Callable[..., Any]
 
 
 def _define_conversion(signature: Any, emit: Callable[[Any, Any], Any]) -> Any:
@@ -61,7 +61,8 @@ def _create_kernels(bit_count: int) -> dict[str, Kernel]:
 
     def quantize(
         packed: Any, steps: Any, values: Any, scale: Any, resolution: Any, dither: Any
-    ) -> None:
+    ) -> Any:
+        total_increase = np.float64(0)
         for block in range(len(steps)):
             start = block * BLOCK_SIZE
             if bit_count == 2:
@@ -79,16 +80,21 @@ def _create_kernels(bit_count: int) -> dict[str, Kernel]:
             if resolution:
                 step = np.ceil(step / resolution) * resolution
             steps[block] = min(_get_bits(step) + 0x8000, 0x7FFFFFFF) >> 16
-            factor = scale / _from_bits(np.uint32(steps[block] << 16))
+            step = _from_bits(np.uint32(steps[block] << 16))
+            factor, block_dither, increase = scale / step, dither[block], np.float32(0)
             for index in range(plane_size):
                 byte = np.uint8(0)
                 for plane in range(plane_count):
                     offset = plane * plane_size + index
-                    code = dither[block + offset] + zero_code
-                    code = np.rint(values[start + offset] * factor + code)
+                    value = values[start + offset] * factor
+                    shift = block_dither + dither[block + offset]
+                    code = np.rint(value + (shift - np.rint(shift) + zero_code))
                     code = min(max(code, np.float32(0)), np.float32(max_code))
+                    increase += (code - zero_code) * (code - zero_code) - value * value
                     byte = np.uint8(byte | np.uint8(code) << plane * bit_count)
                 packed[block * plane_size + index] = byte
+            total_increase += np.float64(increase) * step * step
+        return total_increase
 
     def decode(packed: Any, steps: Any, values: Any) -> None:
         for block in range(len(steps)):
@@ -131,10 +137,10 @@ def _to_array(tensor: Tensor) -> Any:
 class CompiledBlocks(Blocks):
     """Whole blocks and contiguous CPU tensors only. The kernels do not check bounds."""
 
-    def quantize(self, values: Tensor, scale: float, resolution: float, dither: Tensor) -> None:
+    def quantize(self, values: Tensor, scale: float, resolution: float, dither: Tensor) -> float:
         assert len(dither) >= len(self.steps) + BLOCK_SIZE - 1
         arguments = np.float32(scale), np.float32(resolution), dither.numpy()
-        self._run_kernel("quantize", [values], *arguments)
+        return float(self._run_kernel("quantize", [values], *arguments))
 
     def decode(self, values: Tensor) -> None:
         self._run_kernel("decode", [values])
@@ -145,7 +151,7 @@ class CompiledBlocks(Blocks):
     def apply(self, parent: Tensor, weights: Tensor) -> None:
         self._run_kernel("apply", [parent, weights])
 
-    def _run_kernel(self, name: str, vectors: list[Tensor], *arguments: object) -> None:
+    def _run_kernel(self, name: str, vectors: list[Tensor], *arguments: object) -> Any:
         assert all(len(vector) == len(self.steps) * BLOCK_SIZE for vector in vectors)
         arrays = [_to_array(tensor) for tensor in (self.packed, self.steps, *vectors)]
-        _create_kernels(self.bit_count)[name](*arrays, *arguments)
+        return _create_kernels(self.bit_count)[name](*arrays, *arguments)

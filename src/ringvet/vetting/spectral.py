@@ -20,7 +20,7 @@ GAUSSIAN_MEAN_MAGNITUDE = math.sqrt(2 / math.pi)
 
 
 def measure_delta(delta: Delta, size_unit: float) -> DeltaEvidence:
-    """Return the sizes of delta before damping and clipping, divided by size_unit.
+    """Return the sizes of delta before damping, clipping and rounding, divided by size_unit.
 
     Any fixed set of frequencies can be avoided, so the spectral size is at least the mean
     magnitude that the delta's energy gives when it is spread over all frequencies.
@@ -28,16 +28,22 @@ def measure_delta(delta: Delta, size_unit: float) -> DeltaEvidence:
     block_count = math.ceil(delta.parameter_count / BLOCK_SIZE)
     group_size = math.ceil(block_count / MAX_ROW_COUNT)
     sums, square_sums = _sum_groups(delta, math.ceil(block_count / group_size), group_size)
-    size = math.sqrt(square_sums.sum() / (block_count * BLOCK_SIZE))
+    size = _subtract_noise(math.sqrt(square_sums.sum() / (block_count * BLOCK_SIZE)), delta)
     # Summing consecutive blocks is a low-pass filter, so it keeps the low frequencies.
     matrix = torch.from_numpy(sums) / math.sqrt(group_size)
     row_basis, column_basis = map(_create_dct_basis, matrix.shape)
-    low_band_size = float((row_basis @ matrix @ column_basis.T).abs().mean())
+    magnitude = float((row_basis @ matrix @ column_basis.T).abs().mean())
+    low_band_size = _subtract_noise(magnitude / GAUSSIAN_MEAN_MAGNITUDE, delta)
     divisor = delta.scale * size_unit
     return DeltaEvidence(
         size=_round_size(size / divisor),
-        spectral_size=_round_size(max(low_band_size, GAUSSIAN_MEAN_MAGNITUDE * size) / divisor),
+        spectral_size=_round_size(GAUSSIAN_MEAN_MAGNITUDE * max(low_band_size, size) / divisor),
     )
+
+
+def _subtract_noise(size: float, delta: Delta) -> float:
+    """Otherwise the noise in honest deltas would widen the calibrated limits."""
+    return math.sqrt(max(0.0, size**2 - delta.noise_variance))
 
 
 def _sum_groups(delta: Delta, group_count: int, group_size: int) -> NDArray[np.float64]:
