@@ -91,6 +91,7 @@ MODEL_PRESETS: dict[str, ModelConfig] = {
         adam_epsilon=1e-4,
         mixed_precision=True,
         cut_encoding="int8",
+        weight_fraction_bit_count=10,
     ),
 }
 LARGE_PRESETS = ("full", "routed")
