@@ -1,5 +1,6 @@
 """A ring without vetting or a ledger, for measurements that depend on training alone."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -41,6 +42,8 @@ def create_scorer(
 class TrainedRing:
     release: Weights
     end_layers: list[EndLayers]
+    bank_indexes: list[int]
+    """The banks that trained, in the order of their first turns."""
 
 
 def train_plain_ring(
@@ -48,7 +51,7 @@ def train_plain_ring(
     training: TrainingConfig,
     level_counts: Sequence[int],
     datasets: Sequence[Dataset],
-    lap_count: int,
+    lap_count: float,
     seed: int,
     device: str = "cpu",
 ) -> TrainedRing:
@@ -60,8 +63,8 @@ def train_plain_ring(
     release = torch.zeros_like(weights, dtype=torch.float32)
     end_layers = [EndLayers(model, level_counts, str(seed).encode()) for _ in datasets]
     generator = torch.Generator().manual_seed(seed)
-    laps = [torch.randperm(len(datasets), generator=generator) for _ in range(lap_count)]
-    order = torch.cat(laps).tolist()
+    laps = [torch.randperm(len(datasets), generator=generator) for _ in range(math.ceil(lap_count))]
+    order = torch.cat(laps)[: round(lap_count * len(datasets))].tolist()
     averaged_count = get_averaging_turn_count(training, len(order))
     for turn_index, bank_index in enumerate(order):
         plan = plan_turn(training, turn_index, len(order), datasets[bank_index].row_count)
@@ -73,4 +76,4 @@ def train_plain_ring(
         weights = apply_delta(weights, delta)
         if turn_index >= len(order) - averaged_count:
             release.add_(weights, alpha=1 / averaged_count)
-    return TrainedRing(release.half(), end_layers)
+    return TrainedRing(release.half(), end_layers, order[: len(datasets)])

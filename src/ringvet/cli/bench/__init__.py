@@ -2,7 +2,7 @@
 
 import typer
 
-from ringvet.cli.bench import defence, faults, membership, publication, quality, speed
+from ringvet.cli.bench import backbones, defence, faults, membership, publication, quality, speed
 
 app = typer.Typer(help="Reproduce the figures in the documentation.", no_args_is_help=True)
 app.command("defence")(defence.measure_defence)
@@ -11,6 +11,7 @@ app.command("floor")(defence.measure_floor)
 app.command("ring")(speed.measure_ring)
 app.command("codec")(speed.measure_codec)
 app.command("variants")(speed.measure_variants)
+app.command("backbones")(backbones.compare_backbones)
 app.command("faults")(faults.run_faults)
 app.command("failover")(faults.measure_failover)
 app.command("quality")(quality.measure_quality)
