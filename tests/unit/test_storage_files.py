@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from ringvet.storage.entry_log import EntryLogError, open_entry_log
+from ringvet.storage.entry_log import VERIFIED_TAIL_LENGTH, EntryLogError, open_entry_log
 from ringvet.storage.failpoints import set_failpoint_hook
 from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
@@ -59,3 +59,23 @@ def test_corrupt_entry_log_keeps_its_intact_prefix(tmp_path):
 
     assert asyncio.run(corrupt_and_reopen()) == (7, entries[:7])
     assert (tmp_path / "ledger.sqlite.corrupt-1").exists()
+
+
+@pytest.mark.parametrize("is_read_directly", [False, True])
+def test_corrupt_entry_before_the_tail_is_found_after_the_log_opens(tmp_path, is_read_directly):
+    path = tmp_path / "ledger.sqlite"
+    entries = [b"entry-%d;" % index for index in range(VERIFIED_TAIL_LENGTH + 200)]
+
+    async def corrupt_and_reopen():
+        async with open_entry_log(path) as log:
+            await log.append(0, entries)
+        path.write_bytes(path.read_bytes().replace(b"entry-197;", b"entry-xxx;"))
+        async with open_entry_log(path) as log:
+            assert (log.length, log.read_entry(3)) == (len(entries), entries[3])
+            with pytest.raises(EntryLogError, match="entry 197 is missing or does not match"):
+                log.read_entry(197) if is_read_directly else await log.verify_old_entries()
+        async with open_entry_log(path) as log:
+            return await log.read(0, len(entries))
+
+    assert asyncio.run(corrupt_and_reopen()) == entries[:197]
+    assert (tmp_path / "ledger.sqlite.incomplete").exists()

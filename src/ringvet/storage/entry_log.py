@@ -4,7 +4,7 @@ import asyncio
 import sqlite3
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,6 +22,9 @@ from ringvet.storage.ledger import CorruptEntryError, add_checksum, strip_checks
 
 FORMAT_VERSION = 1
 WATCH_BATCH_SIZE = 64
+VERIFIED_TAIL_LENGTH = 4096
+"""The newest entries, whose checksums are verified before the log opens."""
+SCRUB_INTERVAL_SECONDS = 0.01
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 Result = TypeVar("Result")
@@ -73,11 +76,11 @@ def insert_entries(connection: sqlite3.Connection, start: int, entries: Iterable
         connection.executemany("INSERT INTO entries VALUES (?, ?)", rows)
 
 
-def iterate_entries(path: Path) -> Iterator[bytes]:
+def iterate_entries(path: Path, start: int = 0, limit: int = -1) -> Iterator[bytes]:
     """Yield the verified entries of the existing database at path, which may be in use."""
     try:
         with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as source:
-            yield from select_entries(source, 0)
+            yield from select_entries(source, start, limit)
     except sqlite3.Error as error:
         raise EntryLogError(f"cannot read {path}: {error}") from error
 
@@ -108,11 +111,13 @@ def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
         yield from iterate_entries(path)
 
 
-def _count_entries(path: Path) -> int:
-    """Verify every entry. A corrupt database is archived and replaced by its intact prefix."""
+def _count_entries(path: Path, tail_length: int) -> int:
+    """Verify the last tail_length entries. A corrupt database is replaced by its intact prefix."""
     try:
         with closing(connect_database(path)) as connection:
-            return sum(1 for _ in select_entries(connection, 0))
+            (last_index,) = connection.execute("SELECT max(entry_index) FROM entries").fetchone()
+            start = max(0, (last_index or 0) - tail_length)
+            return start + sum(1 for _ in select_entries(connection, start))
     except (sqlite3.DatabaseError, CorruptEntryError) as error:
         if not _is_corruption(error):
             raise
@@ -133,13 +138,27 @@ class EntryLog:
         self.write_error: str | None = None
         """Why the last append failed, until one succeeds."""
         self.corruption_found = asyncio.Event()
-        """Once it is set, open the log again, which keeps the intact prefix."""
+        """Once it is set, close the log, which keeps the intact prefix, and open it again."""
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="entry-log")
         self._connection: sqlite3.Connection
         self._changes = ChangeNotifier()
 
     async def read(self, start: int, limit: int) -> list[bytes]:
         return await self._run(lambda: list(select_entries(self._connection, start, limit)))
+
+    def read_entry(self, index: int) -> bytes:
+        """Return an existing entry. It blocks the event loop, on whose thread it must be called."""
+        with self._translate_errors():
+            rows = select_entries(self._connection, index, 1)
+            return self._executor.submit(b"".join, rows).result()
+
+    async def verify_old_entries(self) -> None:
+        """Slowly verify the entries before the tail, while peers can replace a corrupt one."""
+        for start in range(0, self.length - VERIFIED_TAIL_LENGTH, WATCH_BATCH_SIZE):
+            if self.corruption_found.is_set():
+                return
+            await self.read(start, WATCH_BATCH_SIZE)
+            await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
 
     async def append(self, start: int, entries: Sequence[bytes]) -> None:
         """Durably add entries at index start, which must be the length."""
@@ -174,20 +193,27 @@ class EntryLog:
                 yield entry
 
     async def _run(self, operation: Callable[[], Result]) -> Result:
-        try:
+        with self._translate_errors():
             return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
         except (sqlite3.Error, CorruptEntryError) as error:
             if _is_corruption(error):
                 self.corruption_found.set()
             raise EntryLogError(f"{self.path}: {error}") from error
 
     def _connect(self) -> None:
-        self.length = _count_entries(self.path)
+        self.length = _count_entries(self.path, VERIFIED_TAIL_LENGTH)
         self._connection = connect_database(self.path)
 
     def _disconnect(self) -> None:
         if hasattr(self, "_connection"):
             self._connection.close()
+        if self.corruption_found.is_set():
+            _count_entries(self.path, self.length)
 
 
 @asynccontextmanager

@@ -55,6 +55,10 @@ class ReplicaLedger(ABC):
     async def read(self, start: int, limit: int) -> list[bytes]:
         return await self._backend.read(start, limit)
 
+    def read_entry(self, index: int) -> LedgerEntry:
+        """Return an entry that watch has yielded. It blocks the event loop."""
+        return LedgerEntry.from_bytes(self._log.read_entry(index))
+
     def watch(self, start: int) -> AsyncIterator[bytes]:
         return self._backend.watch(start)
 
@@ -73,9 +77,11 @@ class ReplicaLedger(ABC):
         """Open and close the ledger as the evidence changes. Runs until cancelled."""
         for data in await self._log.read(max(0, self._log.length - 1), 1):
             self.epoch = max(self.epoch, LedgerEntry.from_bytes(data).epoch)
-        await run_until_first_completes(
-            self._supervise_backend(), self._log.corruption_found.wait()
-        )
+        await run_until_first_completes(self._supervise_backend(), self._detect_corruption())
+
+    async def _detect_corruption(self) -> None:
+        await self._log.verify_old_entries()
+        await self._log.corruption_found.wait()
         raise EntryLogError(f"{self._log.path} is corrupt")
 
     @abstractmethod
