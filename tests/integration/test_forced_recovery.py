@@ -8,10 +8,11 @@ from aetcd.rpc import rpc_pb2 as rpc
 
 from ringvet.replica.recovery.operations import request_recovery
 from ringvet.simulation.faults.torn_writes import encode_frame, encode_message
+from ringvet.storage import etcd_ledger
 from ringvet.storage.etcd_client import LENGTH_KEY, EtcdClient, Term
 from ringvet.storage.etcd_salvage import replay_raft_log
 from ringvet.storage.etcd_wal import RecordType, iterate_records
-from ringvet.storage.ledger import LedgerRewoundError, add_checksum
+from ringvet.storage.ledger import CorruptEntryError, LedgerRewoundError, add_checksum
 from tests.etcd_programs import TESTED_RELEASES, read_position, select_etcd_release
 from tests.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 
@@ -54,6 +55,28 @@ async def test_entries_that_only_etcd_holds_are_kept(
         await cluster.check_entries("bc")
         await cluster.start("a")
         await cluster.check_entries("a")
+
+
+@run_in_event_loop
+async def test_new_epoch_gets_only_the_newest_entries_of_a_long_ledger(tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_ledger, "RETAINED_ENTRY_COUNT", 8)
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 40)
+        await cluster.check_entries(cluster.names)
+        await cluster.kill(cluster.names)
+        cluster.replace_disk("b", "empty")
+        cluster.truncate_local_log("a", 3)
+
+        await recover_replicas(cluster, "bc")
+
+        await cluster.check_entries("bc")
+        async with connect_etcd(cluster, "b") as channel:
+            assert await EtcdClient(channel).read_entries(32, 40) == cluster.entries[32:]
+            with pytest.raises(CorruptEntryError, match="entry 31 is missing"):
+                await EtcdClient(channel).read_entries(31, 32)
+        await cluster.start("a")
+        await cluster.append("a")
+        await cluster.check_entries(cluster.names)
 
 
 def write_uncommitted_append(cluster, name, index):

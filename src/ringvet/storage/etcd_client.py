@@ -113,15 +113,21 @@ class EtcdClient:
         ]
 
     async def append_entries(
-        self, start: int, entries: Sequence[bytes], term: Term | None, timeout_seconds: float
+        self,
+        start: int,
+        entries: Sequence[bytes],
+        term: Term | None,
+        timeout_seconds: float,
+        skipped_count: int = 0,
     ) -> bool:
         """Append if the length is start and term is current. None skips the check of the term.
 
         Return whether the ledger now holds entries, which makes a retry commit exactly once.
+        With a skipped_count, the length must be that much lower, and those entries stay absent.
         """
-        stop = start + len(entries)
+        length, stop = start - skipped_count, start + len(entries)
         values = [add_checksum(index, entry) for index, entry in enumerate(entries, start)]
-        conditions = [_compare_value(LENGTH_KEY, b"%d" % start if start else None)]
+        conditions = [_compare_value(LENGTH_KEY, b"%d" % length if length else None)]
         if term:
             conditions.append(_compare_value(TERM_KEY, term.to_bytes()))
         keys = [_format_entry_key(index) for index in range(start, stop)]

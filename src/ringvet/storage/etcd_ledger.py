@@ -101,11 +101,15 @@ class EtcdLedger:
         self._term, self._compared_length, self._deleted_count = None, 0, 0
         self.published_length = 0
 
-    async def synchronize(self) -> int:
-        """Copy entries in whichever direction they are missing, and return the length."""
+    async def synchronize(self, copied_length: int) -> int:
+        """Copy entries in whichever direction they are missing, and return the length.
+
+        etcd gets no entry that trim_entries would delete, given a majority's copied_length.
+        """
         local_length = self.log.length
+        start = min(local_length, copied_length) - RETAINED_ENTRY_COUNT
         while (head := await self._read_head()).length < local_length:
-            await self._publish_entries(head.length)
+            await self._publish_entries(max(start, head.length), head.length)
         return head.length
 
     async def trim_entries(self, copied_length: int) -> None:
@@ -189,13 +193,15 @@ class EtcdLedger:
         if await self._read_entries(index, index + 1) != await self.log.read(index, 1):
             raise LedgerDivergedError(f"entry {index} in {self.log.path} differs from etcd's")
 
-    async def _publish_entries(self, start: int) -> None:
+    async def _publish_entries(self, start: int, etcd_length: int) -> None:
         """Give etcd entries that were committed before its members lost their data."""
         entries = await self.log.read(start, BATCH_ENTRY_COUNT)
         while len(entries) > 1 and sum(map(len, entries)) > MAX_ENTRY_BYTES:
             entries.pop()
         logger.info("entries_published", start=start, count=len(entries))
-        if await self.client.append_entries(start, entries, None, BULK_TIMEOUT_SECONDS):
+        if await self.client.append_entries(
+            start, entries, None, BULK_TIMEOUT_SECONDS, start - etcd_length
+        ):
             self.published_length = start + len(entries)
 
 

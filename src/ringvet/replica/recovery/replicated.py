@@ -117,8 +117,12 @@ class ReplicatedLedger(ReplicaLedger):
     def _get_copied_length(self) -> int:
         """Return how many entries a majority of logs hold, or etcd received from this one."""
         statuses = [self._get_status(), *self._list_peer_statuses()]
-        lengths = sorted((item.ledger_length for item in statuses if item.has_quorum), reverse=True)
-        return max([self._backend.published_length, *lengths[self._quorum - 1 :]])
+        length = self._compute_majority_length([item for item in statuses if item.has_quorum])
+        return max(self._backend.published_length, length)
+
+    def _compute_majority_length(self, statuses: list[PeerStatus]) -> int:
+        lengths = sorted((item.ledger_length for item in statuses), reverse=True)
+        return max(lengths[self._quorum - 1 :], default=0)
 
     def _get_replica_keys(self) -> dict[str, str]:
         peer_keys = {peer.name: peer.public_key for peer in self.peers.list_statuses()}
@@ -258,7 +262,8 @@ class ReplicatedLedger(ReplicaLedger):
             (peer_length, "another replica"),
             (newest.entry_index + 1, newest.bank) if newest else (0, ""),
         )
-        length = await self._backend.synchronize()
+        statuses = [self._get_status(), *self._list_peer_statuses()]
+        length = await self._backend.synchronize(self._compute_majority_length(statuses))
         self._has_quorum = True
         self._startup.record_quorum()
         self._member.record_success()
