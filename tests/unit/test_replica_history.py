@@ -11,6 +11,7 @@ class ObservedRing(RingDriver):
     def __init__(self, bank_count):
         self.evidence = EvidenceLog()
         super().__init__(bank_count)
+        self.evidence.read_entry = self.entries.__getitem__
 
     def append_entry(self, entry):
         attempt = self.state and self.state.find_attempt(entry.record)

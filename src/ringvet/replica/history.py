@@ -1,13 +1,12 @@
 """The evidence of recent decisions, in the form that the vetting policy reads."""
 
-import pickle
-import zlib
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from ringvet.protocol.identity import Role
+from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import (
     AttemptKind,
     AttemptOpened,
@@ -46,13 +45,43 @@ def count_planned_turns(state: RingState) -> int | None:
     return state.lap_count and state.lap_count * len(state.list_members(Role.BANK))
 
 
+class Decision(NamedTuple):
+    """Where the ledger holds the evidence on one candidate."""
+
+    attempt_id: int
+    entry_index: int
+    is_release: bool
+    banks_without_standing: tuple[str, ...]
+
+    def create_update(self, opening: Record, record: Record) -> VettedUpdate:
+        assert isinstance(opening, AttemptOpened)
+        assert isinstance(record, CheckpointAccepted | AttemptRefused)
+        server_check = max((item.assessment for item in record.receipts), key=lambda a: a.score)
+        return VettedUpdate(
+            attempt_id=self.attempt_id,
+            kind=UPDATE_KINDS[opening.kind],
+            author=opening.bank,
+            status="refused" if isinstance(record, AttemptRefused) else "in_lineage",
+            context=opening.context,
+            server_report=create_report(server_check),
+            reports={
+                verdict.signer: create_report(verdict.assessment)
+                for verdict in record.verdicts
+                if verdict.signer not in self.banks_without_standing
+            },
+        )
+
+
 class EvidenceLog:
     """Every replica keeps one, so that a new leader calibrates exactly as the old one did."""
 
+    read_entry: Callable[[int], LedgerEntry]
+    """The owner sets it. After a rollback, build_history reads older evidence from the ledger."""
+
     def __init__(self) -> None:
-        self._updates: deque[VettedUpdate] = deque()
-        self._compressed_updates: list[bytes] = []
-        """Those before the last HISTORY_LENGTH, oldest first. Only a rollback reads them."""
+        self._decisions: list[Decision] = []
+        self._updates: dict[Decision, VettedUpdate] = {}
+        """A cache for the last HISTORY_LENGTH decisions."""
         self._releases: deque[VettedUpdate] = deque(maxlen=RELEASE_HISTORY_LENGTH)
         self._release_panel_seed: str | None = None
         self._context = b""
@@ -71,41 +100,32 @@ class EvidenceLog:
             return
         if attempt.opening.kind not in UPDATE_KINDS or not record.receipts:
             return
-        server_check = max((item.assessment for item in record.receipts), key=lambda a: a.score)
-        self._append_update(
-            VettedUpdate(
-                attempt_id=attempt.id,
-                kind=UPDATE_KINDS[attempt.opening.kind],
-                author=attempt.opening.bank,
-                status="refused" if isinstance(record, AttemptRefused) else "in_lineage",
-                context=attempt.opening.context,
-                server_report=create_report(server_check),
-                reports=create_reports(state, record.verdicts),
-            )
-        )
-        if isinstance(record, CheckpointAccepted) and attempt.opening.kind is AttemptKind.RELEASE:
-            self._releases.append(self._updates[-1])
+        is_release = attempt.opening.kind is AttemptKind.RELEASE
+        signers = (verdict.signer for verdict in record.verdicts)
+        excluded = tuple(name for name in signers if not has_standing(state.members[name].penalty))
+        decision = Decision(attempt.id, state.length - 1, is_release, excluded)
+        self._decisions.append(decision)
+        self._updates[decision] = update = decision.create_update(attempt.opening, record)
+        if len(self._decisions) > HISTORY_LENGTH:
+            self._updates.pop(self._decisions[-HISTORY_LENGTH - 1], None)
+        if is_release and isinstance(record, CheckpointAccepted):
+            self._releases.append(update)
             self._release_panel_seed = attempt.panel_seed
-
-    def _append_update(self, update: VettedUpdate) -> None:
-        self._updates.append(update)
-        if len(self._updates) > HISTORY_LENGTH:
-            self._compressed_updates.append(zlib.compress(pickle.dumps(self._updates.popleft())))
 
     def _rewind_updates(self, tip_id: int) -> None:
         """Return to the evidence as of tip_id. Limits from later turns do not suit its weights."""
-        removed = []
+        decisions, removed = self._decisions, []
         # Updates are in order of decision, so the audit of an ancestor may follow later turns.
-        while self._updates and (
-            self._updates[-1].attempt_id > tip_id or self._updates[-1].kind == "release"
-        ):
-            removed.append(self._updates.pop())
-            if self._compressed_updates:
-                data = zlib.decompress(self._compressed_updates.pop())
-                self._updates.appendleft(pickle.loads(data))
-        for update in reversed(removed):
-            if update.attempt_id < tip_id:
-                self._append_update(update)
+        while decisions and (decisions[-1].attempt_id > tip_id or decisions[-1].is_release):
+            removed.append(decisions.pop())
+            self._updates.pop(removed[-1], None)
+        decisions += (item for item in reversed(removed) if item.attempt_id < tip_id)
+
+    def _load_update(self, decision: Decision) -> VettedUpdate:
+        if decision not in self._updates:
+            entries = map(self.read_entry, (decision.attempt_id, decision.entry_index))
+            self._updates[decision] = decision.create_update(*(item.record for item in entries))
+        return self._updates[decision]
 
     def find_panel_seed(self, state: RingState, attempt: Attempt) -> str | None:
         """Return the seed of attempt's panel, or None if it is drawn at random.
@@ -120,19 +140,19 @@ class EvidenceLog:
 
     def build_history(self, state: RingState) -> History:
         lineage = set(state.lineage)
-        for index, update in enumerate(list(self._updates)):
+        updates = list(map(self._load_update, self._decisions[-HISTORY_LENGTH:]))
+        for index, update in enumerate(updates):
             checkpoint = state.checkpoints.get(update.attempt_id)
             if checkpoint is None or update.attempt_id in lineage:
                 continue
             is_released = update.kind == "release" and not checkpoint.flagged
             status: Literal["released", "flagged"] = "released" if is_released else "flagged"
-            if update.status != status:
-                self._updates[index] = replace(update, status=status)
+            updates[index] = replace(update, status=status)
         return History(
             # An archived update is not averaged.
             updates=tuple(
                 update
-                for update in self._updates
+                for update in updates
                 if update.status == "refused" or update.attempt_id in state.checkpoints
             ),
             releases=tuple(

@@ -7,11 +7,12 @@ from collections.abc import Callable
 import structlog
 
 from ringvet.concurrency import ChangeNotifier
-from ringvet.protocol.ledger import LedgerEntry, apply_entry, validate_entry
+from ringvet.protocol.ledger import LedgerEntry, validate_entry
 from ringvet.protocol.records import LEDGER_VERSION, Charter, ExpertRecord, Record
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Signer
 from ringvet.protocol.validation import require
+from ringvet.replica.fold import ReplicaFold
 from ringvet.storage.ledger import Leadership, Ledger
 
 logger = structlog.get_logger()
@@ -27,21 +28,25 @@ class RingLog:
         self.charter = charter
         self.changes = ChangeNotifier()
         self.observers: list[Observer] = []
-        self.last_entry: LedgerEntry | None = None
+        self.fold = ReplicaFold()
+        """A snapshot may replace it before follow is called."""
         self._signer = signer
-        self._state: RingState | None = None
         self._append_lock = asyncio.Lock()
         self._last_ring_index = -1
 
     @property
     def state(self) -> RingState:
         """The ring state. Read it only once length is positive."""
-        assert self._state is not None
-        return self._state
+        assert self.fold.state is not None
+        return self.fold.state
 
     @property
     def length(self) -> int:
-        return self._state.length if self._state else 0
+        return self.fold.length
+
+    @property
+    def last_entry(self) -> LedgerEntry | None:
+        return self.fold.last_entry
 
     def has_ring_changed(self, read_length: int) -> bool:
         """Return whether an entry from index read_length on may change which turn is due.
@@ -56,13 +61,13 @@ class RingLog:
         Their signatures are not verified again, which would take most of a restart's time.
         """
         async for data in ledger.watch(self.length):
-            entry, state = LedgerEntry.from_bytes(data), self._state
+            entry = LedgerEntry.from_bytes(data)
             if entry.index < self.length:
                 continue
-            if not (
-                state and entry.index < stored_length and entry.previous_hash == state.head_hash
-            ):
-                state = validate_entry(state, entry)
+            if entry.index < stored_length:
+                state = self.fold.validate_stored_entry(entry)
+            else:
+                state = validate_entry(self.fold.state, entry)
             self._apply(state, entry)
             await asyncio.sleep(0)
 
@@ -102,23 +107,22 @@ class RingLog:
             entry = LedgerEntry.create(
                 self._signer,
                 self.charter.run_id,
-                version=self._state.version if self._state else LEDGER_VERSION,
-                previous_hash=self._state.head_hash if self._state else "",
+                version=self.fold.state.version if self.fold.state else LEDGER_VERSION,
+                previous_hash=self.fold.state.head_hash if self.fold.state else "",
                 record=record,
                 unix_seconds=time.time(),
                 index=self.length,
                 **entry_fields,
             )
-            state = validate_entry(self._state, entry)
+            state = validate_entry(self.fold.state, entry)
             await leadership.append(entry.index, entry.to_bytes())
             if entry.index == self.length:
                 self._apply(state, entry)
 
     def _apply(self, state: RingState, entry: LedgerEntry) -> None:
-        attempt = state.find_attempt(entry.record)
-        is_audit = attempt is not None and attempt is state.audit
-        apply_entry(state, entry)
-        self._state, self.last_entry = state, entry
+        audit = state.audit
+        attempt = self.fold.apply_entry(state, entry)
+        is_audit = attempt is not None and attempt is audit
         if not (is_audit or isinstance(entry.record, ExpertRecord)):
             self._last_ring_index = entry.index
         logger.info(

@@ -3,66 +3,40 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import accumulate
 
 from prometheus_client import (
     CollectorRegistry,
-    Counter,
-    Histogram,
     ProcessCollector,
     start_http_server,
 )
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
+from prometheus_client.utils import floatToGoString
 
 from ringvet.consortium.config import split_address
-from ringvet.protocol import records
 from ringvet.protocol.experts.listing import count_expert_statuses
 from ringvet.protocol.identity import Role
-from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.state import Attempt
+from ringvet.replica.counters import PHASE_BUCKET_SECONDS
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger
 from ringvet.transport.channels import BindError
 
-PHASE_BUCKET_SECONDS = (0.05, 0.1, 0.25, 0.5, 1, 1.5, 2.5, 5, 10, 15, 30, 60, 90, 300, 900)
 SCRAPE_TIMEOUT_SECONDS = 5.0
 
 
 class RingMetrics(Collector):
-    """Counters follow from the ledger, so they agree between replicas and survive restarts."""
-
     def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
         self.registry = registry = CollectorRegistry()
         self._replica, self._log, self._ledger = replica, replica.log, ledger
         self._loop = asyncio.get_running_loop()
-        self._records = Counter("ringvet_records", "Ledger records.", ["type"], registry=registry)
-        self._attempts = Counter(
-            "ringvet_attempts", "Decided attempts.", ["kind", "outcome"], registry=registry
-        )
-        self._rows = Counter("ringvet_accepted_rows", "Rows of accepted turns.", registry=registry)
-        self._phases = Histogram(
-            "ringvet_phase_seconds",
-            "Duration of each phase of a turn.",
-            ["phase"],
-            registry=registry,
-            buckets=PHASE_BUCKET_SECONDS,
-        )
         ProcessCollector(registry=registry)
         registry.register(self)
-        self._log.observers.append(self._observe)
-
-    def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
-        record = entry.record
-        self._records.labels(record.type).inc()
-        if attempt is None:
-            return
-        if isinstance(record, records.AttemptRefused):
-            self._attempts.labels(attempt.opening.kind, record.reason).inc()
-        elif isinstance(record, records.CheckpointAccepted) and attempt.candidate:
-            self._attempts.labels(attempt.opening.kind, "accepted").inc()
-            self._rows.inc(attempt.candidate.row_count)
-        for phase, seconds in entry.phase_seconds.items() if attempt.slot else ():
-            self._phases.labels(phase).observe(seconds)
 
     def collect(self) -> list[Metric]:
         """Called on the HTTP server's thread. The state is read on the event loop."""
@@ -73,6 +47,7 @@ class RingMetrics(Collector):
         gauges = self._read_gauges()
         return [
             *(GaugeMetricFamily(f"ringvet_{name}", text, value) for name, text, value in gauges),
+            *self._read_counters(),
             self._read_expiries(),
             self._read_expert_counts(),
             CounterMetricFamily(
@@ -86,6 +61,28 @@ class RingMetrics(Collector):
                 self._replica.access.get_download_delay_seconds(),
             ),
         ]
+
+    def _read_counters(self) -> list[Metric]:
+        counters = self._log.fold.counters
+        records = CounterMetricFamily("ringvet_records", "Ledger records.", labels=["type"])
+        for record_type, count in counters.record_counts.items():
+            records.add_metric([record_type], count)
+        attempts = CounterMetricFamily(
+            "ringvet_attempts", "Decided attempts.", labels=["kind", "outcome"]
+        )
+        for labels, count in counters.attempt_counts.items():
+            attempts.add_metric(labels, count)
+        rows = CounterMetricFamily(
+            "ringvet_accepted_rows", "Rows of accepted turns.", counters.accepted_row_count
+        )
+        phases = HistogramMetricFamily(
+            "ringvet_phase_seconds", "Duration of each phase of a turn.", labels=["phase"]
+        )
+        for phase, seconds in counters.phase_seconds.items():
+            counts = (counters.phase_counts[phase, bound] for bound in PHASE_BUCKET_SECONDS)
+            bounds = map(floatToGoString, PHASE_BUCKET_SECONDS)
+            phases.add_metric([phase], list(zip(bounds, accumulate(counts), strict=True)), seconds)
+        return [records, attempts, rows, phases]
 
     def _read_expert_counts(self) -> Metric:
         metric = GaugeMetricFamily(

@@ -12,7 +12,6 @@ from ringvet.model.delta import compile_codec
 from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
-from ringvet.protocol.commands import RotateKey
 from ringvet.protocol.identity import Identity, Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CertificateRenewed, CommandApplied, LedgerRecovered, RunStarted
@@ -27,10 +26,11 @@ from ringvet.replica.experts.files import ExpertFiles
 from ringvet.replica.experts.intake import ExpertIntake
 from ringvet.replica.experts.receipts import ExpertReplicator
 from ringvet.replica.experts.reviews import ExpertReviewer
-from ringvet.replica.history import EvidenceLog
+from ringvet.replica.fold_snapshot import load_fold, store_snapshots
 from ringvet.replica.log import RingLog
 from ringvet.replica.receipts import ReceiptWriter
 from ringvet.replica.recovery import ReplicaLedger
+from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.renewals import RenewalRecorder
 from ringvet.replica.repair import repair_continuously, repair_objects, scrub_continuously
 from ringvet.replica.sessions import SessionRegistry
@@ -75,8 +75,8 @@ class Replica:
         self.expert_replicator = ExpertReplicator(self.log, self.store, self.peers)
         self.expert_reviewer: ExpertReviewer | None = None
         self.is_ready = False
+        self._ledger_path = StateLayout(config.state_directory).ledger_path
         self._founders = {item.name: item for item in map(parse_certificate, charter.certificates)}
-        self._evidence = EvidenceLog()
         self._policy = create_policy(self.settings)
         trainer = BackboneTrainer(self.settings.model, config.device)
         self._builder = CandidateBuilder(self.store, self._policy, trainer)
@@ -93,12 +93,8 @@ class Replica:
         return self.log.state.is_member(identity) or self.log.state.is_renewal(identity)
 
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
-        record = entry.record
-        self._evidence.observe(self.log.state, record, attempt)
-        if isinstance(record, CommandApplied | CertificateRenewed):
-            change = record.command.action if isinstance(record, CommandApplied) else record
-            if isinstance(change, RotateKey | CertificateRenewed):
-                self.credentials.roster.add_certificates([change.certificate])
+        if isinstance(entry.record, CommandApplied | CertificateRenewed):
+            self.credentials.roster.add_certificates(self.log.fold.replica_certificates)
             self.access.close_revoked_calls()
         if entry.signer != self.name:
             self.peers.prefer_replica(entry.signer)
@@ -129,11 +125,21 @@ class Replica:
         )
 
     async def run(self, ledger: ReplicaLedger) -> None:
+        await self._restore_fold(ledger)
         await run_until_first_completes(
             self.log.follow(ledger, ledger.initial_length),
-            self._take_part(ledger),
+            self._take_part(ledger, self.log.length),
             self._follow_roster(),
         )
+
+    async def _restore_fold(self, ledger: ReplicaLedger) -> None:
+        self.log.fold = fold = await asyncio.to_thread(load_fold, self._ledger_path)
+        fold.evidence.read_entry = ledger.read_entry
+        if fold.length:
+            self.credentials.roster.add_certificates(fold.replica_certificates)
+            self.store.find_missing_objects()
+            self.expert_files.update_retention()
+            logger.info("fold_snapshot_loaded", length=fold.length)
 
     async def _follow_roster(self) -> None:
         roster = self.credentials.roster
@@ -144,7 +150,7 @@ class Replica:
             self.log.changes.notify()
             await roster.changes.wait()
 
-    async def _take_part(self, ledger: ReplicaLedger) -> None:
+    async def _take_part(self, ledger: ReplicaLedger, snapshot_length: int) -> None:
         await self._catch_up(ledger)
         if self.log.length:
             await repair_objects(self.store, self.store.list_ancestry(self.log.state.tip.digest))
@@ -158,6 +164,7 @@ class Replica:
             receipts.run(),
             repair_continuously(self.store),
             scrub_continuously(self.store),
+            store_snapshots(self.log, self._ledger_path, snapshot_length),
         )
 
     async def _catch_up(self, ledger: ReplicaLedger) -> None:
@@ -218,7 +225,7 @@ class Replica:
         elif is_new_epoch:
             await term.append(LedgerRecovered())
         self.coordinator = Coordinator(
-            term, self.settings, self._policy, self._evidence, self.store, self._builder
+            term, self.settings, self._policy, self.log.fold.evidence, self.store, self._builder
         )
         intake = ExpertIntake(term, self.expert_files, self.config.limits)
         self.expert_reviewer = ExpertReviewer(term, self.sessions, intake, self.expert_replicator)

@@ -35,7 +35,7 @@ async def repair_objects(store: CheckpointStore, digests: list[str]) -> None:
 
 async def repair_continuously(store: CheckpointStore) -> None:
     while True:
-        await store.changes.wait_until(lambda: store.missing or store.garbage)
+        await store.changes.wait_until(lambda: store.missing or store.index.garbage)
         with suppress(OSError):
             store.delete_garbage()
         await repair_objects(store, list(store.missing))
@@ -47,7 +47,7 @@ async def scrub_continuously(store: CheckpointStore) -> None:
     """Read every object, newest first, so that corruption is found while the peers have it."""
     while True:
         await asyncio.sleep(SCRUB_PASS_INTERVAL_SECONDS)
-        for digest in [*store.required_experts, *reversed(store.required)]:
+        for digest in [*store.required_experts, *reversed(store.index.required)]:
             byte_count = 0
             with suppress(ObjectUnavailableError):
                 byte_count = len(await store.read_from_disk(digest))

@@ -1,6 +1,7 @@
 """The gRPC handlers of a replica, and the function that runs one."""
 
 import asyncio
+import gc
 from contextlib import suppress
 from typing import Any
 
@@ -173,6 +174,7 @@ async def run_replica(config: ReplicaConfig) -> None:
                 await serve_replica(replica)
         except LedgerRewoundError as error:
             logger.error("ledger_rewound", error=str(error))
+            gc.unfreeze()  # read_snapshot exempted the old replica from collection.
 
 
 async def serve_replica(replica: Replica) -> None:

@@ -8,15 +8,14 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.weights import count_parameters, create_initial_weights, serialize_weights
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import CheckpointAccepted, RunStarted, list_objects
 from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.replica.log import RingLog
+from ringvet.replica.object_index import ObjectIndex
 from ringvet.storage.files import Buffer, DiskFullError
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 from ringvet.transport.checkpoints import CheckpointCache, Derivation, ObjectSource
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
 
-KEYFRAME_INTERVAL = 64
 CACHED_PARAMETER_COUNT = 16_000_000
 MINIMUM_CACHE_CAPACITY = 3
 MAXIMUM_CACHE_CAPACITY = 32
@@ -30,20 +29,16 @@ STORAGE_ERRORS = (
 
 
 class CheckpointStore:
-    """Keeps every accepted delta for ever, with a keyframe every KEYFRAME_INTERVAL turns."""
+    """Keeps the objects that the fold's ObjectIndex requires, and the experts that are in use."""
 
     def __init__(
         self, log: RingLog, objects: ObjectStore, peers: ObjectSource, model: ModelConfig
     ) -> None:
         self._log, self._objects, self._peers, self._model = log, objects, peers, model
-        self._derivations: dict[str, Derivation | None] = {}
-        self.required: dict[str, None] = {}
-        """Digests of the objects that belong on this disk for ever, in ledger order."""
         self.required_experts: set[str] = set()
         self._retained_experts: set[str] = set()
         """The required experts, and the submitted ones that may have been uploaded."""
         self.missing: dict[str, None] = {}
-        self.garbage: set[str] = set()
         self.changes = ChangeNotifier()
         self.write_error: str | None = None
         """Why the last write failed, until one succeeds."""
@@ -57,34 +52,23 @@ class CheckpointStore:
             self._find_derivation,
             self._list_pinned_digests,
         )
-        self._open_objects: set[str] = set()
-        """The artifacts of the candidates that await a decision."""
         log.observers.append(self._observe)
 
-    def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
-        record, state = entry.record, self._log.state
-        sealed = (item.candidate for item in state.open_attempts.values() if item.candidate)
-        open_objects = {digest for item in sealed for digest in list_objects(item)}
-        closed_objects, self._open_objects = self._open_objects - open_objects, open_objects
-        if isinstance(record, RunStarted):
-            self._derivations[record.initial_digest] = None
-            self._require(record.initial_digest)
-        elif (
-            isinstance(record, CheckpointAccepted) and attempt and (candidate := attempt.candidate)
-        ):
-            if candidate.delta_digest:
-                parent = state.get_checkpoint(attempt.opening.parent_id)
-                derivation = parent.digest, candidate.delta_digest
-                self._derivations.setdefault(candidate.digest, derivation)
-            for digest in list_objects(candidate):
-                self._require(digest)
-            if attempt.opening.bank and state.tip.height % KEYFRAME_INTERVAL == 0:
-                self._require(candidate.digest)
-        elif closed_objects:
-            self.garbage |= closed_objects
-        else:
-            return
+    @property
+    def index(self) -> ObjectIndex:
+        return self._log.fold.objects
+
+    def _observe(self, _entry: LedgerEntry, _attempt: Attempt | None) -> None:
+        for digest in self.index.newly_required:
+            if not self._objects.contains(digest):
+                self.missing[digest] = None
         self.changes.notify()
+
+    def find_missing_objects(self) -> None:
+        """Compare the disk with the index of a fold that was loaded from a snapshot."""
+        names = self._objects.list_file_names()
+        self.missing = {digest: None for digest in self.index.required if digest not in names}
+        self.index.garbage &= names
 
     def _list_pinned_digests(self) -> set[str]:
         """Return what a turn and an audit must not evict for each other."""
@@ -95,7 +79,7 @@ class CheckpointStore:
         if state.audit:
             parent = state.checkpoints[state.audit.opening.parent_id]
             checkpoints += [parent, state.reference_release, *state.list_candidates()]
-        return self._open_objects | {item.digest for item in checkpoints if item}
+        return self.index.open_objects | {item.digest for item in checkpoints if item}
 
     def set_experts(self, required: set[str], retained: set[str]) -> None:
         """Repair the required experts, and delete those that are no longer retained."""
@@ -103,22 +87,17 @@ class CheckpointStore:
             if not self._objects.contains(digest):
                 self.missing[digest] = None
         for digest in self.required_experts - required:
-            if digest not in self.required:
+            if digest not in self.index.required:
                 self.missing.pop(digest, None)
-        self.garbage |= self._retained_experts - retained
+        self.index.garbage |= self._retained_experts - retained
         self.required_experts, self._retained_experts = required, retained
         self.changes.notify()
-
-    def _require(self, digest: str) -> None:
-        self.required[digest] = None
-        if not self._objects.contains(digest):
-            self.missing[digest] = None
 
     def _find_derivation(self, digest: str) -> Derivation | None:
         if self._objects.contains(digest):
             return None
-        if digest in self._derivations:
-            return self._derivations[digest]
+        if digest in self.index.derivations:
+            return self.index.derivations[digest]
         for candidate in self._log.state.list_candidates():
             if candidate.digest == digest and candidate.delta_digest:
                 parent = self._log.state.checkpoints[candidate.parent_id or 0]
@@ -138,7 +117,7 @@ class CheckpointStore:
         try:
             return await asyncio.to_thread(self._objects.get, digest)
         except ObjectUnavailableError:
-            is_required = digest in self.required or digest in self.required_experts
+            is_required = digest in self.index.required or digest in self.required_experts
             if is_required and digest not in self.missing:
                 self.missing[digest] = None
                 self.changes.notify()
@@ -147,7 +126,7 @@ class CheckpointStore:
     async def _load_object(self, digest: str) -> Buffer:
         with suppress(ObjectUnavailableError):
             return await self.read_from_disk(digest)
-        if digest == next(iter(self._derivations)):
+        if digest == next(iter(self.index.derivations)):
             weights = await asyncio.to_thread(
                 create_initial_weights, self._model, self._log.charter.seed
             )
@@ -175,7 +154,7 @@ class CheckpointStore:
         """The object may have been refused, replaced or withdrawn during the write."""
         self.missing.pop(digest, None)
         if not self._is_retained(digest):
-            self.garbage.add(digest)
+            self.index.garbage.add(digest)
             self.changes.notify()
 
     async def _write_object(self, digest: str) -> None:
@@ -192,10 +171,10 @@ class CheckpointStore:
         self._finish_write(digest)
 
     async def _obtain_object(self, digest: str) -> Buffer:
-        if digest not in self._derivations:
+        if digest not in self.index.derivations:
             delta = self.cache.deltas.peek(digest)
             return delta.payload if delta else await self._load_object(digest)
-        derivation = self._derivations[digest]
+        derivation = self.index.derivations[digest]
         # A download is cheaper than a rebuild from the keyframe before.
         if derivation and not any(item in self.cache.weights for item in (digest, derivation[0])):
             with suppress(ClusterUnavailableError):
@@ -205,7 +184,7 @@ class CheckpointStore:
     def list_ancestry(self, digest: str) -> list[str]:
         """Return the keyframe and the deltas that a rebuild of an accepted checkpoint reads."""
         digests: list[str] = []
-        while digest not in self.required and (derivation := self._derivations[digest]):
+        while digest not in self.index.required and (derivation := self.index.derivations[digest]):
             digest, delta_digest = derivation
             digests.append(delta_digest)
         return [digest, *reversed(digests)]
@@ -217,11 +196,11 @@ class CheckpointStore:
                 await self.store_object(item)
 
     def _is_retained(self, digest: str) -> bool:
-        groups = self._open_objects, self.required, self._retained_experts
+        groups = self.index.open_objects, self.index.required, self._retained_experts
         return any(digest in group for group in groups)
 
     def delete_garbage(self) -> None:
         """Delete the artifacts of refused candidates, and the experts that are out of use."""
-        while self.garbage:
-            if not self._is_retained(digest := self.garbage.pop()):
+        while self.index.garbage:
+            if not self._is_retained(digest := self.index.garbage.pop()):
                 self._objects.delete(digest)

@@ -36,7 +36,6 @@ from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.coordinator import Coordinator
-from ringvet.replica.history import EvidenceLog
 from ringvet.replica.log import RingLog
 from ringvet.replica.receipts import ReceiptWriter
 from ringvet.replica.store import CheckpointStore
@@ -88,7 +87,7 @@ class InProcessRing:
     ) -> None:
         self._audit_turn_count = audit_turn_count
         self.settings, self.participants, self.seed = settings, participants, seed
-        self.policy, self.evidence = create_policy(settings), EvidenceLog()
+        self.policy = create_policy(settings)
         self.entries: list[LedgerEntry] = []
         self.loop, self._directory = (
             asyncio.new_event_loop(),
@@ -98,7 +97,9 @@ class InProcessRing:
         weakref.finalize(self, self._directory.cleanup)
         charter, self._signers = found_ring(settings, rules, list(participants), seed)
         self._log = RingLog(charter, self._signers[links.REPLICA_NAME])
-        self._log.observers.append(self._observe)
+        self._log.observers.append(lambda entry, _attempt: self.entries.append(entry))
+        self.evidence = self._log.fold.evidence
+        self.evidence.read_entry = self.entries.__getitem__
         self._client = links.MemoryClient()
         self._start_leader()
         self.state = self._log.state
@@ -143,10 +144,6 @@ class InProcessRing:
         auditor = ReleaseAuditor(workspace, self._verifiers[name], PriorityGate())
         auditor.cache, auditor.thread = workspace.cache, workspace.thread
         return auditor
-
-    def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
-        self.entries.append(entry)
-        self.evidence.observe(self._log.state, entry.record, attempt)
 
     def get_weights(self, checkpoint_id: int) -> Weights:
         digest = self.state.get_checkpoint(checkpoint_id).digest

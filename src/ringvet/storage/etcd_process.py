@@ -4,7 +4,6 @@ import asyncio
 import os
 import shutil
 import subprocess
-import sys
 import time
 from ipaddress import ip_address
 
@@ -43,7 +42,7 @@ class EtcdProcess:
         self.trusted_pem = settings.get_trusted_pem()
         """etcd reads these certificates once, at its start."""
         settings.trusted_certificates_path.write_bytes(self.trusted_pem)
-        launcher = [sys.executable, "-IS", exec_child.__file__, str(os.getpid())]
+        launcher = exec_child.build_launcher_arguments()
         with settings.log_path.open("ab") as log_file:
             self._log_offset = log_file.tell()
             self._process = subprocess.Popen(

@@ -13,6 +13,11 @@ import sys
 PR_SET_PDEATHSIG = 1
 
 
+def build_launcher_arguments() -> list[str]:
+    """Return what precedes a command that must die with the calling thread."""
+    return [sys.executable, "-IS", __file__, str(os.getpid())]
+
+
 def bind_to_parent(parent_pid: int) -> bool:
     """Have Linux kill this process when its parent dies. Return False if it has died already."""
     if sys.platform == "linux":

@@ -76,8 +76,10 @@ class ObjectStore:
         self.get_path(digest).unlink(missing_ok=True)
 
     def list_digests(self) -> list[str]:
-        names = (path.name for path in self.directory.iterdir())
-        return sorted(filter(DIGEST_PATTERN.fullmatch, names))
+        return sorted(filter(DIGEST_PATTERN.fullmatch, self.list_file_names()))
+
+    def list_file_names(self) -> set[str]:
+        return {entry.name for entry in os.scandir(self.directory)}
 
     def finish_interrupted_writes(self) -> None:
         """Delete partial files and make the last renames durable. Call before the first put."""

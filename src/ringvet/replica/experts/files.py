@@ -21,9 +21,11 @@ class ExpertFiles:
         log.observers.append(self._observe_experts)
 
     def _observe_experts(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:
+        if isinstance(entry.record, ExpertRecord) or not self._log.state.attempt:
+            self.update_retention()
+
+    def update_retention(self) -> None:
         state = self._log.state
-        if state.attempt and not isinstance(entry.record, ExpertRecord):
-            return
         required = list_durable_experts(state)
         pending = (expert.digest for expert in state.experts.values() if expert.is_pending)
         retained = required.union(filter(None, pending))

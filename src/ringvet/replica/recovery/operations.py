@@ -32,7 +32,14 @@ from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 
 MANIFEST_FILE = "backup.json"
 LEDGER_FILE = "ledger.jsonl"
-STATE_FILE_PREFIXES = ("ledger.sqlite", "objects", "etcd", "epoch.json", "recovery-requested")
+STATE_FILE_PREFIXES = (
+    "ledger.sqlite",
+    "objects",
+    "fold",
+    "etcd",
+    "epoch.json",
+    "recovery-requested",
+)
 
 
 class BackupError(RingvetError):

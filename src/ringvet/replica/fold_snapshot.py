@@ -1,0 +1,134 @@
+"""A snapshot of ReplicaFold, from which a restart continues. See journal/replica-restart.md.
+
+Run as a program, with the ledger's path and a length, this module advances the snapshot.
+"""
+
+import asyncio
+import gc
+import os
+import pickle
+import subprocess
+import sys
+from pathlib import Path
+
+import pydantic
+import structlog
+from blake3 import blake3
+
+from ringvet.logs import configure_logging
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.replica.fold import ReplicaFold
+from ringvet.replica.log import RingLog
+from ringvet.storage.entry_log import EntryLogError, iterate_entries
+from ringvet.storage.exec_child import build_launcher_arguments
+from ringvet.storage.files import open_atomically, remove_temporary_files
+from ringvet.storage.ledger import CorruptEntryError
+
+logger = structlog.get_logger()
+
+SNAPSHOT_INTERVAL_ENTRIES = 4096
+CHECKSUM_BYTES = 32
+FOLD_SOURCE_PATTERNS = (
+    "errors.py",
+    "protocol/**/*.py",
+    "replica/counters.py",
+    "replica/fold*.py",
+    "replica/history.py",
+    "replica/object_index.py",
+    "vetting/evidence.py",
+)
+
+
+class UnusableSnapshotError(Exception):
+    """The snapshot is not this program's fold of a prefix of the ledger."""
+
+
+def list_fold_sources() -> list[Path]:
+    root = Path(__file__).parents[1]
+    return sorted(path for pattern in FOLD_SOURCE_PATTERNS for path in root.glob(pattern))
+
+
+def compute_code_digest() -> bytes:
+    versions = f"{sys.version_info[:2]} {pydantic.VERSION}".encode()
+    return blake3(b"\0".join([versions, *map(Path.read_bytes, list_fold_sources())])).digest()
+
+
+CODE_DIGEST = compute_code_digest()
+"""Keys the checksum, so only the code that pickled a snapshot ever unpickles it."""
+
+
+def get_snapshot_path(ledger_path: Path) -> Path:
+    return ledger_path.with_name("fold") / "snapshot"
+
+
+def read_snapshot(ledger_path: Path) -> ReplicaFold:
+    content = memoryview(get_snapshot_path(ledger_path).read_bytes())
+    checksum, data = content[:CHECKSUM_BYTES], content[CHECKSUM_BYTES:]
+    if checksum != blake3(data, key=CODE_DIGEST).digest():
+        raise UnusableSnapshotError("it is corrupt, or another version wrote it")
+    gc.disable()  # Collections during the load would traverse millions of live objects.
+    try:
+        fold: ReplicaFold = pickle.loads(data)
+        gc.freeze()
+    finally:
+        gc.enable()
+    assert fold.last_entry is not None
+    if list(iterate_entries(ledger_path, fold.length - 1, 1)) != [fold.last_entry.to_bytes()]:
+        raise UnusableSnapshotError(f"{ledger_path} lacks its last entry, {fold.length - 1}")
+    return fold
+
+
+def load_fold(ledger_path: Path) -> ReplicaFold:
+    """Return the fold of a prefix of the ledger. Without a usable snapshot, the prefix is empty."""
+    try:
+        return read_snapshot(ledger_path)
+    except FileNotFoundError:
+        pass
+    except (OSError, UnusableSnapshotError, EntryLogError, CorruptEntryError) as error:
+        logger.warning("fold_snapshot_ignored", reason=str(error))
+    return ReplicaFold()
+
+
+def advance_snapshot(ledger_path: Path, length: int) -> None:
+    """Store the fold of the first length entries, which the replica must have validated."""
+    fold, path = load_fold(ledger_path), get_snapshot_path(ledger_path)
+    # One long read transaction would keep SQLite from truncating its write-ahead log.
+    for start in range(fold.length, length, SNAPSHOT_INTERVAL_ENTRIES):
+        limit = min(SNAPSHOT_INTERVAL_ENTRIES, length - start)
+        for entry in map(LedgerEntry.from_bytes, iterate_entries(ledger_path, start, limit)):
+            fold.apply_entry(fold.validate_stored_entry(entry), entry)
+    data = pickle.dumps(fold, pickle.HIGHEST_PROTOCOL)
+    remove_temporary_files(path.parent)
+    with open_atomically(path, mode=0o600) as file:
+        file.write(blake3(data, key=CODE_DIGEST).digest())
+        file.write(data)
+    logger.info("fold_snapshot_stored", length=fold.length, byte_count=len(data))
+
+
+async def store_snapshots(log: RingLog, ledger_path: Path, stored_length: int) -> None:
+    """Advance the snapshot until cancelled. A child does it, so the event loop never pauses."""
+    while True:
+        while log.length < stored_length + SNAPSHOT_INTERVAL_ENTRIES:
+            await log.changes.wait()
+        stored_length = log.length
+        command = [sys.executable, "-Pm", __name__, str(ledger_path), str(stored_length)]
+        try:
+            await run_child([*build_launcher_arguments(), *command])
+        except (OSError, subprocess.CalledProcessError) as error:
+            logger.warning("fold_snapshot_not_stored", error=str(error))
+
+
+async def run_child(command: list[str]) -> None:
+    """uvloop's subprocesses run fork handlers, which is unsafe beside gRPC's threads."""
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL) as child:
+        try:
+            if exit_code := await asyncio.to_thread(child.wait):
+                raise subprocess.CalledProcessError(exit_code, command)
+        finally:
+            child.kill()
+
+
+if __name__ == "__main__":
+    os.nice(10)
+    configure_logging("fold-snapshot")
+    advance_snapshot(Path(sys.argv[1]), int(sys.argv[2]))
