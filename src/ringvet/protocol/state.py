@@ -5,6 +5,7 @@ rollback_horizon, not on the ledger's length, so a bank can start from it.
 """
 
 from collections.abc import Iterable, Iterator
+from functools import cached_property
 
 from pydantic import BaseModel, ConfigDict, Field
 
@@ -171,13 +172,21 @@ class RingState(MutableState):
     def replica_quorum(self) -> int:
         return len(self.list_members(Role.REPLICA)) // 2 + 1
 
+    @cached_property
+    def active_names(self) -> dict[Role, list[str]]:
+        """Cached, because a hand-off reads it dozens of times. set_status invalidates it."""
+        names: dict[Role, list[str]] = {role: [] for role in Role}
+        for name in filter(self.is_active, self.members):
+            names[self.members[name].identity.role].append(name)
+        return names
+
+    def set_status(self, name: str, status: MemberStatus) -> None:
+        self.members[name].status = status
+        vars(self).pop("active_names", None)
+
     def list_members(self, role: Role) -> list[str]:
         """Return the names of the active members with role, in order of admission."""
-        return [
-            name
-            for name, member in self.members.items()
-            if member.identity.role is role and member.status == "active"
-        ]
+        return self.active_names[role].copy()
 
     def is_active(self, name: str) -> bool:
         return name in self.members and self.members[name].status == "active"
@@ -243,16 +252,20 @@ class RingState(MutableState):
             or self.tip.height - parent.height >= max_turn_count
         )
 
-    def list_pending_slots(self) -> list[Slot]:
+    def list_pending_slots(self, is_retraining_only: bool = False) -> list[Slot]:
         """Return the open turn and the queued ones, up to the end of the run."""
         open_slots = [self.attempt.slot] if self.attempt and self.attempt.slot else []
-        return list(filter(self.is_scheduled, open_slots + self.slots))
+        return [
+            slot
+            for slot in open_slots + self.slots
+            if (slot.is_retraining or not is_retraining_only) and self.is_scheduled(slot)
+        ]
 
     def count_retraining_turns(self) -> int:
         """Return the number of rolled-back turns that the next release waits for."""
         last_lap = min(self.retraining_lap, self.lap_count or self.retraining_lap)
         unplanned_count = max(0, last_lap - self.planned_lap) * len(self.list_members(Role.BANK))
-        return unplanned_count + sum(slot.is_retraining for slot in self.list_pending_slots())
+        return unplanned_count + len(self.list_pending_slots(is_retraining_only=True))
 
     def is_servable(self, checkpoint_id: int) -> bool:
         """Return whether checkpoint_id is neither pruned nor flagged."""

@@ -234,7 +234,8 @@ def reset_reference(state: RingState) -> None:
 def set_member_status(state: RingState, name: str, status: commands.MemberStatus) -> None:
     """Change the status, and give a bank the last turn of each planned lap or take its turns."""
     member = state.members[name]
-    was_active, member.status = member.status == "active", status
+    was_active = member.status == "active"
+    state.set_status(name, status)
     if status != "active":
         state.slots = [slot for slot in state.slots if slot.bank != name]
     elif not was_active and member.identity.role is Role.BANK:

@@ -117,6 +117,9 @@ class SessionRegistry:
             while True:
                 await asyncio.sleep(self._timeouts.heartbeat_interval_seconds)
                 self._send_heartbeats()
+                # A snapshot grows with the membership, so a standby's stays out of the hand-off.
+                attempt = self._log.state.attempt
+                self._update_subscriptions(adds_standby=not (attempt and attempt.candidate))
         finally:
             self._is_leading = False
             self._subscribed.clear()
@@ -146,19 +149,19 @@ class SessionRegistry:
                 session.send(event)
         self._update_subscriptions()
 
-    def _list_needed_banks(self) -> set[str]:
+    def _list_needed_banks(self, includes_standby: bool = True) -> set[str]:
         state = self._log.state
         attempt, rules = state.attempt, state.rules
         trainer = attempt.slot.bank if attempt and attempt.slot else None
         # Between attempts, the next trainer is one of the successors.
-        count = rules.committee_size + rules.standby_count + (trainer is None)
+        count = rules.committee_size + rules.standby_count * includes_standby + (trainer is None)
         needed = {*islice(iterate_successors(state, trainer, self), count)}
         needed.update(*(item.verifiers for item in state.open_attempts.values()))
         if trainer:
             needed.add(trainer)
         return set(filter(self.is_alive, needed))
 
-    def _update_subscriptions(self) -> None:
+    def _update_subscriptions(self, adds_standby: bool = False) -> None:
         if not self._is_leading or self._log.last_entry is None:
             return
         needed = self._list_needed_banks()
@@ -166,7 +169,7 @@ class SessionRegistry:
             if bank not in needed or self._sessions[bank] is not session:
                 session.send(IDLE_EVENT)
                 del self._subscribed[bank]
-        if joining := needed - self._subscribed.keys():
+        if joining := self._list_needed_banks(adds_standby) - self._subscribed.keys():
             snapshot = messages.Snapshot(
                 state=self._log.state.model_dump_json().encode(),
                 last_entry=self._log.last_entry.to_bytes(),

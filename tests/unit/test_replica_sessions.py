@@ -1,0 +1,39 @@
+"""Which banks the leader sends a snapshot, and when."""
+
+import asyncio
+
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.replica.log import RingLog
+from ringvet.replica.sessions import BankSession, SessionRegistry
+from ringvet.simulation.in_process_links import MemoryLeadership
+from tests.ledger_cluster import run_in_event_loop
+from tests.ring_driver import REPLICAS, RingDriver, get_member
+
+
+@run_in_event_loop
+async def test_standby_gets_its_snapshot_during_training_and_not_in_the_handoff():
+    ring = RingDriver(bank_count=20)
+    _, second_id = ring.accept_attempts(2)
+    log = RingLog(ring.entries[0].record.charter, get_member(REPLICAS[0]))
+    timeouts = Timeouts(heartbeat_interval_seconds=0.01, heartbeat_timeout_seconds=10)
+    registry = SessionRegistry(log, timeouts)
+    sessions = [BankSession(bank, row_count=1) for bank in ring.banks]
+
+    async def append_entries(stop):
+        for entry in ring.entries[log.length : stop]:
+            await log.append(MemoryLeadership(), entry.record)
+
+    def count_informed_banks():
+        return sum(not session.events.empty() for session in sessions)
+
+    await append_entries(second_id - 1)
+    for session in sessions:
+        registry.open_session(session)
+    informing = asyncio.create_task(registry.inform_banks())
+    await asyncio.sleep(0.05)
+    assert count_informed_banks() == 1 + ring.state.rules.committee_size
+
+    await append_entries(second_id + 1)
+    standby = sessions[2 + ring.state.rules.committee_size]
+    assert (await asyncio.wait_for(standby.events.get(), 30)).HasField("snapshot")
+    informing.cancel()
