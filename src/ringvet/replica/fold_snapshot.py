@@ -5,11 +5,13 @@ Run as a program, with the ledger's path and a length, this module advances the 
 
 import asyncio
 import gc
+import io
 import os
 import pickle
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any, cast
 
 import pydantic
 import structlog
@@ -57,6 +59,27 @@ CODE_DIGEST = compute_code_digest()
 """Keys the checksum, so only the code that pickled a snapshot ever unpickles it."""
 
 
+class SharingPickler(pickle.Pickler):
+    """Stores the equal strings and sets of field names of all models once, to save memory."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file, pickle.HIGHEST_PROTOCOL)
+        self._name_sets: dict[tuple[type, frozenset[str]], set[str]] = {}
+
+    def reducer_override(self, model: Any) -> Any:
+        if not isinstance(model, pydantic.BaseModel):
+            return NotImplemented
+        create, arguments, state, *_ = cast(Any, model).__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+        # Only statements read their set, and they are frozen.
+        names = model.model_fields_set
+        names = self._name_sets.setdefault((type(model), frozenset(names)), names)
+        fields = {
+            name: sys.intern(value) if type(value) is str else value
+            for name, value in vars(model).items()
+        }
+        return create, arguments, {**state, "__dict__": fields, "__pydantic_fields_set__": names}
+
+
 def get_snapshot_path(ledger_path: Path) -> Path:
     return ledger_path.with_name("fold") / "snapshot"
 
@@ -97,7 +120,8 @@ def advance_snapshot(ledger_path: Path, length: int) -> None:
         limit = min(SNAPSHOT_INTERVAL_ENTRIES, length - start)
         for entry in map(LedgerEntry.from_bytes, iterate_entries(ledger_path, start, limit)):
             fold.apply_entry(fold.validate_stored_entry(entry), entry)
-    data = pickle.dumps(fold, pickle.HIGHEST_PROTOCOL)
+    SharingPickler(buffer := io.BytesIO()).dump(fold)
+    data = buffer.getbuffer()
     remove_temporary_files(path.parent)
     with open_atomically(path, mode=0o600) as file:
         file.write(blake3(data, key=CODE_DIGEST).digest())
