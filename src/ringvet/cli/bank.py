@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
 from ringvet.cli.member_options import ConfigOption, JsonOption
 from ringvet.cli.predict import AllowMismatchOption, PartsOption, print_warning
@@ -36,8 +37,10 @@ def load_config(path: Path | None) -> "BankConfig":
 def load_scoring_config(path: Path | None) -> "BankConfig":
     """Return the bank's configuration, and apply its thread_count to this process."""
     config = load_config(path)
-    from ringvet.consortium.kits import load_settings
-    from ringvet.model.threads import set_thread_count
+    with freeze_imports():
+        import ringvet.bank.serving  # noqa: F401
+        from ringvet.consortium.kits import load_settings
+        from ringvet.model.threads import set_thread_count
 
     set_thread_count(load_settings(config.kit_directory).model, config.thread_count)
     return config

@@ -1,8 +1,11 @@
 """Makes a command independent of the locale, standard streams and working directory of its job."""
 
+import gc
 import io
 import os
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 _STANDARD_ERROR_DESCRIPTOR = 2
 
@@ -21,3 +24,12 @@ def prepare_environment() -> None:
     for stream in (sys.stdout, sys.stderr):
         if isinstance(stream, io.TextIOWrapper):
             stream.reconfigure(errors="backslashreplace")
+
+
+@contextmanager
+def freeze_imports() -> Iterator[None]:
+    """Keep the garbage collector from scanning the modules imported inside, then or at exit."""
+    gc.disable()
+    yield
+    gc.freeze()
+    gc.enable()

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
 from ringvet.data.options import InputOptions
 
@@ -41,9 +42,10 @@ def predict(
     input_flags: InputOptions,
 ) -> None:
     """Score transactions with an exported model. Input flags override the exported options."""
-    from ringvet.model.export import load_model
-    from ringvet.model.predict import MismatchPolicy, write_scores
-    from ringvet.model.threads import set_thread_count
+    with freeze_imports():
+        from ringvet.model.export import load_model
+        from ringvet.model.predict import MismatchPolicy, write_scores
+        from ringvet.model.threads import set_thread_count
 
     scoring_model = load_model(model, device)
     if scoring_model.backbone is None:

@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
 from ringvet.data.options import InputOptions
 
@@ -84,21 +85,25 @@ def simulate(
     input_flags: InputOptions,
 ) -> None:
     """Train on your own files, with one process for each replica and each bank."""
-    from ringvet.data.schema import load_schema
-    from ringvet.protocol.commands import Action, FlagBanks, ResetReference
-    from ringvet.simulation import bank_files, bank_inputs
-    from ringvet.simulation.console import RunDisplay, print_run_summary, print_warnings
-    from ringvet.simulation.faults.plan import FaultPlan
-    from ringvet.simulation.faults.scenarios import simulate_with_faults
-    from ringvet.simulation.planning import (
-        check_bank_files,
-        choose_replica_count,
-        override_spec,
-        plan_simulation,
-        resolve_options,
-    )
-    from ringvet.simulation.run import run_simulation
-    from ringvet.storage.etcd_binary import require_etcd
+    from ringvet.simulation.processes import start_fork_server
+
+    start_fork_server("ringvet.cli.main")  # Each child runs the console script's imports again.
+    with freeze_imports():
+        from ringvet.data.schema import load_schema
+        from ringvet.protocol.commands import Action, FlagBanks, ResetReference
+        from ringvet.simulation import bank_files, bank_inputs
+        from ringvet.simulation.console import RunDisplay, print_run_summary, print_warnings
+        from ringvet.simulation.faults.plan import FaultPlan
+        from ringvet.simulation.faults.scenarios import simulate_with_faults
+        from ringvet.simulation.planning import (
+            check_bank_files,
+            choose_replica_count,
+            override_spec,
+            plan_simulation,
+            resolve_options,
+        )
+        from ringvet.simulation.run import run_simulation
+        from ringvet.storage.etcd_binary import require_etcd
 
     actions: list[Action] = []
     if flagged_banks:

@@ -10,7 +10,9 @@ os.environ.setdefault("POLARS_MAX_THREADS", "2")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
 
+gc.disable()
 for module_name in (
+    "opacus.accountants.analysis.gdp",
     "ringvet.bank.service",
     "ringvet.replica.service",
     "ringvet.simulation.processes",
@@ -19,5 +21,6 @@ for module_name in (
 
 # Without this, the first collection in each child writes to, and so copies, every shared object.
 gc.freeze()
+gc.enable()
 # The fork server has no state to save, and must not outlive the simulator by a slow teardown.
 atexit.register(os._exit, 0)

@@ -3,6 +3,7 @@
 import json
 import multiprocessing
 import multiprocessing.connection
+import multiprocessing.forkserver
 import multiprocessing.util
 import os
 import signal
@@ -106,6 +107,13 @@ def create_socket_directory() -> None:
         tempfile.tempdir = directory
 
 
+def start_fork_server(*module_names: str) -> None:
+    """Start the fork server unless it runs, without waiting for it to import module_names."""
+    create_socket_directory()
+    multiprocessing.set_forkserver_preload([*module_names, "ringvet.simulation.preload"])
+    multiprocessing.forkserver.ensure_running()
+
+
 class Supervisor:
     """Restarts children that die, and keeps the list of their process ids current."""
 
@@ -117,9 +125,8 @@ class Supervisor:
         self._lock = threading.RLock()
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._supervise, daemon=True)
-        create_socket_directory()
+        start_fork_server()
         self._context = multiprocessing.get_context("forkserver")
-        self._context.set_forkserver_preload(["ringvet.simulation.preload"])
 
     def add_child(self, child: Child) -> None:
         """Register child without starting it. Other children may be running."""

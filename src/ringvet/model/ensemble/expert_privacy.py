@@ -8,7 +8,6 @@ together mu-Gaussian differentially private, even if each query depends on earli
 import math
 from functools import cache
 
-from opacus.accountants.analysis import gdp
 from scipy import optimize
 from torch import Tensor
 
@@ -26,6 +25,8 @@ def compute_mu(epsilon: float, delta: float) -> float:
     Opacus's conversion is exact for Gaussian mechanisms. Its central-limit approximation for
     subsampling is not used.
     """
+    from opacus.accountants.analysis import gdp  # It takes seconds, and only training needs it.
+
     mu = optimize.brentq(lambda mu: gdp.delta_eps_mu(eps=epsilon, mu=mu) - delta, 1e-3, 10)
     return float(mu) * (1 - ROUNDING_MARGIN)
 
@@ -34,6 +35,8 @@ def subtract_spent_share(config: EnsembleConfig, spent_share: float) -> Ensemble
     """Return config with the epsilon that a row has left after it has spent that share of mu^2."""
     if not spent_share:
         return config
+    from opacus.accountants.analysis import gdp
+
     mu = compute_mu(config.epsilon, config.delta) * math.sqrt(1 - spent_share)
     return config.model_copy(update={"epsilon": gdp.eps_from_mu(mu=mu, delta=config.delta)})
 
