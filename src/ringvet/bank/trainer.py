@@ -18,6 +18,9 @@ from ringvet.transport import ring_pb2 as messages
 
 logger = structlog.get_logger()
 
+MAX_INLINE_MULTIPLICATION_COUNT = 100_000_000
+"""In the backbone's forward pass. A step this short runs on the event loop, as in the leader."""
+
 
 class Turn:
     """One attempt. It trains a copy of the end layers, so a failure leaves nothing to undo."""
@@ -67,15 +70,17 @@ class Turn:
             end_layer_attempt_id=version,
         )
         reach_failpoint("bank.turn_started")
+        plan = TurnPlan.model_validate_json(attempt.opening.plan)
         session = await workspace.thread.run(
             workspace.participant.create_session,
             attempt.opening.context,
-            TurnPlan.model_validate_json(attempt.opening.plan),
+            plan,
             end_layers,
             base,
             attempt.id,
         )
-        if not await self._exchange_frames(call, session):
+        is_inline = plan.max_batch_row_count * len(base) <= MAX_INLINE_MULTIPLICATION_COUNT
+        if not await self._exchange_frames(call, session, is_inline):
             return
         await workspace.store_pending_end_layers(attempt.id, end_layers)
         reach_failpoint("bank.pending_stored")
@@ -87,7 +92,9 @@ class Turn:
         )
         self._requests.put_nowait(messages.TrainRequest(completion=completion.to_bytes()))
 
-    async def _exchange_frames(self, call: TrainCall, session: BankSession) -> bool:
+    async def _exchange_frames(
+        self, call: TrainCall, session: BankSession, is_inline: bool
+    ) -> bool:
         """Return whether the session ran all its steps."""
         frames = await self._workspace.thread.run(session.start)
         while True:
@@ -97,5 +104,8 @@ class Turn:
                 return True
             if not isinstance(reply := await call.read(), messages.Frame):
                 return False
-            frames = await self._workspace.thread.run(session.handle_frame, reply.data)
+            if is_inline:
+                frames = session.handle_frame(reply.data)
+            else:
+                frames = await self._workspace.thread.run(session.handle_frame, reply.data)
             reach_failpoint("bank.training_step")

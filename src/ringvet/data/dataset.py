@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Protocol, Self
 
@@ -18,6 +19,7 @@ from ringvet.data.schema import Schema
 from ringvet.data.split import hash_rows, split_indexes
 
 _HASHED_VALUE_COUNT = 1 << 18
+_MAX_CACHED_VALUE_COUNT = 1 << 20
 
 RowTransform = Callable[[NDArray[np.float32]], NDArray[np.float32]]
 
@@ -51,7 +53,16 @@ class _MappedRows:
         return len(self.rows)
 
     def __getitem__(self, indexes: NDArray[np.int64]) -> NDArray[np.float32]:
-        return self.transform(self.rows[indexes])
+        if self._cached_rows is None:
+            return self.transform(self.rows[indexes])
+        return self._cached_rows.take(indexes, axis=0)
+
+    @cached_property
+    def _cached_rows(self) -> NDArray[np.float32] | None:
+        """Few rows are read in many small batches, so they are transformed once."""
+        if len(self) * self.rows[np.arange(0)].shape[1] > _MAX_CACHED_VALUE_COUNT:
+            return None
+        return self.transform(self.rows[np.arange(len(self))])
 
 
 class Dataset:
@@ -101,7 +112,7 @@ class Dataset:
         return rows, torch.arange(len(rows)) < len(fraud)
 
     def map_rows(self, transform: RowTransform) -> "Dataset":
-        """Return a view that applies transform to rows as they are read."""
+        """Return a view that applies transform, a function of each row alone, on demand."""
         return Dataset(
             _MappedRows(self._fraud_rows, transform), _MappedRows(self._legitimate_rows, transform)
         )

@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 
 import torch
 from torch import Tensor
-from torch.optim.adam import adam
 
 from ringvet.model.buffers import allocate_vector
 
@@ -47,21 +46,21 @@ class Adam:
     ) -> None:
         """Take one step along gradients / divisor, which belong to the parameters from start."""
         span = slice(start, start + len(gradients))
-        adam(
+        torch._foreach_add_(self._step_counts[span], 1)
+        # For a small model, the checks of torch.optim.adam take longer than its kernel.
+        torch._fused_adamw_(
             self._parameters[span],
             [gradient.contiguous() for gradient in gradients],
             self._means[span],
             self._variances[span],
             [],
             self._step_counts[span],
-            fused=True,
             grad_scale=divisor,
             amsgrad=False,
             beta1=self._betas[0],
             beta2=self._betas[1],
             lr=learning_rate,
             weight_decay=weight_decay,
-            decoupled_weight_decay=True,
             eps=self._epsilon,
             maximize=False,
         )

@@ -10,6 +10,7 @@ from functools import partial
 
 import torch
 from torch import Tensor
+from torch._utils import _flatten_dense_tensors
 
 from ringvet.errors import RingvetError
 from ringvet.model.backbone import Backbone
@@ -53,6 +54,7 @@ class BackboneTrainer:
                 buckets.append([])
             buckets[-1].append(parameter.numel())
         lengths = [sum(sizes) for sizes in buckets]
+        buckets = buckets if len(buckets) > 1 else [lengths]
         masters = self.master_weights.split_with_sizes(lengths)
         self._optimizer = Adam(masters, config.adam_epsilon)
         self._gradient = allocate_vector(max(lengths), torch.float32, self.device)
@@ -94,6 +96,8 @@ class BackboneTrainer:
             materialize_grads=True,
         )
         count = len(activations)
+        if len(self._buckets) == 1:  # A small model's calls take longer than their arithmetic.
+            gradients = (*gradients[:count], _flatten_dense_tensors(gradients[count:]))  # type: ignore[no-untyped-call]
         # PyTorch parallelises the norms of rows, but not that of a whole tensor.
         norm = torch.cat([item.norm(dim=-1).flatten() for item in gradients[count:]]).float().norm()
         if not math.isfinite(norm):
