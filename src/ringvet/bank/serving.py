@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import structlog
+from torch import Tensor
 
 from ringvet.bank.calibration_cache import calibrate_ensemble
 from ringvet.bank.end_layer_store import EndLayerStore
@@ -28,6 +29,7 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.expert import InvalidExpertError, validate_expert
 from ringvet.model.export import SerializedEnsemble, export_model
 from ringvet.model.scoring import ScoringModel
+from ringvet.model.threads import map_rows
 from ringvet.model.weights import Weights, count_parameters, deserialize_weights
 from ringvet.protocol.document import compute_digest
 from ringvet.storage.failpoints import reach_failpoint
@@ -187,6 +189,11 @@ def _add_ensemble(
     if release.end_layers is not None:
         end_layers_digest = compute_digest(release.end_layers.to_bytes())
         backbone_key = f"{release.provenance['digest']} {end_layers_digest}"
+
+    def compute_backbone_logits(rows: Tensor) -> Tensor | None:
+        model = release.build_model(config.device)
+        return None if model.backbone is None else map_rows(model.compute_logits, rows)
+
     ensemble = calibrate_ensemble(
         config.state_directory,
         release.settings,
@@ -194,7 +201,7 @@ def _add_ensemble(
         malicious_bank_count,
         local,
         backbone_key,
-        lambda rows: release.build_model(config.device).compute_backbone_logits(rows),
+        compute_backbone_logits,
     )
     return replace(release, ensemble=ensemble)
 

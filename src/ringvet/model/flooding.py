@@ -1,6 +1,7 @@
 """Detects a backbone or experts that raise far more alerts than they did in calibration."""
 
 import math
+import threading
 from collections import Counter
 
 import numpy as np
@@ -26,25 +27,29 @@ class FloodDetector:
         self._model = model
         self._row_count = self._supported_count = self._backbone_count = 0
         self._expert_counts: Counter[str] = Counter()
+        self._lock = threading.Lock()
 
     def count_alerts(self, rows: Tensor, scores: Tensor) -> None:
-        """Add a batch of encoded rows with their fraud_score. Only its alerts are scored again."""
+        """Add encoded rows and their fraud_score, from any thread. Only alerts are scored again."""
         model, ensemble = self._model, self._model.ensemble
         if ensemble is None or not (len(ensemble.experts) or ensemble.local_model):
             return
-        self._row_count += len(rows)
+        with self._lock:
+            self._row_count += len(rows)
         threshold = ensemble.calibration.logit_curve.map_values(np.array([ALERT_RANK]))
         rows = rows[scores > convert_to_scores(torch.from_numpy(threshold))]
         if not len(rows):
             return
         ranks = ensemble.rank_signals(rows, model.compute_backbone_logits(rows))
         is_supported = np.maximum(ranks["consensus"], ranks["local"]) > SUPPORT_RANK
-        self._supported_count += int(is_supported.sum())
-        self._backbone_count += int((~is_supported & (ranks["backbone"] > TOP_BACKBONE_RANK)).sum())
+        is_backbone = ~is_supported & (ranks["backbone"] > TOP_BACKBONE_RANK)
         is_minority = ~is_supported & (ranks["minority"] > ranks["backbone"])
+        authors, indexes = sorted(model.expert_digests), []
         if is_minority.any():
-            authors = sorted(model.expert_digests)
             indexes = ensemble.find_highest_experts(rows[torch.from_numpy(is_minority)])
+        with self._lock:
+            self._supported_count += int(is_supported.sum())
+            self._backbone_count += int(is_backbone.sum())
             self._expert_counts.update(authors[index] for index in indexes)
 
     def list_warnings(self) -> list[str]:

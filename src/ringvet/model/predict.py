@@ -18,13 +18,12 @@ from ringvet.data.options import InputOptions
 from ringvet.errors import RingvetError
 from ringvet.model.flooding import FloodDetector
 from ringvet.model.scoring import PartScores, ScoringModel
-from ringvet.model.threads import map_batches
+from ringvet.model.threads import list_batch_slices, map_batches
 from ringvet.storage.files import open_atomically, resolve_output_path
 
 SCORE_COLUMN = "fraud_score"
 PART_COLUMNS = tuple(f"{name}_score" for name in PartScores._fields)
 IDENTITY_SUFFIX = ".model.json"
-_BATCH_ROW_COUNT = 8192
 
 Scores = TypeVar("Scores")
 
@@ -76,8 +75,7 @@ def iterate_scores(
     def iterate_batches() -> Iterator[tuple[Tensor, Tensor | None]]:
         for frame, labels in reader.iterate_frames(require_label):
             rows = torch.from_numpy(encode_features(frame, model.schema))
-            for start in range(0, len(rows), _BATCH_ROW_COUNT):
-                batch = slice(start, start + _BATCH_ROW_COUNT)
+            for batch in list_batch_slices(len(rows)):
                 yield rows[batch], None if labels is None else torch.from_numpy(labels[batch])
 
     yield from map_batches(lambda batch: (*batch, score_rows(batch[0])), iterate_batches())
@@ -108,7 +106,9 @@ def write_scores(
     detector = FloodDetector(model)
 
     def score_rows(rows: Tensor) -> PartScores | tuple[Tensor]:
-        return model.compute_part_scores(rows) if with_parts else (model.compute_scores(rows),)
+        columns = model.compute_part_scores(rows) if with_parts else (model.compute_scores(rows),)
+        detector.count_alerts(rows, columns[0])
+        return columns
 
     identity_path = resolve_output_path(
         Path(f"{resolve_output_path(output_path)}{IDENTITY_SUFFIX}")
@@ -120,7 +120,6 @@ def write_scores(
         for rows, _, columns in iterate_scores(
             model, score_rows, input_path, options, policy, require_label=False
         ):
-            detector.count_alerts(rows, columns[0])
             frame = pl.DataFrame(
                 {
                     name: None if scores is None else scores.numpy()

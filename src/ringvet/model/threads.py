@@ -5,11 +5,13 @@ import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 import torch
+from torch import Tensor
 
 from ringvet.model.config import ModelConfig
 from ringvet.model.weights import count_parameters
@@ -18,6 +20,7 @@ from ringvet.model.weights import count_parameters
 MIN_THREADED_PARAMETER_COUNT = 1_000_000
 # Each concurrent batch holds its own activations.
 MAX_CONCURRENT_BATCH_COUNT = 8
+MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT = 512, 8192
 CPU_QUOTA_PATH = Path("/sys/fs/cgroup/cpu.max")
 
 Batch = TypeVar("Batch")
@@ -43,19 +46,33 @@ def set_thread_count(config: ModelConfig, thread_count: int | None = None) -> No
 
 
 def map_batches(function: Callable[[Batch], Result], batches: Iterable[Batch]) -> Iterator[Result]:
-    """Yield function's results in order, using the cores that tensor operations leave idle.
+    """Yield function's results in order. The batches divide the caller's threads among them.
 
+    Whole batches scale better than the operations of one batch (journal/scoring-speed.md).
     Unlike Executor.map, it reads only two batches ahead for each thread.
     """
     thread_count = torch.get_num_threads()
-    worker_count = max(1, min(count_usable_cores() // thread_count, MAX_CONCURRENT_BATCH_COUNT))
+    worker_count = min(count_usable_cores(), MAX_CONCURRENT_BATCH_COUNT)
     futures: deque[Future[Result]] = deque()
-    with ThreadPoolExecutor(
-        worker_count, "scoring", torch.set_num_threads, (thread_count,)
-    ) as executor:
+    initializer = partial(torch.set_num_threads, max(1, thread_count // worker_count))
+    with ExitStack() as stack, ThreadPoolExecutor(worker_count, "scoring", initializer) as executor:
+        stack.callback(torch.set_num_threads, thread_count)  # New threads get the last count.
         for batch in batches:
             futures.append(executor.submit(function, batch))
             if len(futures) > 2 * worker_count:
                 yield futures.popleft().result()
         for future in futures:
             yield future.result()
+
+
+def list_batch_slices(row_count: int) -> list[slice]:
+    """Divide row_count rows into enough batches for map_batches, on any number of cores."""
+    size = math.ceil(row_count / MAX_CONCURRENT_BATCH_COUNT)
+    size = max(MIN_BATCH_ROW_COUNT, math.ceil(size / max(1, math.ceil(size / MAX_BATCH_ROW_COUNT))))
+    return [slice(start, start + size) for start in range(0, row_count, size)]
+
+
+def map_rows(function: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
+    """Return function(rows) from concurrent batches. function must treat each row by itself."""
+    batches = [rows[batch] for batch in list_batch_slices(len(rows))]
+    return torch.cat(list(map_batches(function, batches or [rows])))

@@ -25,6 +25,7 @@ from ringvet.model.ensemble.signals import (
     compute_signals,
     rank_experts,
 )
+from ringvet.model.threads import map_rows
 from ringvet.protocol.document import Document, Items
 
 CALIBRATION_FRAUD_COUNT, CALIBRATION_LEGITIMATE_COUNT = 4096, 65536
@@ -144,11 +145,11 @@ def fit_ensemble(
     Every malicious bank is assumed to have an expert, although some honest banks have none.
     """
     is_fraud, malicious_count = labels.bool().numpy(), min(malicious_bank_count, len(experts))
-    expert_logits = experts.compute_logits(rows)
+    expert_logits = map_rows(experts.compute_logits, rows)
     penalties = compute_penalties(expert_logits[~is_fraud])
     signals = compute_signals(
         backbone_logits,
-        local_model.compute_held_out_logits(rows) if local_model else None,
+        map_rows(local_model.compute_held_out_logits, rows) if local_model else None,
         rank_experts(expert_logits, penalties, 2 * malicious_count),
         malicious_count,
     )
