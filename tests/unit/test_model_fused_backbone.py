@@ -33,8 +33,10 @@ def test_fused_backbone_equals_its_layers(preset, row_count, trains_weights):
 def test_fused_backbone_overflows_without_a_warning():
     config = MODEL_PRESETS["tiny"]
     inputs = torch.full((4, config.input_width), 3e38, requires_grad=True)
+    backbone = create_backbone(config)
+    nn.init.ones_(backbone[0].weight)
 
-    outputs = create_backbone(config)(inputs)
+    outputs = backbone(inputs)
     outputs.sum().backward()
 
     assert not outputs.isfinite().all()
