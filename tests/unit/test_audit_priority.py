@@ -1,13 +1,19 @@
-"""An audit takes neither processor time nor cached checkpoints from a turn."""
+"""An audit takes no processor time, bandwidth or cached checkpoint from a turn."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import torch
 
 from ringvet.bank import priority
 from ringvet.concurrency import AsyncCache
+from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.delta import encode_delta
+from ringvet.replica import downloads
+from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.checkpoints import CheckpointCache, build_candidate
+from ringvet.transport.download import ObjectSender
+from tests.ring_driver import RingDriver
 
 
 def test_audit_stops_at_its_next_tensor_operation_until_the_turn_ends(monkeypatch):
@@ -30,6 +36,33 @@ def test_audit_stops_at_its_next_tensor_operation_until_the_turn_ends(monkeypatc
 
     asyncio.run(run_both())
     assert events == ["turn", "audit"]
+
+
+def test_download_of_a_turn_delays_that_of_a_release_but_only_up_to_the_limit(monkeypatch):
+    monkeypatch.setattr(downloads, "SATURATING_BYTES_PER_SECOND", 1e-6)
+    ring, replica, served_digests = RingDriver(), Mock(), []
+    ring.accept_attempts()
+    release_digest, tip_digest = ring.open_vote(True).candidate.digest, ring.state.tip.digest
+    replica.log.state, replica.log.changes.wait = ring.state, asyncio.Future
+    replica.settings.model, replica.peers.downloads = MODEL_PRESETS["tiny"], {}
+    replica.store.cache = CheckpointCache(256, 2, AsyncMock(), Mock())
+    for digest in (release_digest, tip_digest):
+        replica.store.cache.weights.put(digest, torch.zeros(256, dtype=torch.float16))
+    server = downloads.DownloadServer(replica, ObjectSender())
+
+    async def download_object(digest):
+        await server.serve_object(messages.FetchRequest(digest=digest), AsyncMock(), Mock())
+        served_digests.append(digest)
+
+    async def download_all():
+        await download_object(tip_digest)
+        release_download = asyncio.create_task(download_object(release_digest))
+        for _ in range(2):
+            await download_object(tip_digest)
+        await release_download
+
+    asyncio.run(download_all())
+    assert served_digests == [*[tip_digest] * 3, release_digest]
 
 
 def test_pinned_values_are_kept_beyond_the_capacity_until_they_are_unpinned():
