@@ -57,12 +57,12 @@ def test_download_of_a_turn_delays_that_of_a_release_but_only_up_to_the_limit(mo
     async def download_all():
         await download_object(tip_digest)
         release_download = asyncio.create_task(download_object(release_digest))
-        for _ in range(2):
-            await download_object(tip_digest)
+        await asyncio.sleep(downloads.MAX_RELEASE_PAUSE_SECONDS / 5)
+        await download_object(tip_digest)
         await release_download
 
     asyncio.run(download_all())
-    assert served_digests == [*[tip_digest] * 3, release_digest]
+    assert served_digests == [tip_digest, tip_digest, release_digest]
 
 
 def test_pinned_values_are_kept_beyond_the_capacity_until_they_are_unpinned():
