@@ -14,6 +14,7 @@ from ringvet.errors import RingvetError
 from ringvet.model.buffers import allocate_vector
 from ringvet.model.config import ModelConfig
 from ringvet.model.quantization import BLOCK_SIZE, MAX_STEP, MIN_STEP, ZERO_CODES, Blocks
+from ringvet.model.thread_team import get_thread_count
 from ringvet.model.weights import WEIGHTS_DTYPE, Weights, count_parameters, view_buffer
 from ringvet.storage.buffers import allocate_buffer
 from ringvet.storage.files import Buffer
@@ -127,7 +128,7 @@ def _process_blocks(
     compiled_count = 0
     if (blocks_class := _choose_blocks_class(delta.parameter_count, device)) is not Blocks:
         compiled_count = delta.parameter_count // BLOCK_SIZE
-        thread_count = torch.get_num_threads()
+        thread_count = get_thread_count()
         bounds = [compiled_count * index // thread_count for index in range(thread_count + 1)]
         with ThreadPoolExecutor(thread_count) as executor:
             list(executor.map(process_range, [blocks_class] * thread_count, bounds, bounds[1:]))

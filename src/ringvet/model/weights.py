@@ -13,6 +13,7 @@ from ringvet.model.backbone import create_empty_backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.factory import load_factory, seed_initialization
 from ringvet.model.layers import RoutedLayer
+from ringvet.model.thread_team import get_thread_count
 from ringvet.storage.files import Buffer
 
 Weights: TypeAlias = Tensor
@@ -83,5 +84,5 @@ def deserialize_weights(data: Buffer, parameter_count: int) -> Weights:
 def compute_weights_digest(weights: Weights) -> str:
     """Return the BLAKE3 digest of serialize_weights(weights) in hexadecimal."""
     data = serialize_weights(weights)
-    thread_count = torch.get_num_threads() if len(data) >= _MIN_PARALLEL_HASH_BYTES else 1
+    thread_count = get_thread_count() if len(data) >= _MIN_PARALLEL_HASH_BYTES else 1
     return blake3(data, max_threads=thread_count).hexdigest()

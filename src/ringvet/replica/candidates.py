@@ -11,6 +11,7 @@ from ringvet.concurrency import ComputeThread, run_until_first_completes
 from ringvet.model.delta import Delta, combine_deltas
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BackboneTrainer, InvalidFrameError, ServerSession
+from ringvet.model.thread_team import claim_threads
 from ringvet.protocol.records import DELTA, AttemptKind, CandidateSealed, RefusalReason
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.validation import InvalidRecordError, validate_sealing
@@ -55,6 +56,7 @@ class CandidateBuilder:
         plan = TurnPlan.model_validate_json(attempt.opening.plan)
         base_digest = term.state.checkpoints[attempt.opening.parent_id].digest
         base = await self._store.cache.get_weights(base_digest)
+        await self._thread.run(claim_threads)
         session = await self._thread.run(self._trainer.start_session, base, plan)
         logger.info("training_started", attempt_id=attempt.id, base_digest=base_digest)
         trainer = TurnTrainer(term, attempt.slot, stream, plan, self._thread)

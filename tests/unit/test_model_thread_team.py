@@ -1,0 +1,19 @@
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import torch
+
+from ringvet.model import thread_team
+
+
+def test_only_the_claiming_thread_runs_parallel_operations(monkeypatch, request):
+    monkeypatch.setattr(thread_team, "_reserved_count", 1)
+    request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))
+    torch.set_num_threads(3)
+
+    thread_team.reserve_threads()
+    with ThreadPoolExecutor(1) as trainer, ThreadPoolExecutor(1) as other:
+        trainer.submit(thread_team.claim_threads).result()
+        counts = [thread.submit(torch.get_num_threads).result() for thread in (trainer, other)]
+
+    assert (*counts, torch.get_num_threads(), thread_team.get_thread_count()) == (3, 1, 1, 3)
