@@ -13,6 +13,8 @@ ARCHIVE_DIRECTORY = Path(__file__).parent / "stored" / "version-1" / "archives"
 STORED_DIRECTORY = "/srv/ringvet"
 """The prefix of the absolute paths in the archived configuration files."""
 NEGATIVE_AMOUNT_INDEX = 1
+SCORE_TOLERANCE = 1e-3
+"""Relative. It covers rounding on other processors."""
 
 
 def extract_archive(name, output_directory):
@@ -39,10 +41,24 @@ def read_scores(path, column="fraud_score"):
     return pl.read_csv(path)[column].to_list()
 
 
-def assert_same_scores(actual_path, expected_path, column="fraud_score"):
-    """The tolerance covers rounding on other processors."""
-    actual, expected = read_scores(actual_path, column), read_scores(expected_path)
-    if column == "backbone_score":
-        # A calibrated model also reads this row's amount as 0, and keeps the higher score.
-        assert actual.pop(NEGATIVE_AMOUNT_INDEX) >= expected.pop(NEGATIVE_AMOUNT_INDEX) * (1 - 1e-3)
-    assert actual == pytest.approx(expected, rel=1e-3)
+def assert_same_scores(actual_path, expected_path):
+    expected = read_scores(expected_path)
+    assert read_scores(actual_path) == pytest.approx(expected, rel=SCORE_TOLERANCE)
+
+
+def append_clamped_row(input_path):
+    """Return a copy of the CSV file that ends with its row of negative amount, clamped to 0."""
+    lines = input_path.read_bytes().splitlines(keepends=True)
+    clamped_line, match_count = re.subn(rb"-35[.,]50?", b"0", lines[1 + NEGATIVE_AMOUNT_INDEX])
+    assert match_count == 1
+    (output_path := input_path.with_stem("clamped")).write_bytes(b"".join([*lines, clamped_line]))
+    return output_path
+
+
+def assert_same_backbone_scores(actual_path, expected_path):
+    """actual_path holds a calibrated model's scores of the result of append_clamped_row."""
+    *actual, clamped_score = read_scores(actual_path, "backbone_score")
+    expected = read_scores(expected_path)
+    assert clamped_score != pytest.approx(expected[NEGATIVE_AMOUNT_INDEX], rel=SCORE_TOLERANCE)
+    expected[NEGATIVE_AMOUNT_INDEX] = max(expected[NEGATIVE_AMOUNT_INDEX], clamped_score)
+    assert actual == pytest.approx(expected, rel=SCORE_TOLERANCE)

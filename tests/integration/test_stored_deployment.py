@@ -6,7 +6,12 @@ from collections import Counter
 from contextlib import ExitStack
 
 from tests.commands import RINGVET, run_command
-from tests.stored_archives import assert_same_scores, assign_free_ports, extract_archive
+from tests.stored_archives import (
+    append_clamped_row,
+    assert_same_backbone_scores,
+    assign_free_ports,
+    extract_archive,
+)
 
 FOUNDER_ROLES = {"replica": "replica", "east": "bank", "north": "bank", "south": "bank"}
 
@@ -45,11 +50,10 @@ def test_consortium_restores_scores_the_same_admits_a_bank_and_flags_stored_turn
             start_member(stack, role, directory / name)
         run_as("auditor", "status --wait complete --timeout 300")
         input_path = "../../inputs/scoring/european.csv"
-        output = run_as("south", f"bank predict {input_path} --output new.csv --parts")
+        clamped_path = append_clamped_row(directory / "south" / input_path)
+        output = run_as("south", f"bank predict {clamped_path} --output new.csv --parts")
         assert "end layers" not in output
-        assert_same_scores(
-            directory / "south/new.csv", directory / "expected-scores.csv", "backbone_score"
-        )
+        assert_same_backbone_scores(directory / "south/new.csv", directory / "expected-scores.csv")
 
         run_as("operator", "member admit ../west/west.request.json")
         grant, data = "../operator/grants/west.grant.json", "../../inputs/banks/west.parquet"

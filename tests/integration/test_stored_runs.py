@@ -13,7 +13,8 @@ from ringvet.model.export import load_manifest
 from ringvet.protocol.decisions import AUDIT_RETRY_TURNS
 from tests.commands import run_command, wait_until
 from tests.stored_archives import (
-    assert_same_scores,
+    append_clamped_row,
+    assert_same_backbone_scores,
     assign_free_ports,
     extract_archive,
     read_scores,
@@ -68,9 +69,9 @@ def count_failed_audits(run):
     )
 
 
-def write_scores(run):
+def write_scores(run, input_path="inputs/scoring/iso.csv"):
     output = run.parent / "scores.csv"
-    arguments = (run / "banks/east/model", "inputs/scoring/iso.csv", "--output", output)
+    arguments = (run / "banks/east/model", input_path, "--output", output)
     run_command("predict", *arguments, "--parts", cwd=run.parent)
     return output
 
@@ -94,7 +95,8 @@ def assert_finished_run_resumes(run, replica_count):
 
     report = resume_run(run, lap_count=2)
     assert report["release_id"] == stored_report["release_id"]
-    assert_same_scores(write_scores(run), run / "expected-scores.csv", "backbone_score")
+    input_path = append_clamped_row(run.parent / "inputs/scoring/iso.csv")
+    assert_same_backbone_scores(write_scores(run, input_path), run / "expected-scores.csv")
     assert report["expert_count"] == report["local_model_count"] == len(BANK_NAMES)
     assert tuple(load_manifest(run / "banks/east/model").expert_digests) == BANK_NAMES
 

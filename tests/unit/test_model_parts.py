@@ -164,6 +164,19 @@ def test_out_of_range_value_lowers_no_score_column(directory):
     assert not torch.equal(score_with_count(45), score_with_count(0))
 
 
+def test_out_of_range_value_gets_exactly_the_higher_of_two_backbone_scores(directory):
+    rows, clamped_rows = (
+        encode_frame(FRAME.with_columns(failed_login_count=pl.lit(count)), SCHEMA)[0]
+        for count in (-45, 0)
+    )
+    unclamped, clamped = BACKBONE.compute_scores(rows), BACKBONE.compute_scores(clamped_rows)
+
+    scores = load_model(directory / "whole").compute_part_scores(rows)
+
+    assert (unclamped > clamped).any() and (unclamped < clamped).any()
+    assert torch.equal(scores.backbone, torch.maximum(unclamped, clamped))
+
+
 @pytest.mark.parametrize("name", ["whole", "no-release", "backbone"])
 def test_export_scores_and_evaluation_carry_one_model_id(directory, tmp_path, name):
     export, input_path = directory / name, directory / "input.parquet"
