@@ -50,3 +50,21 @@ the next bad file through.
 `status` learns of a rejected file through one bit on the bank's stream. A file in the state directory
 cannot be written on a full disk, and the operator could not read it. The reason stays at the bank, because
 it can contain the fraud count.
+
+## Another unit in the added rows only
+
+When a source system changes its unit, a growing file has both. With 11,000 old rows and 5,000 new ones in
+cents, the whole file passed, the new rows spent their budget, and a panel accepted their expert. The rows that
+the accepted copy lacks are now also checked alone, for units only: new customers bring new codes.
+
+Each bank accepted the first two thirds of up to 20,000 rows, in order of time. Files held after rows were appended:
+
+| Appended | Unchanged, all 58 banks | Cents, `handbook` and `sparkov` | Cents, Xente |
+|---|---:|---:|---:|
+| 1% | 0 | 40 of 40 | 3 of 18 |
+| 10% | 0 | 40 of 40 | 12 of 18 |
+| 50% | 0 | 40 of 40 | 17 of 18 |
+
+The check of the whole file held none of these. The new one parses both files once more, which took 10 s of the
+20 s for a replacement of 895,000 rows (one run, 2 threads, a busy machine). Stored row hashes would save that, but
+polars does not keep its hash stable across versions.

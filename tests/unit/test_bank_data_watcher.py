@@ -36,6 +36,7 @@ def generate_rows(row_count):
 
 OLD_ROWS, NEW_ROWS = generate_rows(1000), generate_rows(1200)
 CENT_ROWS = NEW_ROWS.with_columns((pl.col("amount") * 100).round())
+APPENDED_CENT_ROWS = pl.concat([OLD_ROWS, CENT_ROWS.head(200)])
 
 
 @pytest.fixture
@@ -94,6 +95,10 @@ def list_doctor_causes(config):
         pytest.param(NEW_ROWS.head(600).write_csv(), "600 rows, against 1,000", id="half"),
         pytest.param(OLD_ROWS.head(990).write_csv(), "truncated", id="truncated"),
         pytest.param(CENT_ROWS.write_csv(), 'column "amount"', id="cents"),
+        pytest.param(APPENDED_CENT_ROWS.write_csv(), 'added rows, column "amount"', id="appended"),
+        pytest.param(
+            APPENDED_CENT_ROWS.tail(1000).reverse().write_csv(), "added rows", id="rolling_window"
+        ),
         pytest.param(NEW_ROWS.with_columns(age=None).write_csv(), 'column "age"', id="no_values"),
         pytest.param(NEW_ROWS.with_columns(fraud=0).write_csv(), "0 fraud rows", id="no_labels"),
         pytest.param(
@@ -117,6 +122,13 @@ def test_bad_replacement_keeps_the_previous_rows_across_a_restart(config, text, 
 
     assert [event["event"] for event in events] == ["data_not_reloaded"] * 2
     assert all(expected_error in event["error"] for event in events)
+
+
+def test_rows_appended_in_the_same_unit_are_loaded(config):
+    run_watcher(config)
+    replace_file(config, pl.concat([OLD_ROWS, NEW_ROWS.head(200)]).write_csv())
+
+    assert run_watcher(config) == (1200, False)
 
 
 def test_confirmation_applies_to_one_content(config):

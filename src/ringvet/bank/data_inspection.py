@@ -3,12 +3,19 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+import polars as pl
+
 from ringvet.bank.accepted_data import AcceptedData, DataSummary, load_accepted_data
 from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.profile_store import ProfileStore
 from ringvet.consortium.config import BankConfig
+from ringvet.data.checks import check_batch
 from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, read_profile
 from ringvet.data.checks.reader import CheckedReader
+from ringvet.data.checks.sampling import RowSampler
+from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.reading import FileReader
+from ringvet.data.schema import Schema
 from ringvet.data.tables.sources import compute_source_digest
 from ringvet.vetting.settings import LearningSettings
 
@@ -53,7 +60,29 @@ def inspect_data_file(
             reasons += [finding.message for finding in findings if finding.is_gross]
     if accepted and _is_proper_prefix(path, accepted.get_copy_path(config.state_directory)):
         reasons.append("it is a truncated copy of the previous file")
+    if not reasons and accepted and accepted.has_intact_copy(config.state_directory):
+        reasons += _compare_added_units(config, schema, accepted)
     return candidate, reasons
+
+
+def _compare_added_units(config: BankConfig, schema: Schema, accepted: AcceptedData) -> list[str]:
+    """Check the added rows alone, since unchanged rows hide a new unit in the whole file."""
+    copy_path, sampler = accepted.get_copy_path(config.state_directory), RowSampler()
+    previous_hashes = pl.Series(dtype=pl.UInt64)
+    for frame, _ in FileReader(copy_path, schema, accepted.input).iterate_frames(True):
+        previous_hashes.append(frame.hash_rows())
+    find_index = previous_hashes.sort().search_sorted
+    for frame, _ in FileReader(config.data_path, schema, config.input).iterate_frames(True):
+        hashes = frame.hash_rows()
+        sampler.add_rows(frame.filter(find_index(hashes, "left") == find_index(hashes, "right")))
+    if sampler.sample.is_empty() or not accepted.summary.profile.columns:
+        return []
+    findings = check_batch(compute_statistics(sampler.sample, schema), accepted.summary.profile)
+    return [
+        f"in its added rows, {finding.message}"
+        for finding in findings
+        if finding.is_gross and finding.cause == "unit"
+    ]
 
 
 def _compare_row_counts(summary: DataSummary, previous: DataSummary) -> Iterator[str]:
