@@ -36,6 +36,9 @@ The factor 2 and the 32 buckets were the only values tried. No second data set c
 - A constant of one file is kept. Its value is not listed, even if it is a public code: a list would map
   every other bank's value to "unseen", and would point to the volunteer. The cost is that an identifier
   that is constant there (`SubscriptionId`) becomes a category.
+- Keeping constants also kept `batch_id` and `source_file`, so `predict` refused every later export. The refusal
+  is right: on three Sparkov banks, new values in those two columns raised false positives at a fixed threshold
+  from 60 to 294. Constants with such names are left out, and `schema infer` names every constant that it keeps.
 - A column with one value in several files is still left out, since `simulate` users pass every bank.
 - A few fraud rows that lie in the tail still set the scale by themselves. That did no harm here: the
   second and third banks have 1 and 4, and their schemas gave 0.808 and 0.743 with seed 0.

@@ -255,6 +255,18 @@ def test_constant_columns_of_one_file_separate_the_values_of_other_banks(infer_c
         assert private_value not in schema.model_dump_json().lower()
 
 
+def test_constant_export_metadata_is_left_out_and_other_constants_are_named(infer_columns):
+    metadata = {"batch_id": "EXP-1041", "SourceFile": "march.csv", "extract_no": 1041}
+    values = metadata | {"card_on_file": 1, "provider": "north"}
+
+    result = infer_columns({name: repeat_values(value) for name, value in values.items()})
+
+    assert get_kinds(result) == {"card_on_file": "numeric", "provider": "categorical"}
+    assert list(result.omissions) == list(metadata)
+    constant_warnings = [item for item in result.warnings if "it is constant" in item]
+    assert [item.split('"')[1] for item in constant_warnings] == ["card_on_file", "provider"]
+
+
 def test_column_with_one_value_in_several_files_is_left_out(tmp_path):
     paths = [tmp_path / "north.csv", tmp_path / "south.csv"]
     for path in paths:

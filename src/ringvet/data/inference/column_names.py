@@ -45,6 +45,9 @@ _DATES = _split_set("date datetime timestamp")
 _TIMES = _DATES | _split_set("time ts dt dttm epoch unix")
 _TIME_SUFFIXES = _split_set("at on created updated")
 _DURATIONS = _split_set("since elapsed duration delta diff until between latency response spent")
+_EXPORTS = _split_set("""
+    batch export extract extraction file filename etl load ingest ingestion snapshot partition""")
+_EXPORT_QUALIFIERS = _IDENTIFIERS | _NUMBERINGS | _split_set("source src input name path run job")
 _BIRTHS = _split_set("dob birth birthday birthdate")
 _OUTCOMES = _split_set("""
     fraud fraudulent label target class outcome chargeback dispute disputed prob proba probability
@@ -116,6 +119,11 @@ class ColumnName:
     def is_personal_detail(self) -> bool:
         is_described = (_PERSONAL_DETAILS | _PERSONAL_QUALIFIERS).issuperset(self.words)
         return is_described and self._contains(_PERSONAL_DETAILS)
+
+    @property
+    def is_export_metadata(self) -> bool:
+        """Such as batch_id or source_file, but not card_on_file."""
+        return self._contains(_EXPORTS) and (_EXPORTS | _EXPORT_QUALIFIERS).issuperset(self.words)
 
     @property
     def is_time(self) -> bool:

@@ -9,6 +9,7 @@ import polars as pl
 from ringvet.data.columns import Column, create_time_columns
 from ringvet.data.encoding import encode_column
 from ringvet.data.inference.choices import Kind, Omission
+from ringvet.data.inference.column_names import ColumnName
 from ringvet.data.inference.label_copies import LabelCopyDetector
 from ringvet.data.inference.relevance import find_weak_columns
 from ringvet.data.inference.samples import FileSample
@@ -81,16 +82,29 @@ class FeatureFitter:
             timestamps = self._parse_timestamps(name)
             result = _fit_time_columns(name, timestamps.drop_nulls())
             values = timestamps.is_null().alias(name)
-        # Other banks may have other values, so one file cannot show that a column is useless.
-        is_optional = len(self._samples) > 1 and not is_required and kind is not Kind.TIMESTAMP
-        if is_optional and _is_constant(values):
-            return Omission("it has one and the same value in every file", kind.value)
+        if not is_required and kind is not Kind.TIMESTAMP and _is_constant(values):
+            return self._resolve_constant(name, result)
         if isinstance(result, Omission) or not (match := self._detector.find_match(values)):
             return result
         if match.is_copy and key not in self._required_keys:
             reason = f"{match.description}, so it is probably not known at scoring time"
             return Omission(reason, kind.value)
         warning = f"{match.description}; unless it is known before the label is, use --exclude"
+        return Features(result.columns, [*result.warnings, warning], result.level_origin)
+
+    def _resolve_constant(self, name: str, result: Features | Omission) -> Features | Omission:
+        """Keep a constant column of a single file, since other banks may have other values."""
+        flag = self._kinds[name].value
+        if len(self._samples) > 1:
+            return Omission("it has one and the same value in every file", flag)
+        if ColumnName.parse(name).is_export_metadata:
+            return Omission("it is constant and identifies the export", flag)
+        if isinstance(result, Omission):
+            return result
+        warning = (
+            "it is constant, and kept for other banks' values; if its value changes with each "
+            "export, or other files lack it, use --exclude"
+        )
         return Features(result.columns, [*result.warnings, warning], result.level_origin)
 
     def _get_text(self, name: str) -> pl.Series:
