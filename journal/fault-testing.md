@@ -432,3 +432,78 @@ thresholds or leaf values.
 A short scenario once reported "entry 45, seen by replica-0, is lost". All three replicas had applied that entry, an
 expert's decision, with the same hash. The scenario had paused the ring and exported 45 entries just before it, and
 experts are published during a pause too. Settling now also waits for each live bank's expert. The checker is unchanged.
+
+## A sixth review: torn writes, scores and the privacy budget
+
+I wrote none of the fixes between 1c49d40 and b725776, and checked the latter. Seeds 263 (3 replicas) and 265 (5) had 721
+faults, 44 of them torn writes, and 54 flags. Neither the checker nor a script that imports nothing from ringvet found a
+violation. That script compared every command, read and export with the final ledger, and reported planted wrong exports.
+
+**The torn writes are real, but prove little.** The history records that a tear was due, not that it happened, so a separate
+decoder read the etcd log as the victim restarted: 7 of 7 ended in a wrong CRC. With the CRC check removed, however, a run of six
+random torn writes passed. The loss needs an entry that no `ledger.sqlite` holds yet. Only
+`test_torn_record_and_an_old_disk_lose_no_entry` failed, so that test guards the fix.
+
+### Each fault again, through the command line
+
+| Case | Result |
+|---|---|
+| Fraud with a negative balance, a ratio above 1, a new level, or a value in a constant column | The bank that has none of them recalls 100% of each at 0.1% |
+| A replacement that is a header, empty, cut short, without fraud, in cents or in thousands | Held; local model and budget record are byte-identical |
+| **Only the appended rows are in cents** | **Loaded, and their budget spent.** [Fixed](data-replacement.md#another-unit-in-the-added-rows-only) |
+| A replacement and a restart on a full tmpfs | Loaded once there was space. `doctor` warns meanwhile, and exits with 0 |
+| A flag and a resume while the training process is stopped | The replacement expert is abandoned |
+| **A constant `batch_id` in the file that gives the schema** | **A feature, so later files were refused.** [Fixed](one-bank-schema.md#decisions) for common names |
+| Rounded or recomputed amounts; late labels | No second budget; an expert from the late labels |
+| Xente: 40,000 spent and 20,000 new rows, all with recomputed amounts or hours | No second budget, but over a quarter of the new rows count as spent, so no expert. Left |
+| Fraud counts of 114 to 143 at four banks | The ledger shows 136 to 139 |
+| Ten copies of each fraud row | Held-out PR-AUC 0.010 on random labels; membership AUC 56%, against 50% without copies |
+| The `full` preset, 7 rows alone and in a file of 300 | Logits differ by at most 0.000001 |
+
+### Real data
+
+`schema infer` on the largest bank, `simulate` and `predict`, with default settings, on the Xente payments (Xente and Zindi,
+2019). Cells are the median bank's PR-AUC / recall at 0.1% / recall at 1% on the 29,758 rows from 2019-01-20. Only 93 are
+fraud, and each split ran once.
+
+| Split | Own LightGBM | `fraud_score` | Pooled LightGBM | Banks that gain PR-AUC | Turns refused |
+|---|---|---|---|---:|---:|
+| 8 banks by customer | 0.655 / 77% / 80% | 0.736 / 79% / 95% | 0.764 / 77% / 77% | 8 | 0 of 56 |
+| 10 banks by provider and category | 0.549 / 39% / 82% | 0.696 / 81% / 94% | The same | 7 | 0 of 60 |
+
+The three uneven banks with the most fraud lose 0.02 to 0.05, and 0.696 is below the 0.73 to 0.77 in
+[one-bank-schema.md](one-bank-schema.md). All 18 banks score their own later rows. Seven uneven ones need
+`--allow-mismatch` for the common file.
+
+### Replaced tests
+
+- **Weaker, and now exact.** `test_model_parts.py` and `stored_archives.py` had become lower bounds on an out-of-range row's
+  score, and the second also passed without any clamp. Both now require the higher of the two backbone scores.
+- **As strict.** The rollback scenario requires that every corrupt release is refused, at least three by an audit. The wait
+  for experts is as it was before 1c49d40. The watcher's and the schema's tests keep their cases.
+- **Looser by design.** A verdict's fraud count is compared to within 45%, since it is now noisy.
+- **Could not fail.** The xfail for short poisoned turns is now the measured bound, 2 of 3 with each of three kernel sets.
+
+### The fifth review's runs
+
+| Replicas, seed | 3, 253 | 5, 255 | 5, 255 again |
+|---|---|---|---|
+| **Violations** | **0** | **0** | **0** |
+| Faults, counting a blackout once per replica | 303 | 350 | 351 |
+| Of those, crashes at a step of an expert's publication | 21 | 23 | 22 |
+| Flags of turns, and of banks | 26, 1 | 22, 2 | 24, 1 |
+| Checkpoints of the lineage that the deepest flag undid | 39 | 392 | 120 |
+| Turns attempted | 908 | 1,308 | 1,051 |
+| Reads of the state | 4,001 | 9,163 | 6,665 |
+| Exports, and those among them with no release; none was refused | 22, 4 | 22, 11 | 22, 9 |
+| Releases proposed, and accepted | 32, 25 | 46, 33 | 29, 26 |
+| Largest loss of PR-AUC from one release to the next | 0.018 | 0.029 | 0.010 |
+| PR-AUC of the best release, and of the last | 0.521, 0.485 | 0.544, 0.526 | 0.555, 0.550 |
+| Pauses because no release passed | 0 | 0 | 0 |
+| Valid experts submitted, and accepted | 138, 138 | 152, 152 | 155, 155 |
+| Defective experts submitted, and refused | 66, 66 | 90, 89 | 89, 89 |
+| Seconds from a submission to its panel's decision, under that load: median, maximum | 1.0, 22.5 | 1.0, 15.8 | 0.9, 35.7 |
+| Downloads of experts | 1,472 | 1,712 | 1,757 |
+
+In the second run, one defective expert stayed pending because the workload stopped its author during
+the upload. Only the third run waited for every author's decision, as E5 describes.
