@@ -482,7 +482,13 @@ The three uneven banks with the most fraud lose 0.02 to 0.05, and 0.696 is below
 - **As strict.** The rollback scenario requires that every corrupt release is refused, at least three by an audit. The wait
   for experts is as it was before 1c49d40. The watcher's and the schema's tests keep their cases.
 - **Looser by design.** A verdict's fraud count is compared to within 45%, since it is now noisy.
-- **Could not fail.** The xfail for short poisoned turns is now the measured bound, 2 of 3 with each of three kernel sets.
+- **Still cannot fail.** The xfail for short poisoned turns gave 2 blocked of 3 with each of three kernel sets. I asserted
+  that, and withdrew it when later code gave 4 malicious turns.
+- **Depends on its seed.** The same test with 64 steps requires 3 of 3, and fails from c62d2de on, which draws other row
+  noise. Of seeds 0 to 13, 12 meet that before it and 9 at 16af78c. The others block 2. That sample does not show
+  whether detection got worse.
+
+A shorter run on 16af78c with the two fixes above (3 replicas, seed 273, 213 faults, 15 torn writes) had no violation either.
 
 ### The fifth review's runs
 
