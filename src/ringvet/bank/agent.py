@@ -143,10 +143,9 @@ class BankAgent:
             turns_ahead = successors.index(workspace.name)
             for checkpoint in self._verifier.list_unscored_checkpoints(turns_ahead):
                 await self._verifier.score_checkpoint(checkpoint)
-        weights = await workspace.cache.get_weights(tip.digest)
         if attempt and attempt.slot and attempt.slot.bank != workspace.name:
-            _, end_layers = await workspace.get_end_layers()
-            context = attempt.opening.context
-            prepare = workspace.participant.prepare
-            await workspace.thread.run(prepare, context, end_layers, tip.digest, weights)
+            await workspace.prepare_parent(attempt.opening.context, tip.digest)
+            await workspace.reserve_candidate_buffers()
+        else:
+            await workspace.cache.get_weights(tip.digest)
         self._prepared_key = key

@@ -84,7 +84,7 @@ class Verifier:
             return Report(passed=True, score=0.0, evidence=b"")
         _, end_layers = await workspace.get_end_layers()
         parent, delta = await asyncio.gather(
-            cache.get_weights(parent_digest), cache.get_delta(subject.delta_digest)
+            workspace.prepare_parent(context, parent_digest), cache.get_delta(subject.delta_digest)
         )
         candidate = Candidate(
             attempt_id=subject.id,

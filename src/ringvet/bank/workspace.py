@@ -1,15 +1,20 @@
 """What a bank's training and verifying share once the run's settings are known."""
 
+import asyncio
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Protocol
 
 from ringvet.bank.download_source import choose_source
 from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.concurrency import ChangeNotifier, ComputeThread
+from ringvet.model.buffers import allocate_vector
+from ringvet.model.delta import compute_delta_size
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.weights import count_parameters
+from ringvet.model.weights import WEIGHTS_DTYPE, Weights, count_parameters
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Signer, Verdict
+from ringvet.storage.buffers import reserve_buffer
 from ringvet.storage.files import Buffer
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.checkpoints import CheckpointCache, Derivation, ObjectSource
@@ -84,6 +89,10 @@ class Workspace:
         self.thread = ComputeThread("compute")
         parameter_count = count_parameters(settings.model)
         self._is_large = parameter_count >= LARGE_PARAMETER_COUNT
+        self._object_sizes = (
+            parameter_count * WEIGHTS_DTYPE.itemsize,
+            compute_delta_size(parameter_count, settings.model.delta_bit_count),
+        )
         self.cache = CheckpointCache(
             parameter_count,
             LARGE_CACHE_CAPACITY if self._is_large else self.state.rules.window_check_depth + 2,
@@ -104,6 +113,32 @@ class Workspace:
         if self._end_layers is None or self._end_layers[0] != version:
             self._end_layers = version, await self.thread.run(self.end_layer_store.load, version)
         return self._end_layers
+
+    async def prepare_parent(self, context: bytes, digest: str) -> Weights:
+        """Return the checkpoint digest, once the participant is ready to score a child of it."""
+        _, end_layers = await self.get_end_layers()
+        prepare = partial(self.participant.prepare, context, end_layers)
+
+        def prepare_placeholder() -> None:
+            prepare("", allocate_vector(self.cache.parameter_count, WEIGHTS_DTYPE).zero_())
+
+        if (
+            self._is_large
+            and self.cache.weights.peek(digest) is None
+            and not self._find_derivation(digest)
+        ):
+            # Page faults take a second at 60M parameters, so they are caused during the download.
+            await asyncio.gather(
+                self.cache.get_weights(digest), self.thread.run(prepare_placeholder)
+            )
+        parent = await self.cache.get_weights(digest)
+        await self.thread.run(prepare, digest, parent)
+        return parent
+
+    async def reserve_candidate_buffers(self) -> None:
+        """Fault in the memory of the next candidate and its delta, before anyone waits for it."""
+        for size in self._object_sizes if self._is_large else ():
+            await self.thread.run(reserve_buffer, size)
 
     async def store_pending_end_layers(self, attempt_id: int, end_layers: EndLayers) -> None:
         await self.thread.run(self.end_layer_store.store_pending, attempt_id, end_layers)

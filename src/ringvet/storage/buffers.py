@@ -37,6 +37,11 @@ def allocate_buffer(size: int) -> memoryview:
     return exporter.data
 
 
+def reserve_buffer(size: int) -> None:
+    """Fault in the pages that the next allocate_buffer(size) returns."""
+    np.frombuffer(allocate_buffer(size), np.uint8)[:: mmap.PAGESIZE] = 0
+
+
 @cache
 def retain_freed_memory() -> None:
     """Make glibc keep freed blocks, such as activations, for the next step."""
