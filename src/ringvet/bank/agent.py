@@ -17,6 +17,7 @@ from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import Workspace
 from ringvet.concurrency import run_until_first_completes
 from ringvet.model.sessions import InvalidFrameError
+from ringvet.model.thread_team import claim_threads
 from ringvet.protocol.order import iterate_successors
 from ringvet.protocol.state import Attempt
 from ringvet.storage.files import DiskFullError
@@ -52,6 +53,7 @@ class BankAgent:
         self._prepared_key: tuple[int, int] | None = None
 
     async def run(self) -> None:
+        await self._workspace.thread.run(claim_threads)
         await run_until_first_completes(
             self._repeat_job(self._run_turn_job),
             self._repeat_job(self._auditor.run_next_audit),

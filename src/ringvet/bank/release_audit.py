@@ -6,6 +6,7 @@ from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import Workspace
 from ringvet.concurrency import ComputeThread, run_until_first_completes
 from ringvet.model.end_layers import EndLayers
+from ringvet.model.thread_team import claim_threads
 from ringvet.model.weights import Weights
 from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.storage.files import Buffer
@@ -51,6 +52,7 @@ class ReleaseAuditor:
         self._copy_cached_weights(parent_digest)
         end_layers, weights = await self._load_model(candidate)
         release = workspace.state.reference_release if context else None
+        await self.thread.run(claim_threads)
         await self.thread.run(
             participant.prepare_audit, await self._load_model(release) if release else None
         )

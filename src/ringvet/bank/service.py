@@ -26,6 +26,7 @@ from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_end_layer_seed, load_settings
 from ringvet.data.dataset import Dataset
 from ringvet.model.delta import compile_codec
+from ringvet.model.thread_team import reserve_threads
 from ringvet.model.threads import set_thread_count
 from ringvet.storage.files import create_directory
 from ringvet.transport.client import RingClient
@@ -63,6 +64,7 @@ async def _serve_ring(
     create_directory(config.state_directory, 0o700)
     private_seed = load_private_seed(config.state_directory, credentials)
     set_thread_count(settings.model, config.thread_count)
+    reserve_threads()
     compile_codec(settings.model, is_replica=False)
     create_participant = create_participant or partial(Participant, device=config.device)
     profiles = ProfileStore(config)
