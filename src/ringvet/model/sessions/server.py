@@ -222,9 +222,8 @@ class ServerSession:
         row_count = len(activations)
         if max_row_count := self.plan.backward_row_count:
             frame.require_position(step)
-            activations = activations.index_select(
-                0, frame.get_row_indexes(row_count, max_row_count)
-            )
+            indexes = frame.get_row_indexes(row_count, max_row_count)
+            activations = activations.index_select(0, indexes.to(activations.device))
         else:
             frame.require_position(step, row_count)
         self._micro_batches.append((activations, outputs, frame.values))
