@@ -5,6 +5,8 @@ import torch
 from ringvet.errors import RingvetError
 from ringvet.model.config import ModelConfig
 
+MIN_BFLOAT16_CUDA_CAPABILITY = (8, 0)
+
 
 class DeviceUnavailableError(RingvetError):
     """The configured device does not exist on this machine."""
@@ -31,7 +33,7 @@ def parse_device(name: str | torch.device) -> torch.device:
 def has_native_bfloat16(device: torch.device) -> bool:
     """Return whether device has bfloat16 matrix instructions. Emulation is slower than float32."""
     if device.type == "cuda":
-        return bool(torch.cuda.is_bf16_supported(including_emulation=False))
+        return torch.cuda.get_device_capability(device) >= MIN_BFLOAT16_CUDA_CAPABILITY
     capabilities = torch.cpu.get_capabilities()
     return any(capabilities.get(name) for name in ("avx512_bf16", "amx_bf16"))
 
