@@ -8,10 +8,13 @@ from typing import NoReturn
 import structlog
 
 from ringvet.concurrency import ComputeThread, run_until_first_completes
+from ringvet.model.config import ModelConfig
 from ringvet.model.delta import Delta, combine_deltas
+from ringvet.model.devices import parse_device
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BackboneTrainer, InvalidFrameError, ServerSession
 from ringvet.model.thread_team import claim_threads
+from ringvet.model.weights import Weights
 from ringvet.protocol.records import DELTA, AttemptKind, CandidateSealed, RefusalReason
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.validation import InvalidRecordError, validate_sealing
@@ -28,8 +31,12 @@ logger = structlog.get_logger()
 class CandidateBuilder:
     """Outlives each term, so that the backbone trainer's buffers are allocated once."""
 
-    def __init__(self, store: CheckpointStore, policy: Policy, trainer: BackboneTrainer) -> None:
-        self._store, self._policy, self._trainer = store, policy, trainer
+    def __init__(
+        self, store: CheckpointStore, policy: Policy, model: ModelConfig, device: str
+    ) -> None:
+        self._store, self._policy, self._model = store, policy, model
+        self._device = parse_device(device)
+        self._trainer: BackboneTrainer | None = None
         self._thread = ComputeThread("backbone")
         self._release_thread = ComputeThread("release")
         self._last_step_at: float | None = None
@@ -57,7 +64,7 @@ class CandidateBuilder:
         base_digest = term.state.checkpoints[attempt.opening.parent_id].digest
         base = await self._store.cache.get_weights(base_digest)
         await self._thread.run(claim_threads)
-        session = await self._thread.run(self._trainer.start_session, base, plan)
+        session = await self._thread.run(self._start_session, base, plan)
         logger.info("training_started", attempt_id=attempt.id, base_digest=base_digest)
         trainer = TurnTrainer(term, attempt.slot, stream, plan, self._thread)
         await trainer.train(session)
@@ -77,6 +84,11 @@ class CandidateBuilder:
         except InvalidRecordError as error:
             raise AttemptFailedError(RefusalReason.MALFORMED, str(error)) from error
         return record
+
+    def _start_session(self, base: Weights, plan: TurnPlan) -> ServerSession:
+        # Created on first use, so that a follower holds neither GPU memory nor a CUDA context.
+        self._trainer = self._trainer or BackboneTrainer(self._model, self._device)
+        return self._trainer.start_session(base, plan)
 
     def _seal_update(self, attempt: Attempt, plan: TurnPlan, session: ServerSession) -> Delta:
         try:
@@ -100,7 +112,7 @@ class CandidateBuilder:
                 (weight, asyncio.run_coroutine_threadsafe(read_delta(digest), loop).result())
                 for digest, weight in zip(digests, coefficients.values(), strict=True)
             )
-            resolution = self._trainer.config.weight_resolution
+            resolution = self._model.weight_resolution
             delta = await self._release_thread.run(combine_deltas, terms, resolution)
         else:
             digest = state.checkpoints[attempt.opening.parent_id].digest

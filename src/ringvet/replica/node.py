@@ -9,7 +9,6 @@ from ringvet.consortium.config import ReplicaConfig
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_charter
 from ringvet.model.delta import compile_codec
-from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
 from ringvet.protocol.identity import Identity, Role, parse_certificate
@@ -78,8 +77,9 @@ class Replica:
         self._ledger_path = StateLayout(config.state_directory).ledger_path
         self._founders = {item.name: item for item in map(parse_certificate, charter.certificates)}
         self._policy = create_policy(self.settings)
-        trainer = BackboneTrainer(self.settings.model, config.device)
-        self._builder = CandidateBuilder(self.store, self._policy, trainer)
+        self._builder = CandidateBuilder(
+            self.store, self._policy, self.settings.model, config.device
+        )
         self.log.observers.append(self._observe)
 
     def _is_member(self, identity: Identity) -> bool:

@@ -24,7 +24,6 @@ from ringvet.consortium.kits import PrivateKeys
 from ringvet.consortium.local import OPERATOR_NAME
 from ringvet.model.delta import Delta
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
 from ringvet.protocol.commands import Action, Command
 from ringvet.protocol.document import compute_digest
@@ -116,7 +115,7 @@ class InProcessRing:
         self.term = term = Term(
             log, links.MemoryLeadership(), sessions, NO_TIMEOUTS, 0, seeds.__next__
         )
-        builder = CandidateBuilder(store, self.policy, BackboneTrainer(model, "cpu"))
+        builder = CandidateBuilder(store, self.policy, model, "cpu")
         self._coordinator = self._client.coordinator = Coordinator(
             term, self.settings, self.policy, self.evidence, store, builder
         )
