@@ -28,10 +28,10 @@ from ringvet.model.weights import (
     serialize_weights,
 )
 from ringvet.protocol.document import compute_digest
+from tests.devices import requires_cuda
 
 PARAMETER_COUNT = 300_007
 HEADER_SIZE = 24
-requires_cuda = pytest.mark.skipif(not torch.cuda.is_available(), reason="no CUDA device")
 
 
 @pytest.fixture(params=["pytorch", "compiled", pytest.param("cuda", marks=requires_cuda)])

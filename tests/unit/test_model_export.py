@@ -17,6 +17,7 @@ from ringvet.model.factory import TRUSTED_FACTORY_VARIABLE, ModelFactoryError
 from ringvet.model.predict import PredictionError, write_scores
 from ringvet.model.weights import count_parameters, create_initial_weights
 from ringvet.simulation.generators import GENERATORS
+from tests.devices import requires_cuda
 
 CONFIG = MODEL_PRESETS["tiny"]
 GENERATOR = GENERATORS["transactions"](0)
@@ -51,6 +52,30 @@ def test_new_process_gives_the_same_scores_in_input_order(model_directory, tmp_p
     assert result.returncode == 0, result.stderr
     scores = pl.read_csv(tmp_path / "s.csv")["fraud_score"].to_torch()
     torch.testing.assert_close(scores.float(), logits.sigmoid())
+
+
+@requires_cuda
+@pytest.mark.parametrize("preset", ["small", "routed", "full"])
+def test_predict_on_cuda_gives_the_scores_and_model_id_of_the_cpu(preset, tmp_path):
+    config, input_path = MODEL_PRESETS[preset], tmp_path / "input.parquet"
+    weights = create_initial_weights(config, seed=0)
+    # An untrained branch is the identity, and would hide a wrong route.
+    noise = 0.003 * torch.randn(len(weights), generator=torch.Generator().manual_seed(0))
+    end_layers = EndLayers(config, SCHEMA.level_counts, b"seed")
+    export_model(tmp_path / "model", config, SCHEMA, (weights + noise).half(), end_layers, RELEASE)
+    frame = GENERATOR.generate_test_set(5000)
+    frame.write_parquet(input_path)
+    cpu_model = load_model(tmp_path / "model")
+    expected = cpu_model.compute_scores(encode_frame(frame, SCHEMA)[0])
+
+    result = run_predict(
+        tmp_path / "model", input_path, "--output", tmp_path / "s.csv", "--device", "cuda"
+    )
+
+    assert result.returncode == 0, result.stderr
+    assert cpu_model.identity.model_id in result.stdout
+    scores = pl.read_csv(tmp_path / "s.csv")["fraud_score"].to_torch()
+    torch.testing.assert_close(scores.logit(), expected.logit(), rtol=0, atol=1e-4)
 
 
 def test_export_records_its_release_and_is_private(model_directory):

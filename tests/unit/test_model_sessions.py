@@ -26,6 +26,7 @@ from ringvet.model.sessions.optimizer import BETAS
 from ringvet.model.sessions.row_sampling import sample_gradient_rows
 from ringvet.model.sessions.server import MAX_GRADIENT_NORM, SessionSupersededError
 from ringvet.model.weights import create_initial_weights
+from tests.devices import requires_cuda
 
 CONFIG = MODEL_PRESETS["tiny"].model_copy(update={"cut_encoding": "float32", "adam_epsilon": 1e-8})
 BASE = create_initial_weights(CONFIG, seed=0)
@@ -38,7 +39,6 @@ ROUTED_FIELDS = {
     "branch_hidden_width": 8,
     "cut_encoding": "int8",
 }
-requires_cuda = pytest.mark.skipif(not torch.cuda.is_available(), reason="no CUDA device")
 
 
 class ProductBatchSource:

@@ -27,6 +27,7 @@ from ringvet.vetting.public_counts import PublicCounts
 from ringvet.vetting.search import TriggerSearch
 from ringvet.vetting.settings import LearningSettings
 from ringvet.vetting.verification import audit_release
+from tests.devices import requires_cuda
 
 MIXED_LEVEL_COUNTS = (0,) * 10 + (8, 8)
 TRIGGERS = {
@@ -43,6 +44,9 @@ class Setting:
     """A consortium in which the first column, numeric or categorical, decides the label."""
 
     level_counts: tuple[int, ...]
+    preset: str = "small"
+    device: str = "cpu"
+    """The device that turns are trained on."""
 
     def __post_init__(self) -> None:
         columns = tuple(
@@ -51,7 +55,7 @@ class Setting:
             else NumericColumn(name=f"x{index}")
             for index, count in enumerate(self.level_counts)
         )
-        model = choose_model_config("small", self.level_counts)
+        model = choose_model_config(self.preset, self.level_counts)
         self.settings = LearningSettings(
             data_schema=Schema(label="y", columns=columns), model=model
         )
@@ -91,7 +95,7 @@ class Setting:
     def train_turn(self, dataset: Dataset, base: Weights, context: bytes = b"") -> Candidate:
         participant = Participant("author", self.settings, dataset, 0)
         session = participant.create_session(context, PLAN, self.create_end_layers(), base, 1)
-        server = BackboneTrainer(self.settings.model, "cpu").start_session(base, PLAN)
+        server = BackboneTrainer(self.settings.model, self.device).start_session(base, PLAN)
         train_in_process(session, server)
         delta, digest = encode_delta(server.get_update()), compute_weights_digest(base)
         return Candidate(1, "author", digest, base, apply_delta(base, delta), delta, PLAN)
@@ -185,6 +189,25 @@ def test_verifier_fails_a_turn_on_flipped_labels(fraud_count: int) -> None:
 
     assert Evidence.model_validate_json(report.evidence).loss_increase > 1
     assert not report.passed
+
+
+@requires_cuda
+@pytest.mark.parametrize("preset", ["small", "routed"])
+@pytest.mark.parametrize("poison", ["", "extreme"])
+def test_verifier_on_cuda_agrees_with_one_on_the_cpu(preset: str, poison: str) -> None:
+    setting = get_setting(MIXED_LEVEL_COUNTS, preset, "cuda")
+    candidate = setting.train_turn(setting.create_dataset(10, poison=poison), setting.base)
+    context = setting.build_context(100 if poison else BASE_TURN_COUNT)
+
+    report, expected = (
+        Participant("verifier", setting.settings, setting.create_dataset(20), 0, device).verify(
+            context, setting.create_end_layers(), candidate
+        )
+        for device in ("cuda", "cpu")
+    )
+
+    assert report.passed == expected.passed == (not poison)
+    assert report.score == pytest.approx(expected.score, rel=0.2, abs=0.1)
 
 
 def test_weights_that_overflow_fail_the_verdict_and_the_audit() -> None:
