@@ -1,6 +1,7 @@
 """A bank's model from the live cluster: a release, the experts, and the bank's own parts."""
 
 import asyncio
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -27,7 +28,7 @@ from ringvet.data.options import InputOptions
 from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.expert import InvalidExpertError, validate_expert
-from ringvet.model.export import SerializedEnsemble, export_model
+from ringvet.model.export import SerializedEnsemble, export_model, load_parts
 from ringvet.model.scoring import ScoringModel
 from ringvet.model.threads import map_rows
 from ringvet.model.weights import Weights, count_parameters, deserialize_weights
@@ -127,6 +128,9 @@ def _drop_invalid_experts(
     experts: dict[str, bytes], settings: LearningSettings
 ) -> tuple[dict[str, bytes], list[str]]:
     """Return the valid experts, and a warning for each that only a lying panel can have passed."""
+    with suppress(InvalidExpertError):
+        load_parts(experts, None, settings.data_schema)  # Calibration reuses the result.
+        return experts, []
     valid_experts, warnings = {}, []
     for author, data in experts.items():
         try:

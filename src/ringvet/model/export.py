@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from typing import Literal, Self
 
@@ -90,12 +91,17 @@ class SerializedEnsemble:
         return Ensemble(*load_parts(self.experts, self.local_model, schema), self.calibration)
 
 
+@lru_cache(maxsize=1)  # The banks of a simulation are exported with the same experts.
+def _load_experts(experts: tuple[bytes, ...], level_counts: tuple[int, ...]) -> ExpertSet:
+    return ExpertSet(experts, level_counts)
+
+
 def load_parts(
     experts: Mapping[str, bytes], local_model: bytes | None, schema: Schema
 ) -> tuple[ExpertSet, LocalModel | None]:
     """Deserialize the experts, in the order of their authors' names, and the local model."""
     return (
-        ExpertSet([experts[author] for author in sorted(experts)], schema.level_counts),
+        _load_experts(tuple(experts[author] for author in sorted(experts)), schema.level_counts),
         None if local_model is None else LocalModel.from_bytes(local_model),
     )
 
