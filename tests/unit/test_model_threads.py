@@ -6,6 +6,15 @@ import torch
 from ringvet.model import threads
 
 
+@pytest.fixture(autouse=True)
+def use_two_threads(monkeypatch):
+    monkeypatch.setattr(threads, "count_usable_cores", lambda: 2)
+    original_count = torch.get_num_threads()
+    torch.set_num_threads(2)
+    yield
+    torch.set_num_threads(original_count)
+
+
 @pytest.mark.parametrize("row_count", [0, 1, 513, 4097, 65_537, 200_001])
 def test_concurrent_batches_cover_every_row_in_order(row_count):
     rows, batch_sizes = torch.arange(row_count), []
@@ -19,13 +28,7 @@ def test_concurrent_batches_cover_every_row_in_order(row_count):
     assert len(batch_sizes) >= min(8, row_count // threads.MIN_BATCH_ROW_COUNT)
 
 
-def test_concurrent_batches_divide_the_threads_and_restore_their_count(monkeypatch):
-    monkeypatch.setattr(threads, "count_usable_cores", lambda: 2)
-    original_count = torch.get_num_threads()
-    torch.set_num_threads(2)
-    try:
-        assert set(threads.map_batches(lambda _: torch.get_num_threads(), range(9))) == {1}
-        with ThreadPoolExecutor(1) as executor:
-            assert executor.submit(torch.get_num_threads).result() == 2
-    finally:
-        torch.set_num_threads(original_count)
+def test_concurrent_batches_divide_the_threads_and_restore_their_count():
+    assert set(threads.map_batches(lambda _: torch.get_num_threads(), range(9))) == {1}
+    with ThreadPoolExecutor(1) as executor:
+        assert executor.submit(torch.get_num_threads).result() == 2

@@ -41,7 +41,9 @@ def load_scoring_config(path: Path | None) -> "BankConfig":
         import ringvet.bank.serving  # noqa: F401
         from ringvet.consortium.kits import load_settings
         from ringvet.model.threads import set_thread_count
+        from ringvet.storage.buffers import retain_freed_memory
 
+    retain_freed_memory()
     set_thread_count(load_settings(config.kit_directory).model, config.thread_count)
     return config
 

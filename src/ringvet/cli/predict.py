@@ -46,6 +46,7 @@ def predict(
         from ringvet.model.export import load_model
         from ringvet.model.predict import MismatchPolicy, write_scores
         from ringvet.model.threads import set_thread_count
+        from ringvet.storage.buffers import retain_freed_memory
 
     scoring_model = load_model(model, device)
     if scoring_model.backbone is None:
@@ -53,6 +54,7 @@ def predict(
             f"{model} was exported with no usable release, so it scores with "
             f"{scoring_model.describe_parts()} only."
         )
+    retain_freed_memory()
     set_thread_count(scoring_model.config)
     options = scoring_model.input_options.apply_overrides(input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)

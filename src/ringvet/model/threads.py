@@ -73,6 +73,8 @@ def list_batch_slices(row_count: int) -> list[slice]:
 
 
 def map_rows(function: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
-    """Return function(rows) from concurrent batches. function must treat each row by itself."""
+    """Return function(rows) on the caller's threads. function must treat each row by itself."""
+    if torch.get_num_threads() == 1 or not len(rows):
+        return function(rows)
     batches = [rows[batch] for batch in list_batch_slices(len(rows))]
-    return torch.cat(list(map_batches(function, batches or [rows])))
+    return torch.cat(list(map_batches(function, batches)))

@@ -15,7 +15,7 @@ for module_name in (
     "opacus.accountants.analysis.gdp",
     "ringvet.bank.service",
     "ringvet.replica.service",
-    "ringvet.simulation.processes",
+    "ringvet.simulation.run",
 ):
     importlib.import_module(module_name)
 

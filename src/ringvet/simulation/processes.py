@@ -72,8 +72,7 @@ def run_child(
     with log_path.open("a") as log_file:
         for descriptor in (1, 2):
             os.dup2(log_file.fileno(), descriptor)
-    os.setsid()  # Ctrl-C reaches the simulator alone, which then stops its children in order.
-    threading.Thread(target=exit_with_parent, daemon=True).start()
+    attach_to_simulator()
     configure_logging(name)
     if initialize:
         initialize(role, name)
@@ -88,6 +87,11 @@ def run_child(
         exit_code = 1
     sys.stderr.flush()
     os._exit(exit_code)  # A compute thread may still be busy with an abandoned turn.
+
+
+def attach_to_simulator() -> None:
+    os.setsid()  # Ctrl-C reaches the simulator alone, which then stops its children in order.
+    threading.Thread(target=exit_with_parent, daemon=True).start()
 
 
 def exit_with_parent() -> None:

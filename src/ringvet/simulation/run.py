@@ -5,17 +5,23 @@ import fcntl
 import shutil
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
+from functools import partial
 from itertools import pairwise
+from multiprocessing import get_context
 from pathlib import Path
 
 import torch
 
 from ringvet.bank.release_download import select_parts
 from ringvet.bank.serving import export_release
+from ringvet.consortium.config import BankConfig
 from ringvet.dashboard.page import write_report
 from ringvet.errors import RingvetError
+from ringvet.logs import configure_logging
 from ringvet.model.export import InvalidModelError, load_manifest
+from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.commands import Action, FlagBanks, ResumeRing, SetLapCount
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import RingPaused
@@ -24,12 +30,14 @@ from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.etcd_startup import EtcdStartupCheck
 from ringvet.simulation.idle_training import wait_for_idle_training
+from ringvet.simulation.processes import attach_to_simulator
 from ringvet.simulation.report import RunReport, create_report
+from ringvet.storage.buffers import retain_freed_memory
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 
 POLL_INTERVAL_SECONDS = 0.2
-CONCURRENT_EXPORT_COUNT = 4
+MAX_CONCURRENT_EXPORT_COUNT = 8
 
 ProgressCallback = Callable[[LedgerSummary], None]
 Disturbance = Callable[[LocalCluster], AbstractAsyncContextManager[object]]
@@ -142,16 +150,31 @@ def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None
                 shutil.rmtree(path)
 
 
+def initialize_exporter() -> None:
+    attach_to_simulator()
+    configure_logging("exporter", minimum_level="error")
+    torch.set_num_threads(1)
+    retain_freed_memory()
+
+
+def export_bank_model(config: BankConfig, path: Path, expert_directory: Path) -> None:
+    asyncio.run(export_release(config, path, expert_directory=expert_directory))
+
+
 async def export_models(cluster: LocalCluster, names: Sequence[str]) -> None:
-    slots = asyncio.Semaphore(CONCURRENT_EXPORT_COUNT)
-
-    async def export_bank_model(name: str) -> None:
-        async with slots:
-            config, path = cluster.bank_configs[name], get_model_path(cluster, name)
-            await export_release(config, path, expert_directory=cluster.directory / "experts")
-
-    # Every export ends before a failure is raised, so that none overwrites a later one.
-    for result in await asyncio.gather(*map(export_bank_model, names), return_exceptions=True):
+    """Export in processes, since threads spent most of their time waiting for the GIL."""
+    export = partial(export_bank_model, expert_directory=cluster.directory / "experts")
+    worker_count = min(count_usable_cores(), MAX_CONCURRENT_EXPORT_COUNT)
+    with ProcessPoolExecutor(worker_count, get_context("forkserver"), initialize_exporter) as pool:
+        futures = [
+            pool.submit(export, cluster.bank_configs[name], get_model_path(cluster, name))
+            for name in names
+        ]
+        # Every export ends before a failure is raised, so that none overwrites a later one.
+        results = await asyncio.gather(*map(asyncio.wrap_future, futures), return_exceptions=True)
+    for result in results:
+        if isinstance(result, BrokenExecutor):
+            raise RunError("an export process was killed. The same command resumes the run.")
         if result:
             raise result
 
