@@ -10,6 +10,7 @@ from ringvet.bank.workspace import TrainCall, Workspace
 from ringvet.concurrency import run_until_first_completes
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
+from ringvet.model.sessions.small_backbone import is_small_step
 from ringvet.protocol.decisions import find_base_id
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.statements import Completion
@@ -17,9 +18,6 @@ from ringvet.storage.failpoints import reach_failpoint
 from ringvet.transport import ring_pb2 as messages
 
 logger = structlog.get_logger()
-
-MAX_INLINE_MULTIPLICATION_COUNT = 100_000_000
-"""In the backbone's forward pass. A step this short runs on the event loop, as in the leader."""
 
 
 class Turn:
@@ -79,8 +77,7 @@ class Turn:
             base,
             attempt.id,
         )
-        is_inline = plan.max_batch_row_count * len(base) <= MAX_INLINE_MULTIPLICATION_COUNT
-        if not await self._exchange_frames(call, session, is_inline):
+        if not await self._exchange_frames(call, session, is_small_step(plan, len(base))):
             return
         await workspace.store_pending_end_layers(attempt.id, end_layers)
         reach_failpoint("bank.pending_stored")
@@ -95,13 +92,14 @@ class Turn:
     async def _exchange_frames(
         self, call: TrainCall, session: BankSession, is_inline: bool
     ) -> bool:
-        """Return whether the session ran all its steps."""
+        """Return whether the session ran all its steps. is_inline saves the thread switches."""
         frames = await self._workspace.thread.run(session.start)
         while True:
             for frame in frames:
                 self._requests.put_nowait(messages.TrainRequest(frame=frame))
             if session.is_complete:
                 return True
+            await asyncio.sleep(0)  # The leader waits for the write, so it precedes the next read.
             if not isinstance(reply := await call.read(), messages.Frame):
                 return False
             if is_inline:

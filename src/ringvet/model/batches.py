@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import TYPE_CHECKING, Protocol
 
 import torch
@@ -45,7 +46,9 @@ class LabelledBatchSource:
     def create_batch(self, step: int) -> Batch:
         rows, labels = sample_labelled_rows(self.dataset, self.plan, self.generator)
         weight = min(1, (self.dataset.fraud_count + 1) / FULL_WEIGHT_FRAUD_COUNT)
-        return Batch(rows, lambda logits: weight * compute_classification_loss(logits, labels))
+        weights = weight * _weigh_rows(labels)  # Not in the loss, for which the server waits.
+        loss = partial(functional.binary_cross_entropy_with_logits, target=labels, weight=weights)
+        return Batch(rows, loss)
 
 
 def sample_labelled_rows(
@@ -65,5 +68,8 @@ def sample_labelled_rows(
 def compute_classification_loss(logits: Tensor, labels: Tensor) -> Tensor:
     """Return the mean binary cross-entropy of logits, with fraud rows weighted by FRAUD_WEIGHT."""
     labels = labels.to(logits)
-    weights = 1 + (FRAUD_WEIGHT - 1) * labels
-    return functional.binary_cross_entropy_with_logits(logits, labels, weights)
+    return functional.binary_cross_entropy_with_logits(logits, labels, _weigh_rows(labels))
+
+
+def _weigh_rows(labels: Tensor) -> Tensor:
+    return 1 + (FRAUD_WEIGHT - 1) * labels

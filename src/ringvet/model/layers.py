@@ -1,13 +1,11 @@
 """The built-in head, backbone and tail. journal/forgetting.md compares the alternatives."""
 
 import math
-from typing import Any
 
 import torch
 from torch import Tensor, nn
 
 from ringvet.model.config import ModelConfig
-from ringvet.model.fused_backbone import FusedBackbone, Pooling, is_fusable
 from ringvet.model.linear import Linear, apply_linear
 
 ACTIVATION_NORM = 14.0
@@ -127,22 +125,6 @@ class DetectorLayer(nn.Module):
         return groups.logsumexp(-2) - DETECTOR_OFFSET
 
 
-class DenseBackbone(nn.Sequential):
-    """An input layer, residual blocks and a DetectorLayer."""
-
-    def __init__(self, *layers: nn.Module) -> None:
-        super().__init__(*layers)
-        self._linears = [module for module in self.modules() if isinstance(module, Linear)]
-        self._parameter_count = sum(parameter.numel() for parameter in self.parameters())
-        self._pooling = Pooling(DETECTORS_PER_OUTPUT, DETECTOR_GAIN, DETECTOR_OFFSET)
-
-    def forward(self, input: Tensor) -> Any:
-        if not is_fusable(input, self._parameter_count):
-            return super().forward(input)  # type: ignore[no-untyped-call]
-        parameters = [item for layer in self._linears for item in (layer.weight, layer.bias)]
-        return FusedBackbone.apply(self._pooling, input, *parameters)  # type: ignore[no-untyped-call]
-
-
 class PoolingTail(nn.Module):
     """Averages the odds of the backbone's outputs, each with a trainable prior."""
 
@@ -167,7 +149,7 @@ def create_backbone(config: ModelConfig) -> nn.Module:
     detectors = DetectorLayer(config.width, config.output_width)
     if config.routed_layer_count:
         return RoutedBackbone(config, nn.Sequential(input_layer, *blocks), detectors)
-    return DenseBackbone(input_layer, *blocks, detectors)
+    return nn.Sequential(input_layer, *blocks, detectors)
 
 
 def create_tail(config: ModelConfig) -> nn.Module:

@@ -45,7 +45,8 @@ class Term:
     """Returns the 32 random bytes, in hexadecimal, of a lap's order or a panel."""
     phase_seconds: dict[str, float] = field(default_factory=dict)
     """Durations measured since the last append, which carries them into the ledger."""
-    _activity: Activity = field(default_factory=lambda: Activity(awaiting="the ledger"))
+    _awaiting: str = "the ledger"
+    _awaiting_from: tuple[str, ...] = ()
     _deadline: float | None = None
     _waited_seconds: dict[tuple[int, str], float] = field(default_factory=dict)
 
@@ -103,9 +104,11 @@ class Term:
     def set_activity(
         self, awaiting: str, awaiting_from: list[str] | None = None, deadline: float | None = None
     ) -> None:
-        self._activity = Activity(awaiting=awaiting, awaiting_from=tuple(awaiting_from or ()))
+        self._awaiting, self._awaiting_from = awaiting, tuple(awaiting_from or ())
         self._deadline = deadline
 
     def get_activity(self) -> Activity:
         remaining = None if self._deadline is None else max(0.0, self._deadline - monotonic())
-        return self._activity.model_copy(update={"remaining_seconds": remaining})
+        return Activity(
+            awaiting=self._awaiting, awaiting_from=self._awaiting_from, remaining_seconds=remaining
+        )

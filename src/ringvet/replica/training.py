@@ -154,8 +154,9 @@ class TurnTrainer:
         if session.step_multiplication_count > MAX_INLINE_MULTIPLICATION_COUNT:
             await self._thread.run(send_replies_as_computed)
         else:
-            for reply in session.handle_frame(frame):
+            for reply in session.iterate_replies(frame):
                 send(reply)
+                await asyncio.sleep(0)  # Starts the write before the next reply is computed.
 
     async def receive_completion(self) -> Completion:
         request = await self._receive("the completion", self._term.timeouts.step_timeout_seconds)

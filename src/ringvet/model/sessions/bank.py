@@ -34,19 +34,24 @@ class _LayerTrainer:
         self._parameters = [p for p in layer.parameters() if p.requires_grad]
         self._optimizer = Adam(self._parameters)
         self._optimizer.reset(BETAS)
+        self._pending_step: int | None = None
 
-    def train_step(self, step: int, result: Tensor, gradient: Tensor | None = None) -> None:
+    def add_gradient(self, step: int, result: Tensor, gradient: Tensor | None = None) -> None:
         if not result.requires_grad:
             return
         if step % self._plan.micro_batch_count == 0:
             for parameter in self._parameters:
                 parameter.grad = torch.zeros_like(parameter)
         torch.autograd.backward(result, gradient)
-        if self._plan.is_update_step(step):
-            self._optimizer.apply_gradients(
-                [parameter.grad for parameter in self._parameters if parameter.grad is not None],
-                self._plan.end_layer_learning_rate * self._plan.get_learning_rate_factor(step),
-            )
+        self._pending_step = step if self._plan.is_update_step(step) else None
+
+    def apply_update(self) -> None:
+        """Take the optimizer step, if the last add_gradient completed a batch."""
+        if self._pending_step is not None and self._parameters:
+            factor = self._plan.get_learning_rate_factor(self._pending_step)
+            rate, self._pending_step = self._plan.end_layer_learning_rate * factor, None
+            gradients = [item.grad for item in self._parameters if item.grad is not None]
+            self._optimizer.apply_gradients(gradients, rate)
 
 
 class BankSession:
@@ -84,6 +89,7 @@ class BankSession:
     def handle_frame(self, frame: bytes) -> list[bytes]:
         """Process the server's next frame and return the frames to send."""
         decoded = self._codec.decode(frame, (FrameKind.OUTPUTS, FrameKind.ACTIVATION_GRADIENT))
+        self._tail_trainer.apply_update()  # Deferred, since the server waited for its gradient.
         with torch.enable_grad():
             if decoded.kind is FrameKind.OUTPUTS:
                 return [self._train_tail(decoded)]
@@ -117,7 +123,7 @@ class BankSession:
         step = _pop_step(self._awaiting_outputs, frame)
         outputs = torch.empty_like(frame.values).index_copy_(0, step.row_order, frame.values)
         loss = step.batch.compute_loss(self.end_layers.tail(outputs.requires_grad_()).squeeze(-1))
-        self._tail_trainer.train_step(step.index, loss)
+        self._tail_trainer.add_gradient(step.index, loss)
         assert outputs.grad is not None, "the loss does not depend on the logits"
         gradient = self.transform_gradient(step.index, outputs.grad)
         if len(gradient) == len(outputs):
@@ -137,7 +143,8 @@ class BankSession:
         activations = step.activations
         if self.plan.backward_row_count:
             activations = self.end_layers.head(step.features)
-        self._head_trainer.train_step(step.index, activations, frame.values)
+        self._head_trainer.add_gradient(step.index, activations, frame.values)
+        self._head_trainer.apply_update()
         self.completed_step_count += 1
 
 

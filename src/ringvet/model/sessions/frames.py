@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Literal
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -105,17 +106,19 @@ class FrameCodec:
         self, kind: FrameKind, step: int, values: Tensor, row_indexes: Tensor | None = None
     ) -> bytes:
         """Return the frame for values, [row_count, width], which may be on any device."""
-        values = values.detach()
-        tensors = [] if row_indexes is None else [row_indexes.int()]
-        if self._scale_size:
+        arrays = [] if row_indexes is None else [row_indexes.int().numpy(force=True)]
+        if self._dtype == torch.float32:
+            arrays.append(values.float().numpy(force=True))
+        elif self._scale_size:
+            values = values.detach()
             scaled, routes = self._split_routes(kind, values)
             scales = (scaled.abs().amax(1, keepdim=True).float() / 127).clamp_(min=1e-30).bfloat16()
             codes = (values / scales.float()).round_().clamp_(-127, 127)
             self._split_routes(kind, codes)[1].copy_(routes)
-            tensors += [scales, codes.to(torch.int8)]
+            arrays += [scales.view(torch.int16).numpy(force=True), codes.char().numpy(force=True)]
         else:
-            tensors += [values.to(self._dtype)]
-        buffers = [tensor.cpu().contiguous().view(torch.uint8).numpy().data for tensor in tensors]
+            arrays.append(values.detach().bfloat16().view(torch.int16).numpy(force=True))
+        buffers = [np.ascontiguousarray(array).data for array in arrays]
         return b"".join([_HEADER.pack(_VERSION, kind, step, *values.shape), *buffers])
 
     def decode(self, data: bytes, kinds: tuple[FrameKind, ...]) -> Frame:
@@ -126,14 +129,18 @@ class FrameCodec:
         if indexes_size := row_count * _get_index_size(kind):
             row_indexes = view_buffer(body[:indexes_size], torch.int32).long()
             body = body[indexes_size:]
-        scales_size = row_count * self._scale_size
-        values = view_buffer(body[scales_size:], self._dtype).view(row_count, width)
-        values = values.to(torch.float32, copy=True)
-        if scales_size:
-            scales = view_buffer(body[:scales_size], torch.bfloat16).float()
-            self._split_routes(kind, values)[0].mul_(scales[:, None])
+        if self._dtype == torch.float32:  # These frames are small, and NumPy's calls are cheaper.
+            array = np.frombuffer(body, np.float32).reshape(row_count, width).copy()
+            values, total = torch.from_numpy(array), np.einsum("ij->", array)
+        else:
+            scales_size = row_count * self._scale_size
+            values = view_buffer(body[scales_size:], self._dtype).view(row_count, width).float()
+            if scales_size:
+                scales = view_buffer(body[:scales_size], torch.bfloat16).float()
+                self._split_routes(kind, values)[0].mul_(scales[:, None])
+            total = values.sum()
         # One reduction finds NaN, infinity, and values so large that their sum overflows.
-        if not math.isfinite(values.sum()):
+        if not math.isfinite(total):
             raise InvalidFrameError(
                 "non_finite", f"{kind.name} frame of step {step} contains NaN or infinity"
             )

@@ -1,0 +1,66 @@
+import pytest
+import torch
+
+from ringvet.model.batches import Batch
+from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.layers import create_backbone
+from ringvet.model.schedule import TrainingConfig, plan_turn
+from ringvet.model.sessions import BackboneTrainer, BankSession, train_in_process
+from ringvet.model.sessions.small_backbone import SmallBackbone
+from ringvet.model.weights import count_parameters, create_initial_weights
+
+
+@pytest.mark.parametrize("preset", ["tiny", "small"])
+def test_open_steps_equal_autograd_in_order(preset):
+    torch.manual_seed(0)
+    config = MODEL_PRESETS[preset]
+    layers, gradient = create_backbone(config), torch.empty(count_parameters(config))
+    backbone = SmallBackbone(list(layers.parameters()), gradient)
+    batches = [torch.randn(row_count, config.input_width) for row_count in (300, 1)]
+
+    for rows, outputs in [(rows, backbone.compute_outputs(rows)) for rows in batches]:
+        output_gradient = torch.randn(outputs.shape) / len(rows)
+        activation_gradient, norm = backbone.compute_gradients(output_gradient)
+
+        expected_outputs = layers(rows.requires_grad_())
+        leaves = [rows, *layers.parameters()]
+        expected = torch.autograd.grad(expected_outputs, leaves, output_gradient)
+        torch.testing.assert_close(outputs, expected_outputs)
+        torch.testing.assert_close(activation_gradient, expected[0])
+        torch.testing.assert_close(gradient, torch.cat([item.flatten() for item in expected[1:]]))
+        assert norm == pytest.approx(float(gradient.norm()), rel=1e-4)
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_overflow_gives_a_non_finite_norm_and_no_warning():
+    config = MODEL_PRESETS["tiny"]
+    parameters = list(map(torch.ones_like, create_backbone(config).parameters()))
+    backbone = SmallBackbone(parameters, torch.empty(count_parameters(config)))
+
+    outputs = backbone.compute_outputs(torch.full((4, config.input_width), 3e38))
+    _, norm = backbone.compute_gradients(torch.ones_like(outputs))
+
+    assert not torch.tensor(norm).isfinite()
+
+
+@pytest.mark.parametrize(("frozen_name", "trained_name"), [("head", "tail"), ("tail", "head")])
+def test_only_the_unfrozen_end_layer_trains(frozen_name, trained_name):
+    class ConstantBatchSource:
+        def create_batch(self, step):
+            return Batch(torch.ones(8, 2), torch.mean)
+
+    config = MODEL_PRESETS["tiny"]
+    plan = plan_turn(TrainingConfig(min_step_count=1, max_step_count=1), 0, None, 8)
+    end_layers, initial = (EndLayers(config, (0, 0), b"seed") for _ in range(2))
+    getattr(end_layers, frozen_name).requires_grad_(False)
+    server = BackboneTrainer(config).start_session(create_initial_weights(config, 0), plan)
+
+    train_in_process(BankSession(config, end_layers, ConstantBatchSource(), plan), server)
+
+    changed_names = {
+        name.partition(".")[0]
+        for name, parameter in end_layers.named_parameters()
+        if not parameter.equal(initial.get_parameter(name))
+    }
+    assert changed_names == {trained_name}
