@@ -10,7 +10,6 @@ from functools import partial
 
 import torch
 from torch import Tensor
-from torch._utils import _flatten_dense_tensors
 
 from ringvet.errors import RingvetError
 from ringvet.model.backbone import Backbone
@@ -20,6 +19,7 @@ from ringvet.model.devices import choose_compute_dtype, parse_device
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind, InvalidFrameError
 from ringvet.model.sessions.optimizer import BETAS, STALE_BETAS, Adam
+from ringvet.model.sessions.small_backbone import SmallBackbone, supports_turn
 from ringvet.model.weights import Weights, count_parameters
 from ringvet.storage.buffers import MIN_RECYCLED_BYTES, retain_freed_memory
 
@@ -41,6 +41,7 @@ class BackboneTrainer:
         # An abandoned session may still be in the middle of a step on another thread.
         self.lock = threading.Lock()
         self.session: ServerSession | None = None
+        self._small_backbone: SmallBackbone | None = None
         # Nothing is written before the first session, so a follower pays no memory for these.
         allocate = partial(allocate_vector, count_parameters(config), device=self.device)
         self.master_weights = working_weights = allocate(torch.float32)
@@ -54,7 +55,6 @@ class BackboneTrainer:
                 buckets.append([])
             buckets[-1].append(parameter.numel())
         lengths = [sum(sizes) for sizes in buckets]
-        buckets = buckets if len(buckets) > 1 else [lengths]
         masters = self.master_weights.split_with_sizes(lengths)
         self._optimizer = Adam(masters, config.adam_epsilon)
         self._gradient = allocate_vector(max(lengths), torch.float32, self.device)
@@ -70,11 +70,16 @@ class BackboneTrainer:
             self.master_weights.copy_(base)
             self.backbone.vector.copy_(self.master_weights)
             self._optimizer.reset(STALE_BETAS if plan.pipeline_depth > 1 else BETAS)
+            self._small_backbone = None
+            if len(self._buckets) == 1 and supports_turn(self.config, plan, self.backbone.vector):
+                self._small_backbone = SmallBackbone(self._parameters, self._gradient)
             self.session = ServerSession(self, base, plan)
             return self.session
 
     def compute_outputs(self, activations: Sequence[Tensor]) -> tuple[Tensor, ...]:
         """Return the outputs of each micro-batch, from one forward pass."""
+        if self._small_backbone:
+            return tuple(map(self._small_backbone.compute_outputs, activations))
         parts = [rows.requires_grad_(torch.is_grad_enabled()) for rows in activations]
         if len(parts) == 1:
             return (self.backbone.layers(parts[0]),)
@@ -89,6 +94,12 @@ class BackboneTrainer:
         weight_decay: float = 0.0,
     ) -> Sequence[Tensor]:
         """Step along the micro-batches' clipped mean gradient. Return that of each activations."""
+        learning_rate *= self.config.learning_rate_scale
+        if self._small_backbone and not outputs[0].requires_grad:
+            activation_gradient, norm = self._small_backbone.compute_gradients(*output_gradients)
+            divisor = self._compute_divisor(norm, 1)
+            self._optimizer.apply_gradients([self._gradient], learning_rate, divisor, weight_decay)
+            return [activation_gradient]
         gradients = torch.autograd.grad(
             outputs,
             [*activations, *self._parameters],
@@ -96,14 +107,9 @@ class BackboneTrainer:
             materialize_grads=True,
         )
         count = len(activations)
-        if len(self._buckets) == 1:  # A small model's calls take longer than their arithmetic.
-            gradients = (*gradients[:count], _flatten_dense_tensors(gradients[count:]))  # type: ignore[no-untyped-call]
         # PyTorch parallelises the norms of rows, but not that of a whole tensor.
-        norm = torch.cat([item.norm(dim=-1).flatten() for item in gradients[count:]]).float().norm()
-        if not math.isfinite(norm):
-            raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
-        divisor = norm.div_(MAX_GRADIENT_NORM).clamp_(min=count)
-        learning_rate *= self.config.learning_rate_scale
+        norms = torch.cat([item.norm(dim=-1).flatten() for item in gradients[count:]])
+        divisor = self._compute_divisor(float(norms.float().norm()), count)
         weight_gradients = iter(gradients[count:])
         for index, (sizes, master, working) in enumerate(self._buckets):
             bucket = self._gradient[: len(master)]
@@ -112,6 +118,12 @@ class BackboneTrainer:
             self._optimizer.apply_gradients([bucket], learning_rate, divisor, weight_decay, index)
             working.copy_(master)
         return gradients[:count]
+
+    def _compute_divisor(self, norm: float, micro_batch_count: int) -> Tensor:
+        """Return the number that turns a sum of gradients with norm into their clipped mean."""
+        if not math.isfinite(norm):
+            raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
+        return self._gradient.new_full((), max(norm / MAX_GRADIENT_NORM, micro_batch_count))
 
     def compute_update(self, base: Weights) -> Tensor:
         """Return the current weights minus base, in the memory of the optimizer."""
