@@ -105,3 +105,19 @@ def test_invalid_file_leaves_no_rows_in_the_cache(path, cache_directory):
     with pytest.raises(DataError, match="row 2"):
         open_dataset(path, SCHEMA, cache_directory)
     assert [entry.suffix for entry in cache_directory.iterdir()] == [".lock"]
+
+
+def test_cached_rows_are_transformed_once_unless_their_class_is_too_large(monkeypatch):
+    monkeypatch.setattr("ringvet.data.dataset.MAX_MAPPED_BYTES", 400)
+    monkeypatch.setattr("ringvet.data.dataset._HASHED_VALUE_COUNT", 14)
+    rows, transformed_counts = torch.arange(200.0).view(100, 2), []
+
+    def negate_rows(values):
+        transformed_counts.append(len(values))
+        return -values
+
+    dataset = Dataset.from_tensors(rows, torch.arange(100) < 20).map_rows(negate_rows).cache_rows()
+    transformed_counts.clear()
+
+    assert torch.equal(dataset.get_first_rows(100, 100)[0], -rows)
+    assert transformed_counts == [80]

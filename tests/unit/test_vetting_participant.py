@@ -287,14 +287,12 @@ def test_audit_reports_the_quality_of_the_release_and_of_the_reference() -> None
     setting = get_setting(MIXED_LEVEL_COUNTS)
     participant = Participant("auditor", setting.settings, setting.create_dataset(20), 0)
     end_layers = setting.create_end_layers()
-    untrained, trained = create_initial_weights(setting.settings.model, 0), setting.base
-    for seed in range(30, 33):
-        trained = setting.train_turn(setting.create_dataset(seed, 3000, 20_000), trained).weights
+    untrained = create_initial_weights(setting.settings.model, 0)
 
-    participant.prepare_audit((end_layers, trained))
+    participant.prepare_audit((end_layers, setting.base))
     figures = get_audit_figures(participant.audit(setting.build_context(), end_layers, untrained))
     participant.prepare_audit(None)
-    later = get_audit_figures(participant.audit(setting.build_context(), end_layers, trained))
+    later = get_audit_figures(participant.audit(setting.build_context(), end_layers, setting.base))
 
     assert figures.quality and figures.reference_quality
     assert figures.quality.pr_auc + 0.3 < figures.reference_quality.pr_auc

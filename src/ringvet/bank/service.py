@@ -26,6 +26,7 @@ from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_end_layer_seed, load_settings
 from ringvet.data.dataset import Dataset
 from ringvet.model.delta import compile_codec
+from ringvet.model.schedule import MIN_LARGE_BATCH_ROW_COUNT
 from ringvet.model.thread_team import reserve_threads
 from ringvet.model.threads import set_thread_count
 from ringvet.storage.files import create_directory
@@ -77,6 +78,8 @@ async def _serve_ring(
         dataset = open_bank_dataset(data.create_config(config), settings.data_schema)
         logger.info("data_loaded", row_count=dataset.row_count, fraud_count=dataset.fraud_count)
         participant = create_participant(name, settings, dataset, private_seed)
+        if settings.training.batch_row_count >= MIN_LARGE_BATCH_ROW_COUNT:
+            participant.noisy_dataset = participant.noisy_dataset.cache_rows()
         profiles.prepare_profile(data.summary)
         return participant
 

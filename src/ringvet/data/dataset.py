@@ -1,6 +1,6 @@
 """A bank's encoded rows, sampled by class."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -12,7 +12,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from ringvet.data.cache import open_cache
+from ringvet.data.cache import MAX_MAPPED_BYTES, open_cache
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
@@ -117,6 +117,10 @@ class Dataset:
             _MappedRows(self._fraud_rows, transform), _MappedRows(self._legitimate_rows, transform)
         )
 
+    def cache_rows(self) -> "Dataset":
+        """Return an equal dataset that holds each class of at most MAX_MAPPED_BYTES in memory."""
+        return Dataset(_cache_class(self._fraud_rows), _cache_class(self._legitimate_rows))
+
     def split_rows(self, held_out_fraction: float) -> tuple["Dataset", "Dataset"]:
         """Return the training rows and the held-out rows, without copying them.
 
@@ -163,13 +167,25 @@ def _space_indexes(max_index_count: int, row_count: int) -> NDArray[np.int64]:
     return np.arange(index_count) * row_count // max(1, index_count)
 
 
-def _hash_class(rows: Rows) -> NDArray[np.uint64]:
+def _iterate_chunks(rows: Rows) -> Iterator[NDArray[np.int64]]:
     chunk_row_count = max(1, _HASHED_VALUE_COUNT // rows[np.arange(0)].shape[1])
-    chunks = (
-        rows[np.arange(start, min(len(rows), start + chunk_row_count))]
-        for start in range(0, len(rows), chunk_row_count)
-    )
-    return np.concatenate([np.empty(0, np.uint64), *map(hash_rows, chunks)])
+    for start in range(0, len(rows), chunk_row_count):
+        yield np.arange(start, min(len(rows), start + chunk_row_count))
+
+
+def _hash_class(rows: Rows) -> NDArray[np.uint64]:
+    hashes = (hash_rows(rows[indexes]) for indexes in _iterate_chunks(rows))
+    return np.concatenate([np.empty(0, np.uint64), *hashes])
+
+
+def _cache_class(rows: Rows) -> Rows:
+    shape = len(rows), rows[np.arange(0)].shape[1]
+    if shape[0] * shape[1] * np.dtype(np.float32).itemsize > MAX_MAPPED_BYTES:
+        return rows
+    values = np.empty(shape, np.float32)
+    for indexes in _iterate_chunks(rows):
+        values[indexes] = rows[indexes]
+    return values
 
 
 def _sample_rows(rows: Rows, row_count: int, generator: torch.Generator) -> Tensor:

@@ -7,12 +7,10 @@ from collections.abc import Sequence
 import numpy as np
 import torch
 from blake3 import blake3
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 from torch import Tensor
 
 from ringvet.data.schema import ENCODED_LIMIT
-from ringvet.data.split import hash_rows
 
 _UNIFORM_BIT_COUNT = 23
 
@@ -58,8 +56,7 @@ class RowNoise:
     def __init__(self, secret: bytes, deviation: float, level_counts: Sequence[int]) -> None:
         # Equal draws at two deviations would cancel, so the deviation is part of the key.
         material = struct.pack("<d", deviation) + secret
-        key = blake3(material, derive_key_context="ringvet row noise v2").digest()
-        self._cipher = Cipher(algorithms.AES(key), modes.ECB())
+        self._key = blake3(material, derive_key_context="ringvet row noise v1").digest()
         self._deviation = deviation
         self._numeric_columns = np.flatnonzero(np.equal(level_counts, 0))
 
@@ -68,12 +65,9 @@ class RowNoise:
         values = rows[:, self._numeric_columns]
         if not self._deviation or not values.size:
             return rows
-        # AES is a pseudorandom function of each block: the row's hash and a counter.
-        blocks = np.empty((len(rows), math.ceil(values.shape[1] / 4), 2), "<u8")
-        blocks[..., 0], blocks[..., 1] = hash_rows(rows)[:, None], np.arange(blocks.shape[1])
-        data = bytearray(self._cipher.encryptor().update(blocks.tobytes()))
-        integers = torch.frombuffer(data, dtype=torch.int32).view(len(rows), -1)
-        noise = _convert_to_normal(integers[:, : values.shape[1]])
+        size = 4 * values.shape[1]
+        data = bytearray().join(blake3(row.tobytes(), key=self._key).digest(size) for row in rows)
+        noise = _convert_to_normal(torch.frombuffer(data, dtype=torch.int32)).view(values.shape)
         values += self._deviation * noise.numpy()
         perturbed = rows.copy()
         perturbed[:, self._numeric_columns] = values.clip(-ENCODED_LIMIT, ENCODED_LIMIT)

@@ -29,6 +29,8 @@ MIN_TURN_STEP_COUNT = 16
 BATCH_ROW_COUNTS = (128, 16_000)
 """Each step waits for a round trip, so a bank of millions of rows needs large batches."""
 MAX_MICRO_BATCH_ROW_COUNT = 4096
+MIN_LARGE_BATCH_ROW_COUNT = 4096
+"""From this size, threads and a cache of the noisy rows shorten the turn of even a small model."""
 MIN_BACKWARD_ROW_COUNT = 1024
 """A selective backward pass keeps at least this many rows of a batch."""
 MAX_TURN_LENGTH_RATIO = 4
