@@ -110,6 +110,7 @@ def test_invalid_file_leaves_no_rows_in_the_cache(path, cache_directory):
 def test_cached_rows_are_transformed_once_unless_their_class_is_too_large(monkeypatch):
     monkeypatch.setattr("ringvet.data.dataset.MAX_MAPPED_BYTES", 400)
     monkeypatch.setattr("ringvet.data.dataset._HASHED_VALUE_COUNT", 14)
+    monkeypatch.setattr("ringvet.data.dataset._MAX_CACHED_VALUE_COUNT", 0)
     rows, transformed_counts = torch.arange(200.0).view(100, 2), []
 
     def negate_rows(values):

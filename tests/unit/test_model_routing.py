@@ -1,12 +1,14 @@
 """The routed backbone, and the bank's choice of branches."""
 
+from functools import partial
+
 import pytest
 import torch
 
 from ringvet.data.dataset import Dataset, encode_frame
-from ringvet.model.config import MODEL_PRESETS, choose_model_config
+from ringvet.model.config import MODEL_PRESETS, choose_model_config, find_preset_name
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.layers import BRANCH_GAIN, RoutedLayer
+from ringvet.model.routed_layer import RoutedLayer
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.model.weights import count_active_parameters, count_parameters
 from ringvet.simulation.generators import GENERATORS
@@ -94,19 +96,34 @@ def test_routes_cross_the_cut_exactly(encoding):
     torch.testing.assert_close(frame.values, values, atol=5e-4, rtol=0)
 
 
-def test_routed_layer_equals_each_row_through_its_branch():
+@pytest.mark.parametrize("thread_count", [1, 5])
+@pytest.mark.parametrize("repeat_count", [1, 300])
+def test_routed_layer_equals_each_row_through_its_branch(thread_count, repeat_count, request):
+    request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))
+    torch.set_num_threads(thread_count)
     torch.manual_seed(0)
-    layer, inputs = RoutedLayer(8, 6, 5), torch.randn(70, 8, requires_grad=True)
+    layer = RoutedLayer(CONFIG.model_copy(update={"branch_count": 5, "branch_gain": 2}))
+    routes = torch.tensor([0, 1, 1, 3, -1, 103, 2**40]).repeat(repeat_count)
+    # Small integers make the hidden values exact, so rounding cannot flip a ReLU.
+    inputs = torch.randint(-1, 2, (len(routes), CONFIG.width)).float().requires_grad_()
     for parameter in layer.parameters():
-        parameter.data.normal_()
-    routes = torch.tensor([0, 1, 1, 3, -1, 103, 2**40]).repeat(10)
-    rows = zip(inputs, (routes % 5).tolist(), strict=True)
-    expected = [row + BRANCH_GAIN * layer.branches[index](BRANCH_GAIN * row) for row, index in rows]
-    results = []
+        parameter.data.random_(-1, 2)
+    branch_outputs = (2 * inputs @ layer.input_weights.mT).relu() @ layer.output_weights.mT
+    expected = inputs + 2 * branch_outputs[routes % 5, torch.arange(len(routes))]
+    output_gradient = torch.randint_like(expected, -1, 2)
 
-    for outputs in (layer(inputs, routes), torch.stack(expected)):
-        leaves = [inputs, *layer.parameters()]
-        gradients = torch.autograd.grad(outputs.square().mean(), leaves, materialize_grads=True)
-        results.append([outputs, *gradients])
+    results = [
+        [outputs, *torch.autograd.grad(outputs, [inputs, *layer.parameters()], output_gradient)]
+        for outputs in (layer(inputs, routes), expected)
+    ]
 
-    torch.testing.assert_close(*results, atol=1e-3, rtol=1e-4)
+    torch.testing.assert_close(*results)
+    with torch.no_grad():
+        torch.testing.assert_close(layer(inputs, routes), expected)
+
+
+def test_branch_gain_follows_the_row_count_and_the_preset_is_still_recognised():
+    configs = [choose_model_config("routed", (0, 9), count) for count in (1e4, 6e6, 5e8)]
+
+    assert configs[0].branch_gain < configs[1].branch_gain < configs[2].branch_gain
+    assert {find_preset_name(config, (0, 9)) for config in configs} == {"routed"}

@@ -278,7 +278,7 @@ def test_sampled_gradient_is_unbiased_and_always_has_the_largest_rows():
 
 def test_bucketed_optimizer_equals_a_single_bucket(monkeypatch):
     bank, server = create_sessions(create_plan())
-    monkeypatch.setattr("ringvet.model.sessions.server.MIN_BUCKET_LENGTH", 100)
+    monkeypatch.setattr("ringvet.model.sessions.server.BUCKET_LENGTH", 100)
     bucketed_bank, bucketed_server = create_sessions(create_plan())
 
     train_in_process(bank, server)

@@ -1,6 +1,8 @@
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from threading import Barrier
 
+import pytest
 import torch
 
 from ringvet.model import thread_team
@@ -17,3 +19,17 @@ def test_only_the_claiming_thread_runs_parallel_operations(monkeypatch, request)
         counts = [thread.submit(torch.get_num_threads).result() for thread in (trainer, other)]
 
     assert (*counts, torch.get_num_threads(), thread_team.get_thread_count()) == (3, 1, 1, 3)
+
+
+def test_team_runs_tasks_concurrently_returns_them_in_order_and_raises_their_errors(request):
+    request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))
+    torch.set_num_threads(3)
+    barrier = Barrier(3, timeout=60)
+
+    def divide_after_barrier(divisor):
+        barrier.wait()
+        return 12 // divisor
+
+    assert thread_team.map_in_team(divide_after_barrier, [1, 2, 3, 4, 6, 12]) == [12, 6, 4, 3, 2, 1]
+    with pytest.raises(ZeroDivisionError):
+        thread_team.map_in_team(divide_after_barrier, [1, 0, 3])

@@ -2,9 +2,16 @@
 
 import math
 from collections.abc import Sequence
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
-from pydantic import Field, NonNegativeInt, PositiveFloat, PositiveInt, StringConstraints
+from pydantic import (
+    Field,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+    StringConstraints,
+    model_validator,
+)
 
 from ringvet.model.feature_layout import FINE_RAMP_COUNT, FeatureLayout
 from ringvet.protocol.document import Document
@@ -16,6 +23,8 @@ ImportPath = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][\w.]*:[A-Za-z
 MAX_EXPANDED_INPUT_WIDTH = 512
 MAX_INPUT_WIDTH = 768
 MIN_ROWS_PER_FINE_RAMP = 250
+BRANCH_GAINS = (0.05, 1.5)
+ROWS_PER_BRANCH_GAIN = 12_000_000
 MAX_FLOAT32_CUT_ROW_COUNT = 4_000_000
 """Larger consortia send int8 across the cut, since in float32 the link limits their turns."""
 
@@ -34,6 +43,9 @@ class ModelConfig(Document):
     """Layers after the shared blocks, in each of which a row passes through one branch."""
     branch_count: Annotated[int, Field(ge=2, le=128)] = 32
     branch_hidden_width: PositiveInt = 1824
+    branch_gain: PositiveFloat = 1.0
+    """Scales the branches, and so their learning rate. They memorise a small consortium's rows, so
+    choose_model_config makes it proportional to the row count (journal/routed-backbone.md)."""
     learning_rate_scale: PositiveFloat = 1.0
     """Multiplies the plan's backbone learning rate. Wider backbones need a lower one."""
     adam_epsilon: PositiveFloat = 0.1
@@ -56,6 +68,15 @@ class ModelConfig(Document):
     only for enough rows (journal/fine-ramps.md)."""
     factory: ImportPath | None = None
     """`module:name` of a ringvet.model.factory.ModelFactory subclass with custom layers."""
+
+    @model_validator(mode="after")
+    def validate_routed_widths(self) -> Self:
+        if self.routed_layer_count and (self.width % 8 or self.branch_hidden_width % 8):
+            raise ValueError(
+                f"routed layers need multiples of 8 as width ({self.width}) and "
+                f"branch_hidden_width ({self.branch_hidden_width})"
+            )
+        return self
 
     @property
     def weight_resolution(self) -> float:
@@ -115,15 +136,19 @@ def choose_model_config(
     changes: dict[str, object] = {"input_width": input_width, "fine_ramps": fine_ramps}
     if total_row_count > MAX_FLOAT32_CUT_ROW_COUNT:
         changes["cut_encoding"] = "int8"
+    if MODEL_PRESETS[preset].routed_layer_count:
+        gain = min(total_row_count / ROWS_PER_BRANCH_GAIN, BRANCH_GAINS[1])
+        changes["branch_gain"] = round(max(gain, BRANCH_GAINS[0]), 2)
     return MODEL_PRESETS[preset].model_copy(update=changes)
 
 
 def find_preset_name(config: ModelConfig, level_counts: Sequence[int]) -> str:
     """Return the preset from which choose_model_config derives config, or "custom"."""
+    gain = {"branch_gain": config.branch_gain}
     names = (
         name
         for name in MODEL_PRESETS
         for row_count in (0, MAX_FLOAT32_CUT_ROW_COUNT, math.inf)
-        if choose_model_config(name, level_counts, row_count) == config
+        if choose_model_config(name, level_counts, row_count).model_copy(update=gain) == config
     )
     return next(names, "custom")

@@ -7,11 +7,10 @@ from torch import Tensor, nn
 
 from ringvet.model.config import ModelConfig
 from ringvet.model.linear import Linear, apply_linear
+from ringvet.model.routed_layer import RoutedLayer
 
 ACTIVATION_NORM = 14.0
 """Approximate norm of a row at the cut, fixed so that one learning rate suits every schema."""
-BRANCH_GAIN = 2.0
-"""Scales a branch's input and output, and so its learning rate: it sees only a part of the rows."""
 DETECTORS_PER_OUTPUT = 4
 DETECTOR_GAIN = 2.0
 DETECTOR_OFFSET = 8.0
@@ -54,49 +53,13 @@ class ResidualBlock(nn.Module):
         return inputs + residual
 
 
-class RoutedLayer(nn.Module):
-    """Residual blocks, of which each row passes through one. An untrained one is the identity."""
-
-    def __init__(self, width: int, hidden_width: int, branch_count: int) -> None:
-        super().__init__()
-        self.branches = nn.ModuleList()
-        for _ in range(branch_count):
-            first, second = Linear(width, hidden_width), Linear(hidden_width, width, bias=False)
-            first.weight.data.div_(BRANCH_GAIN)
-            second.weight.data.zero_()
-            self.branches.append(nn.Sequential(first, nn.ReLU(inplace=True), second))
-
-    def forward(self, inputs: Tensor, routes: Tensor) -> Tensor:
-        if not len(inputs):
-            return inputs
-        routes = routes % len(self.branches)  # A bank may send any value.
-        counts = routes.bincount(minlength=len(self.branches))
-        sizes = [_pad_row_count(count) for count in counts.tolist()]
-        paddings = counts.new_tensor(sizes) - counts
-        positions = routes.argsort(stable=True).argsort() + (paddings.cumsum(0) - paddings)[routes]
-        indexes = torch.arange(len(inputs), device=inputs.device)
-        sources = positions.new_zeros(sum(sizes)).index_copy_(0, positions, indexes)
-        padded = inputs.index_select(0, sources).mul_(BRANCH_GAIN)
-        groups = zip(self.branches, torch.split(padded, sizes), strict=True)
-        outputs = torch.cat([branch(rows) for branch, rows in groups if len(rows)])
-        return inputs.add(outputs.index_select(0, positions), alpha=BRANCH_GAIN)
-
-
-def _pad_row_count(row_count: int) -> int:
-    """Round up to 4 significant bits, since oneDNN compiles a kernel for each shape."""
-    return row_count + -row_count % (1 << max(2, row_count.bit_length() - 4))
-
-
 class RoutedBackbone(nn.Module):
     """Shared layers, routed layers and detectors. A row's last values are its branch indexes."""
 
     def __init__(self, config: ModelConfig, shared: nn.Module, detectors: nn.Module) -> None:
         super().__init__()
         self.shared, self.detectors = shared, detectors
-        self.routed = nn.ModuleList(
-            RoutedLayer(config.width, config.branch_hidden_width, config.branch_count)
-            for _ in range(config.routed_layer_count)
-        )
+        self.routed = nn.ModuleList(RoutedLayer(config) for _ in range(config.routed_layer_count))
 
     def forward(self, inputs: Tensor) -> Tensor:
         activations, routes = inputs.tensor_split([-len(self.routed)], 1)

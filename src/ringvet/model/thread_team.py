@@ -4,10 +4,19 @@ Each thread that runs a parallel tensor operation gets a team of its own. Once t
 the cores, libgomp sleeps between operations instead of spinning (journal/routed-backbone.md).
 """
 
+import ctypes
 import threading
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 import torch
 
+Task = TypeVar("Task")
+Result = TypeVar("Result")
+
+# Symbols are also looked up in its dependencies, among them the OpenMP runtime that it uses.
+_TORCH_LIBRARY = ctypes.CDLL(torch._C.__file__)
+_TeamFunction = ctypes.CFUNCTYPE(None, ctypes.c_void_p)
 _reserved_count = 1
 
 
@@ -31,3 +40,29 @@ def claim_threads() -> None:
         resetter = threading.Thread(target=torch.set_num_threads, args=(1,))
         resetter.start()
         resetter.join()
+
+
+def map_in_team(function: Callable[[Task], Result], tasks: Sequence[Task]) -> list[Result]:
+    """Return function's results, computed without autograd by the calling thread's OpenMP team.
+
+    Each call's tensor operations are serial. A ThreadPoolExecutor would compete for the cores with
+    the team, which spins for milliseconds after each parallel operation.
+    """
+    thread_count = torch.get_num_threads()
+    remaining, results, errors = enumerate(tasks), dict[int, Result](), list[BaseException]()
+
+    @torch.no_grad()
+    def run_remaining(_: object) -> None:
+        try:
+            for index, task in remaining:
+                results[index] = function(task)
+        except BaseException as error:  # ctypes would print and discard it.
+            errors.append(error)
+
+    if min(thread_count, len(tasks)) > 1:
+        _TORCH_LIBRARY.GOMP_parallel(_TeamFunction(run_remaining), None, thread_count, 0)
+    else:
+        run_remaining(None)
+    if errors:
+        raise errors[0]
+    return [results[index] for index in range(len(tasks))]

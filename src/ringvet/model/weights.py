@@ -12,7 +12,7 @@ from ringvet.errors import RingvetError
 from ringvet.model.backbone import create_empty_backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.factory import load_factory, seed_initialization
-from ringvet.model.layers import RoutedLayer
+from ringvet.model.routed_layer import RoutedLayer
 from ringvet.model.thread_team import get_thread_count
 from ringvet.storage.files import Buffer
 
@@ -44,10 +44,10 @@ def count_parameters(config: ModelConfig) -> int:
 def count_active_parameters(config: ModelConfig) -> int:
     """Return how many of the backbone's parameters one row uses."""
     return count_parameters(config) - sum(
-        parameter.numel()
+        parameter[1:].numel()
         for module in create_empty_backbone(config).modules()
         if isinstance(module, RoutedLayer)
-        for parameter in module.branches[1:].parameters()
+        for parameter in module.parameters()
     )
 
 

@@ -24,12 +24,26 @@ from ringvet.model.weights import Weights, count_parameters
 from ringvet.storage.buffers import MIN_RECYCLED_BYTES, retain_freed_memory
 
 MAX_GRADIENT_NORM = 1.0
-MIN_BUCKET_LENGTH = 1 << 19
-"""The optimizer converts and updates about this many parameters at a time, within the cache."""
+BUCKET_LENGTH = 1 << 20
+"""The optimizer converts and updates this many parameters at a time, within the cache."""
 
 
 class SessionSupersededError(RingvetError):
     """A session was used after its trainer had started another one."""
+
+
+def _iterate_buckets(tensors: Sequence[Tensor], buffer: Tensor) -> Iterator[Tensor]:
+    """Yield the concatenated values of tensors, in buffer, as often as they fill it."""
+    length = 0
+    for tensor in tensors:
+        values = tensor.flatten()
+        while len(values) > (room := len(buffer) - length):
+            buffer[length:] = values[:room]
+            values, length = values[room:], 0
+            yield buffer
+        buffer[length : length + len(values)] = values
+        length += len(values)
+    yield buffer[:length]
 
 
 class BackboneTrainer:
@@ -49,17 +63,10 @@ class BackboneTrainer:
             working_weights = allocate(dtype)
         self.backbone = Backbone(config, working_weights, requires_grad=True)
         self._parameters = list(self.backbone.parameters())
-        buckets: list[list[int]] = []
-        for parameter in self._parameters:
-            if not buckets or sum(buckets[-1]) >= MIN_BUCKET_LENGTH:
-                buckets.append([])
-            buckets[-1].append(parameter.numel())
-        lengths = [sum(sizes) for sizes in buckets]
-        masters = self.master_weights.split_with_sizes(lengths)
+        masters = torch.split(self.master_weights, BUCKET_LENGTH)
+        self._buckets = list(zip(masters, torch.split(working_weights, BUCKET_LENGTH), strict=True))
         self._optimizer = Adam(masters, config.adam_epsilon)
-        self._gradient = allocate_vector(max(lengths), torch.float32, self.device)
-        workings = working_weights.split_with_sizes(lengths)
-        self._buckets = list(zip(buckets, masters, workings, strict=True))
+        self._gradient = torch.empty_like(masters[0])
 
     def start_session(self, base: Weights, plan: TurnPlan) -> "ServerSession":
         """Start a turn from base with a fresh optimizer. Any earlier session becomes invalid."""
@@ -110,11 +117,8 @@ class BackboneTrainer:
         # PyTorch parallelises the norms of rows, but not that of a whole tensor.
         norms = torch.cat([item.norm(dim=-1).flatten() for item in gradients[count:]])
         divisor = self._compute_divisor(float(norms.float().norm()), count)
-        weight_gradients = iter(gradients[count:])
-        for index, (sizes, master, working) in enumerate(self._buckets):
-            bucket = self._gradient[: len(master)]
-            for view in bucket.split_with_sizes(sizes):
-                view.copy_(next(weight_gradients).flatten())
+        for index, bucket in enumerate(_iterate_buckets(gradients[count:], self._gradient)):
+            master, working = self._buckets[index]
             self._optimizer.apply_gradients([bucket], learning_rate, divisor, weight_decay, index)
             working.copy_(master)
         return gradients[:count]
