@@ -67,7 +67,7 @@ class CandidateBuilder:
         session = await self._thread.run(self._start_session, base, plan)
         logger.info("training_started", attempt_id=attempt.id, base_digest=base_digest)
         trainer = TurnTrainer(term, attempt.slot, stream, plan, self._thread)
-        await trainer.train(session)
+        await trainer.train(session, self._device)
         if self._last_step_at is not None:
             term.phase_seconds["handoff"] = trainer.first_step_at - self._last_step_at
         self._last_step_at = trainer.last_step_at

@@ -6,6 +6,7 @@ from time import monotonic
 
 import grpc
 import structlog
+import torch
 from google.protobuf.message import DecodeError
 from pydantic import ValidationError
 
@@ -98,7 +99,9 @@ class TurnTrainer:
         self._received_byte_count = self._sent_byte_count = 0
         self.first_step_at = self.last_step_at = 0.0
 
-    async def train(self, session: ServerSession) -> None:
+    async def train(self, session: ServerSession, device: torch.device) -> None:
+        is_large = session.step_multiplication_count > MAX_INLINE_MULTIPLICATION_COUNT
+        needs_thread = is_large or device.type != "cpu"  # CUDA blocks while it loads a kernel.
         timeouts = self._term.timeouts
         spent_seconds = self._term.get_waited_seconds(self._turn)
         first_step_timeout, turn_timeout = (
@@ -111,7 +114,7 @@ class TurnTrainer:
             if request.WhichOneof("kind") != "frame":
                 raise AttemptFailedError(RefusalReason.MALFORMED, "the turn ended before its steps")
             try:
-                await self._answer_frame(session, request.frame)
+                await self._answer_frame(session, request.frame, needs_thread)
             except InvalidFrameError as error:
                 raise AttemptFailedError(RefusalReason(error.reason), str(error)) from error
             reach_failpoint("leader.training_step")
@@ -143,7 +146,7 @@ class TurnTrainer:
         self._sent_byte_count += len(reply)
         self._stream.outbound.put_nowait(reply)
 
-    async def _answer_frame(self, session: ServerSession, frame: bytes) -> None:
+    async def _answer_frame(self, session: ServerSession, frame: bytes, needs_thread: bool) -> None:
         self._received_byte_count += len(frame)
         send, loop = self._send_reply, asyncio.get_running_loop()
 
@@ -151,7 +154,7 @@ class TurnTrainer:
             for reply in session.iterate_replies(frame):
                 loop.call_soon_threadsafe(send, reply)
 
-        if session.step_multiplication_count > MAX_INLINE_MULTIPLICATION_COUNT:
+        if needs_thread:
             await self._thread.run(send_replies_as_computed)
         else:
             for reply in session.iterate_replies(frame):
