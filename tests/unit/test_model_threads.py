@@ -15,7 +15,7 @@ def use_two_threads(monkeypatch):
     torch.set_num_threads(original_count)
 
 
-@pytest.mark.parametrize("row_count", [0, 1, 513, 4097, 65_537, 200_001])
+@pytest.mark.parametrize("row_count", [0, 1, 513, 65_537])
 def test_concurrent_batches_cover_every_row_in_order(row_count):
     rows, batch_sizes = torch.arange(row_count), []
 
@@ -24,8 +24,15 @@ def test_concurrent_batches_cover_every_row_in_order(row_count):
         return -batch
 
     assert torch.equal(threads.map_rows(negate_rows, rows), -rows)
-    assert max(batch_sizes) <= threads.MAX_BATCH_ROW_COUNT
-    assert len(batch_sizes) >= min(8, row_count // threads.MIN_BATCH_ROW_COUNT)
+    assert len(batch_sizes) == (8 if row_count > 1 else 1)
+
+
+@pytest.mark.parametrize(("row_count", "expected"), [(0, [0]), (4, [4]), (10, [3, 3, 4])])
+def test_batch_slices_are_even_and_contiguous(row_count, expected):
+    batches = [range(row_count)[batch] for batch in threads.list_batch_slices(row_count, 4)]
+
+    assert list(map(len, batches)) == expected
+    assert [index for batch in batches for index in batch] == list(range(row_count))
 
 
 def test_concurrent_batches_divide_the_threads_and_restore_their_count():

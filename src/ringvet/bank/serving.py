@@ -196,7 +196,9 @@ def _add_ensemble(
 
     def compute_backbone_logits(rows: Tensor) -> Tensor | None:
         model = release.build_model(config.device)
-        return None if model.backbone is None else map_rows(model.compute_logits, rows)
+        if model.backbone is None:
+            return None
+        return map_rows(model.compute_logits, rows, model.batch_row_count)
 
     ensemble = calibrate_ensemble(
         config.state_directory,

@@ -18,6 +18,7 @@ UNSUPPORTED_FRAUD_RATIO = 0.2
 """Unsupported alerts expected for each supported one, since a file can hold any share of fraud."""
 MIN_ALERT_COUNT = 10
 NAMED_EXPERT_COUNT = 3
+MIN_RESCORED_ROW_COUNT = 4096
 
 
 class FloodDetector:
@@ -27,19 +28,28 @@ class FloodDetector:
         self._model = model
         self._row_count = self._supported_count = self._backbone_count = 0
         self._expert_counts: Counter[str] = Counter()
+        self._alerts: list[Tensor] = []
         self._lock = threading.Lock()
 
     def count_alerts(self, rows: Tensor, scores: Tensor) -> None:
         """Add encoded rows and their fraud_score, from any thread. Only alerts are scored again."""
-        model, ensemble = self._model, self._model.ensemble
+        ensemble = self._model.ensemble
         if ensemble is None or not (len(ensemble.experts) or ensemble.local_model):
             return
+        threshold = ensemble.calibration.logit_curve.map_values(np.array([ALERT_RANK]))
+        alerts = rows[scores > convert_to_scores(torch.from_numpy(threshold))]
         with self._lock:
             self._row_count += len(rows)
-        threshold = ensemble.calibration.logit_curve.map_values(np.array([ALERT_RANK]))
-        rows = rows[scores > convert_to_scores(torch.from_numpy(threshold))]
-        if not len(rows):
-            return
+            self._alerts += [alerts] if len(alerts) else []
+        self._classify_alerts(MIN_RESCORED_ROW_COUNT)
+
+    def _classify_alerts(self, min_row_count: int) -> None:
+        """Count the collected alerts by their cause, once there are min_row_count of them."""
+        model, ensemble = self._model, self._model.ensemble
+        with self._lock:
+            if ensemble is None or sum(map(len, self._alerts)) < min_row_count:
+                return
+            rows, self._alerts = torch.cat(self._alerts), []
         ranks = ensemble.rank_signals(rows, model.compute_backbone_logits(rows))
         is_supported = np.maximum(ranks["consensus"], ranks["local"]) > SUPPORT_RANK
         is_backbone = ~is_supported & (ranks["backbone"] > TOP_BACKBONE_RANK)
@@ -54,6 +64,7 @@ class FloodDetector:
 
     def list_warnings(self) -> list[str]:
         """Return a message for each part that exceeded its share of the rows counted so far."""
+        self._classify_alerts(1)
         authors = ", ".join(
             f"{author}: {count:,}"
             for author, count in self._expert_counts.most_common(NAMED_EXPERT_COUNT)

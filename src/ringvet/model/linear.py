@@ -34,11 +34,17 @@ def _prefers_transposed(inputs: Tensor, weight: Tensor) -> bool:
     )
 
 
+def _run_onednn(inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
+    operator = torch.ops.mkldnn._linear_pointwise.default
+    outputs: Tensor = operator(inputs, weight, bias, "none", [], "")
+    return outputs
+
+
 class _OneDnnLinear(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Any:
         context.save_for_backward(inputs, weight)
-        return torch.ops.mkldnn._linear_pointwise.default(inputs, weight, bias, "none", [], "")
+        return _run_onednn(inputs, weight, bias)
 
     @staticmethod
     def backward(context: Any, *output_gradients: Tensor) -> tuple[Tensor | None, ...]:
@@ -59,6 +65,8 @@ def apply_linear(inputs: Tensor, weight: Tensor, bias: Tensor | None = None) -> 
         return (product if bias is None else product.add_(bias[:, None])).T
     if not _prefers_onednn(inputs, weight):
         return nn.functional.linear(inputs, weight, bias)
+    if not torch.is_grad_enabled():
+        return _run_onednn(inputs, weight, bias)
     if inputs.dim() != 2:
         return apply_linear(inputs.flatten(0, -2), weight, bias).view(*inputs.shape[:-1], -1)
     outputs: Tensor = _OneDnnLinear.apply(inputs, weight, bias)  # type: ignore[no-untyped-call]

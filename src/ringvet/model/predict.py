@@ -75,7 +75,7 @@ def iterate_scores(
     def iterate_batches() -> Iterator[tuple[Tensor, Tensor | None]]:
         for frame, labels in reader.iterate_frames(require_label):
             rows = torch.from_numpy(encode_features(frame, model.schema))
-            for batch in list_batch_slices(len(rows)):
+            for batch in list_batch_slices(len(rows), model.batch_row_count) if len(rows) else ():
                 yield rows[batch], None if labels is None else torch.from_numpy(labels[batch])
 
     yield from map_batches(lambda batch: (*batch, score_rows(batch[0])), iterate_batches())

@@ -16,10 +16,11 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.ensemble import Ensemble
 from ringvet.model.identity import ModelIdentity, compute_part_digest
-from ringvet.model.weights import compute_weights_digest
+from ringvet.model.weights import compute_weights_digest, count_active_parameters
 
-# Large enough for efficient matrix products, small enough to bound the activations' memory.
-_BATCH_ROW_COUNT = 4096
+# Each tensor operation takes the GIL several times, so concurrent batches must be large.
+_MAX_BATCH_ROW_COUNT = 9000
+_MAX_BATCH_MULTIPLICATION_COUNT = 60_000_000_000
 _LINEAR_LOGIT_LIMIT = 12.0
 
 
@@ -61,6 +62,12 @@ class ScoringModel:
             calibration_digest=compute_part_digest(ensemble.calibration if ensemble else None),
         )
 
+    @cached_property
+    def batch_row_count(self) -> int:
+        """The rows of a concurrent batch: at most a second of one core, which bounds its memory."""
+        row_count = _MAX_BATCH_MULTIPLICATION_COUNT // count_active_parameters(self.config)
+        return min(row_count, _MAX_BATCH_ROW_COUNT)
+
     @torch.no_grad()
     def compute_backbone_logits(self, rows: Tensor) -> Tensor | None:
         """Return the logit of each encoded row by the backbone and the end layers alone."""
@@ -69,7 +76,7 @@ class ScoringModel:
             return None
 
         def run_layers(inputs: Tensor) -> Tensor:
-            batches = torch.split(inputs, _BATCH_ROW_COUNT)
+            batches = torch.split(inputs, _MAX_BATCH_ROW_COUNT)
             return torch.cat([end_layers(backbone, batch) for batch in batches])
 
         return self.ensemble.evaluate_part(run_layers, rows) if self.ensemble else run_layers(rows)

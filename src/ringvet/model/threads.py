@@ -2,6 +2,7 @@
 
 import math
 import os
+import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -20,7 +21,6 @@ from ringvet.model.weights import count_parameters
 MIN_THREADED_PARAMETER_COUNT = 1_000_000
 # Each concurrent batch holds its own activations.
 MAX_CONCURRENT_BATCH_COUNT = 8
-MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT = 512, 8192
 CPU_QUOTA_PATH = Path("/sys/fs/cgroup/cpu.max")
 
 Batch = TypeVar("Batch")
@@ -65,16 +65,17 @@ def map_batches(function: Callable[[Batch], Result], batches: Iterable[Batch]) -
             yield future.result()
 
 
-def list_batch_slices(row_count: int) -> list[slice]:
-    """Divide row_count rows into enough batches for map_batches, on any number of cores."""
-    size = math.ceil(row_count / MAX_CONCURRENT_BATCH_COUNT)
-    size = max(MIN_BATCH_ROW_COUNT, math.ceil(size / max(1, math.ceil(size / MAX_BATCH_ROW_COUNT))))
-    return [slice(start, start + size) for start in range(0, row_count, size)]
+def list_batch_slices(row_count: int, max_row_count: int) -> list[slice]:
+    """Divide row_count rows evenly into the fewest batches of at most max_row_count, or one."""
+    count = max(1, math.ceil(row_count / max_row_count))
+    return [slice(row_count * i // count, row_count * (i + 1) // count) for i in range(count)]
 
 
-def map_rows(function: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
+def map_rows(
+    function: Callable[[Tensor], Tensor], rows: Tensor, max_row_count: int = sys.maxsize
+) -> Tensor:
     """Return function(rows) on the caller's threads. function must treat each row by itself."""
     if torch.get_num_threads() == 1 or not len(rows):
         return function(rows)
-    batches = [rows[batch] for batch in list_batch_slices(len(rows))]
-    return torch.cat(list(map_batches(function, batches)))
+    count = max(MAX_CONCURRENT_BATCH_COUNT, math.ceil(len(rows) / max_row_count))
+    return torch.cat(list(map_batches(function, rows.chunk(count))))

@@ -69,11 +69,13 @@ class Ensemble:
         """
         minimums, maximums = torch.tensor(self.calibration.value_ranges).T
         clamped_rows = rows.clamp(minimums, maximums)
-        logits = compute_logits(clamped_rows)
         is_outside = ((rows - clamped_rows).abs() > RANGE_TOLERANCE).any(1)
-        if is_outside.any():
-            # fmax ignores NaN, which a poisoned backbone can return for its trigger.
-            logits[is_outside] = logits[is_outside].fmax(compute_logits(rows[is_outside]))
+        if not is_outside.any():
+            return compute_logits(clamped_rows)
+        all_logits = compute_logits(torch.cat([clamped_rows, rows[is_outside]]))
+        logits, outside_logits = all_logits.tensor_split([len(rows)])
+        # fmax ignores NaN, which a poisoned backbone can return for its trigger.
+        logits[is_outside] = logits[is_outside].fmax(outside_logits)
         return logits
 
     def compute_logits(self, rows: Tensor, backbone_logits: Tensor | None) -> Tensor:

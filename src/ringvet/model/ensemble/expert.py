@@ -28,6 +28,8 @@ _TILE_WIDTH = 64
 """Detectors are scored in tiles whose weights fit in a core's cache."""
 _BATCH_ROW_COUNT = 2000
 """Not a power of two, whose stride would make transposed tiles collide in the cache."""
+_CALL_ROW_COUNT = 16_000
+"""Rows times tiles in one call. Concurrent batches of smaller calls mostly wait for the GIL."""
 
 
 class InvalidExpertError(RingvetError):
@@ -106,8 +108,7 @@ class ExpertSet:
         return logits
 
     def _compute_batch_logits(self, bins: Tensor) -> Tensor:
-        # A small batch takes several tiles per call, since the calls' overhead dominates there.
-        tile_count = min(_BATCH_ROW_COUNT // len(bins), len(self._weights))
+        tile_count = min(_CALL_ROW_COUNT // len(bins), len(self._weights))
         tiled_bins = bins + self._layout.bin_count * torch.arange(tile_count).int()[:, None, None]
         odds = torch.empty(len(self._weights), _TILE_WIDTH, len(bins))
         for weights, biases, tile_odds in zip(
