@@ -8,7 +8,6 @@ import pytest
 
 from ringvet.consortium.connection import call_ring
 from ringvet.model.weights import WEIGHTS_DTYPE, count_parameters
-from ringvet.protocol.document import compute_digest
 from ringvet.replica.service import run_replica
 from ringvet.simulation.cluster import find_free_address
 from ringvet.transport import ring_pb2 as messages
@@ -64,21 +63,6 @@ def test_turns_panels_rollbacks_and_exports_are_not_delayed(cluster, tmp_path):
         run_as_bank(cluster, bank, "export", "--output", tmp_path / bank)
 
     assert (list_delayed_banks(cluster), get_delay_seconds(cluster)) == ([], 0)
-
-
-def test_download_that_its_bank_pauses_is_not_taken_for_stalled(cluster):
-    digest, may_read = get_state(cluster).release.digest, asyncio.Event()
-
-    async def download_with_pause(client):
-        download = asyncio.create_task(client.fetch_object(digest, None, 1, may_read=may_read))
-        await asyncio.sleep(1.5)
-        assert not download.done()
-        may_read.set()
-        return await download
-
-    assert (
-        compute_digest(call_ring(cluster.bank_configs["bank-002"], download_with_pause)) == digest
-    )
 
 
 def test_bank_that_downloads_in_a_loop_gets_only_its_bucket(cluster):

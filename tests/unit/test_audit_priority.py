@@ -1,7 +1,9 @@
 """An audit takes no processor time, bandwidth or cached checkpoint from a turn."""
 
 import asyncio
-from unittest.mock import AsyncMock, Mock
+from functools import partial
+from time import monotonic
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import torch
 
@@ -9,9 +11,12 @@ from ringvet.bank import priority
 from ringvet.concurrency import AsyncCache
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.delta import encode_delta
+from ringvet.protocol.document import compute_digest
 from ringvet.replica import downloads
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.checkpoints import CheckpointCache, build_candidate
+from ringvet.transport.client import RingClient
+from ringvet.transport.compression import CHUNK_BYTES, compress_chunk
 from ringvet.transport.download import ObjectSender
 from tests.ring_driver import RingDriver
 
@@ -57,12 +62,36 @@ def test_download_of_a_turn_delays_that_of_a_release_but_only_up_to_the_limit(mo
     async def download_all():
         await download_object(tip_digest)
         release_download = asyncio.create_task(download_object(release_digest))
-        await asyncio.sleep(downloads.MAX_RELEASE_PAUSE_SECONDS / 5)
         await download_object(tip_digest)
         await release_download
 
+    started_at = monotonic()
     asyncio.run(download_all())
+    assert monotonic() - started_at >= downloads.MAX_RELEASE_PAUSE_SECONDS
     assert served_digests == [tip_digest, tip_digest, release_digest]
+
+
+def test_paused_download_ends_its_call_and_resumes_from_the_same_replica_and_offset():
+    data, may_read, requests = bytes(2 * CHUNK_BYTES), asyncio.Event(), []
+    chunk = messages.Chunk(
+        data=compress_chunk(memoryview(data)[:CHUNK_BYTES]), object_size=len(data)
+    )
+
+    def start_call(replica, request):
+        assert may_read.is_set()
+        may_read.clear()
+        requests.append((replica, request.offset))
+        call = MagicMock(cancel=partial(asyncio.get_running_loop().call_soon, may_read.set))
+        call.__aiter__.return_value = [chunk] * (2 - request.offset // CHUNK_BYTES)
+        return call
+
+    client = Mock(downloads={}, _order_replicas=lambda _: ["first", "second"])
+    client.get_stub = lambda replica, bulk: Mock(Fetch=partial(start_call, replica))
+    may_read.set()
+
+    download = RingClient.fetch_object(client, compute_digest(data), may_read=may_read)
+    assert asyncio.run(download) == data
+    assert requests == [("first", 0), ("first", CHUNK_BYTES)]
 
 
 def test_pinned_values_are_kept_beyond_the_capacity_until_they_are_unpinned():

@@ -49,6 +49,10 @@ class OutcomeUnknownError(ClusterUnavailableError):
     """A command was sent, and no replica said whether it is in the ledger."""
 
 
+class _DownloadPausedError(Exception):
+    """Ends a call that is repeated from the same offset."""
+
+
 class RingClient(ExpertClient):
     """Calls whichever replica can answer. Every method is safe to retry."""
 
@@ -162,7 +166,7 @@ class RingClient(ExpertClient):
         """Download an object and verify its digest, resuming on the next replica after a stall.
 
         A replica that made progress, or is still loading the object, is asked again last. While
-        may_read is clear, no chunk is read, so flow control stops the sender.
+        may_read is clear, the call is cancelled, since flow control would admit tens of megabytes.
         """
         download, errors, loop = Download(), {}, asyncio.get_running_loop()
         self.downloads[digest] = download
@@ -171,6 +175,8 @@ class RingClient(ExpertClient):
         replicas = self._order_replicas(first_replica or self.preferred_replica)
         sources = deque((replica, 0.0) for replica in replicas)
         while sources:
+            if may_read:
+                await may_read.wait()
             replica, load_seconds = sources.popleft()
             load_seconds = load_seconds if sources else LOAD_TIMEOUT_SECONDS
             load_deadline, is_loading = loop.time() + load_seconds, False
@@ -181,11 +187,13 @@ class RingClient(ExpertClient):
                     async for chunk in call:
                         if not (is_loading := chunk.object_size == 0):
                             download.append(chunk)
-                            if may_read:
-                                deadline.reschedule(None)
-                                await may_read.wait()
+                        is_unfinished = download.offset < chunk.object_size
+                        if is_unfinished and may_read and not may_read.is_set():
+                            raise _DownloadPausedError
                         if not is_loading or loop.time() < load_deadline:
                             deadline.reschedule(loop.time() + stall_seconds)
+            except _DownloadPausedError:
+                sources.appendleft((replica, load_seconds))
             except TimeoutError:
                 errors[replica] = f"the transfer stalled at byte {download.offset:,}"
                 self._demote(replica)
