@@ -43,12 +43,17 @@ def predict(
 ) -> None:
     """Score transactions with an exported model. Input flags override the exported options."""
     with freeze_imports():
+        import torch
+
         from ringvet.model.export import load_model
         from ringvet.model.predict import MismatchPolicy, write_scores
         from ringvet.model.threads import set_thread_count
         from ringvet.storage.buffers import retain_freed_memory
 
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(1)  # On a busy machine, threads made loading take seconds.
     scoring_model = load_model(model, device)
+    torch.set_num_threads(thread_count)
     if scoring_model.backbone is None:
         print_warning(
             f"{model} was exported with no usable release, so it scores with "

@@ -9,6 +9,7 @@ import torch
 from torch import Tensor
 
 from ringvet.model.scoring import ScoringModel, convert_to_scores
+from ringvet.model.threads import map_batches
 
 ALERT_RANK, TOP_BACKBONE_RANK, SUPPORT_RANK = -math.log(0.01), -math.log(3e-4), -math.log(0.3)
 """Ranks on the scale of combination.py. SUPPORT_RANK is where its tables end."""
@@ -18,7 +19,7 @@ UNSUPPORTED_FRAUD_RATIO = 0.2
 """Unsupported alerts expected for each supported one, since a file can hold any share of fraud."""
 MIN_ALERT_COUNT = 10
 NAMED_EXPERT_COUNT = 3
-MIN_RESCORED_ROW_COUNT = 4096
+MIN_RESCORED_ROW_COUNT, FINAL_BATCH_ROW_COUNT = 2048, 512
 
 
 class FloodDetector:
@@ -41,15 +42,14 @@ class FloodDetector:
         with self._lock:
             self._row_count += len(rows)
             self._alerts += [alerts] if len(alerts) else []
-        self._classify_alerts(MIN_RESCORED_ROW_COUNT)
-
-    def _classify_alerts(self, min_row_count: int) -> None:
-        """Count the collected alerts by their cause, once there are min_row_count of them."""
-        model, ensemble = self._model, self._model.ensemble
-        with self._lock:
-            if ensemble is None or sum(map(len, self._alerts)) < min_row_count:
+            if sum(map(len, self._alerts)) < MIN_RESCORED_ROW_COUNT:
                 return
-            rows, self._alerts = torch.cat(self._alerts), []
+            alerts, self._alerts = torch.cat(self._alerts), []
+        self._classify_alerts(alerts)
+
+    def _classify_alerts(self, rows: Tensor) -> None:
+        model, ensemble = self._model, self._model.ensemble
+        assert ensemble is not None
         ranks = ensemble.rank_signals(rows, model.compute_backbone_logits(rows))
         is_supported = np.maximum(ranks["consensus"], ranks["local"]) > SUPPORT_RANK
         is_backbone = ~is_supported & (ranks["backbone"] > TOP_BACKBONE_RANK)
@@ -64,7 +64,9 @@ class FloodDetector:
 
     def list_warnings(self) -> list[str]:
         """Return a message for each part that exceeded its share of the rows counted so far."""
-        self._classify_alerts(1)
+        if self._alerts:
+            alerts, self._alerts = torch.cat(self._alerts), []
+            list(map_batches(self._classify_alerts, torch.split(alerts, FINAL_BATCH_ROW_COUNT)))
         authors = ", ".join(
             f"{author}: {count:,}"
             for author, count in self._expert_counts.most_common(NAMED_EXPERT_COUNT)
