@@ -101,7 +101,9 @@ def plan_simulation(
 ) -> ClusterSpec:
     """Return a cluster for bank_files. learning_options are those of plan_learning."""
     input_options = input_options or dict.fromkeys(bank_files, DEFAULT_INPUT_OPTIONS)
-    row_counts = [count_rows(path, input_options[name]) for name, path in bank_files.items()]
+    options = [input_options[name] for name in bank_files]
+    with ThreadPoolExecutor(VALIDATION_THREAD_COUNT) as executor:
+        row_counts = list(executor.map(count_rows, bank_files.values(), options))
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. A large one has 7 verifiers working at once.
     core_count = count_usable_cores() if model in LARGE_PRESETS else 1

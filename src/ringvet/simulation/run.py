@@ -36,7 +36,8 @@ from ringvet.storage.buffers import retain_freed_memory
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 
-POLL_INTERVAL_SECONDS = 0.2
+POLL_INTERVAL_SECONDS = 0.5
+"""Each poll interrupts the leader's training steps for several milliseconds."""
 MAX_CONCURRENT_EXPORT_COUNT = 8
 
 ProgressCallback = Callable[[LedgerSummary], None]

@@ -7,7 +7,7 @@ tests/integration/test_misbehaving_bank.py fails. See journal/misbehaving-banks.
 
 import logging
 from contextvars import ContextVar
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import grpc
 
@@ -24,16 +24,16 @@ class OversizedMessageError(RingvetError):
     """gRPC discarded a message over MAX_MESSAGE_BYTES and ended its call."""
 
 
-def _detect_failed_read(record: logging.LogRecord) -> bool:
-    """Runs in the task that reads. Lets through what the root logger's level would."""
-    if str(record.msg).startswith("Failed to receive any message from Core"):
+def _detect_failed_read(message: object, *arguments: object, **options: Any) -> None:
+    """Runs in the task that reads."""
+    if str(message).startswith("Failed to receive any message from Core"):
         _has_read_failed.set(True)
-    return logging.getLogger().isEnabledFor(record.levelno)
+    logging.Logger.debug(_grpc_logger, message, *arguments, **options)
 
 
+# A filter would need the debug level, at which every call of every channel creates a log record.
 _grpc_logger = logging.getLogger("grpc._cython.cygrpc")
-_grpc_logger.setLevel(logging.DEBUG)
-_grpc_logger.addFilter(_detect_failed_read)
+_grpc_logger.debug = _detect_failed_read  # type: ignore[method-assign, assignment]
 
 
 async def read_request(context: "grpc.aio.ServicerContext[Request, Reply]") -> Request:
