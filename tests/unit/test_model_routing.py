@@ -6,12 +6,13 @@ import pytest
 import torch
 
 from ringvet.data.dataset import Dataset, encode_frame
-from ringvet.model.config import MODEL_PRESETS, choose_model_config, find_preset_name
+from ringvet.model.config import MODEL_PRESETS, ModelConfig, choose_model_config, find_preset_name
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.routed_layer import RoutedLayer
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.model.weights import count_active_parameters, count_parameters
 from ringvet.simulation.generators import GENERATORS
+from tests.devices import requires_cuda
 
 CONFIG = MODEL_PRESETS["routed"]
 
@@ -120,6 +121,24 @@ def test_routed_layer_equals_each_row_through_its_branch(thread_count, repeat_co
     torch.testing.assert_close(*results)
     with torch.no_grad():
         torch.testing.assert_close(layer(inputs, routes), expected)
+
+
+@pytest.mark.parametrize("device", ["cpu", pytest.param("cuda", marks=requires_cuda)])
+def test_branch_without_rows_gets_a_zero_gradient(device):
+    layer = RoutedLayer(CONFIG.model_copy(update={"branch_count": 5})).to(device, torch.bfloat16)
+    layer.output_weights.data.fill_(0.01)
+    inputs = layer.input_weights.new_ones(3, CONFIG.width)
+
+    layer(inputs, torch.tensor([1, 3, 1], device=device)).sum().backward()
+
+    for parameter in layer.parameters():
+        assert parameter.grad.flatten(1).any(1).tolist() == [False, True, False, True, False]
+
+
+@pytest.mark.parametrize("field", ["width", "hidden_width", "output_width", "branch_hidden_width"])
+def test_unaligned_width_is_refused(field):
+    with pytest.raises(ValueError, match=rf" {field} \(3\)"):
+        ModelConfig(routed_layer_count=1, **{field: 3})
 
 
 def test_branch_gain_follows_the_row_count_and_the_preset_is_still_recognised():

@@ -71,9 +71,12 @@ class ModelConfig(Document):
 
     @model_validator(mode="after")
     def validate_routed_widths(self) -> Self:
-        if self.routed_layer_count and (self.width % 8 or self.branch_hidden_width % 8):
+        """Grouped products need strides, and on CUDA weight addresses, aligned to 16 bytes."""
+        widths = self.width, self.hidden_width, self.output_width, self.branch_hidden_width
+        if self.routed_layer_count and any(width % 8 for width in widths):
             raise ValueError(
-                f"routed layers need multiples of 8 as width ({self.width}) and "
+                f"routed layers need multiples of 8 as width ({self.width}), "
+                f"hidden_width ({self.hidden_width}), output_width ({self.output_width}) and "
                 f"branch_hidden_width ({self.branch_hidden_width})"
             )
         return self

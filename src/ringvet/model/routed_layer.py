@@ -52,9 +52,11 @@ def _sort_rows(routes: Tensor, branch_count: int) -> tuple[Tensor, Tensor, list[
     branches = (routes % branch_count).byte().numpy(force=True)
     counts = np.bincount(branches, minlength=branch_count)
     # oneDNN compiles a kernel for each shape, so sizes are padded to 4 significant bits. CUDA's
-    # grouped products need multiples of 8.
-    shift = 2 if routes.is_cpu else 3
-    sizes = [size + -size % (1 << max(shift, size.bit_length() - 4)) for size in counts.tolist()]
+    # grouped products need multiples of 8, and on Blackwell GPUs an empty group gets a nonzero
+    # weight gradient (pytorch/pytorch#172439).
+    shift, min_size = (2, 0) if routes.is_cpu else (3, 1)
+    sizes = counts.clip(min_size).tolist()
+    sizes = [size + -size % (1 << max(shift, size.bit_length() - 4)) for size in sizes]
     paddings, indexes = sizes - counts, np.arange(len(branches))
     slots = (paddings.cumsum() - paddings)[branches]
     slots[branches.argsort(kind="stable")] += indexes
