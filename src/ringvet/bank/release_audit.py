@@ -1,6 +1,6 @@
 """Audits releases beside the bank's turns and verdicts. See journal/release-beside-training.md."""
 
-from ringvet.bank.download_source import choose_source
+from ringvet.bank.download_source import choose_audit_source
 from ringvet.bank.priority import GatedThread, PriorityGate
 from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import Workspace
@@ -75,7 +75,7 @@ class ReleaseAuditor:
         workspace, may_read = self._workspace, self._gate.open_for_tasks
         await may_read.wait()
         client = workspace.client
-        source = choose_source(client.replica_names, workspace.view.leader, workspace.name)
+        source = choose_audit_source(client.replica_names, workspace.view.leader, workspace.name)
         return await client.fetch_object(digest, source, may_read=may_read)
 
     def _find_derivation(self, digest: str) -> Derivation | None:

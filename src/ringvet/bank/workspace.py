@@ -158,9 +158,8 @@ class Workspace:
     async def _fetch_object(self, digest: str) -> Buffer:
         first_replica = None
         if self._is_large:
-            seats = self.state.attempt.verifiers if self.state.attempt else ()
             replicas = self.client.replica_names
-            first_replica = choose_source(replicas, self.view.leader, self.name, seats)
+            first_replica = choose_source(replicas, self.view.leader, self.name, self.state)
         return await self.client.fetch_object(digest, first_replica)
 
     def _find_derivation(self, digest: str) -> Derivation | None:

@@ -170,8 +170,6 @@ class RingClient(ExpertClient):
         """
         download, errors, loop = Download(), {}, asyncio.get_running_loop()
         self.downloads[digest] = download
-        if first_replica:  # The caller spreads its downloads, so a later one uses another replica.
-            self._connect_bulk_channels()
         replicas = self._order_replicas(first_replica or self.preferred_replica)
         sources = deque((replica, 0.0) for replica in replicas)
         while sources:

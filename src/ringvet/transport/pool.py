@@ -43,7 +43,6 @@ class ReplicaPool:
         self._addresses = addresses
         self.credentials = credentials
         self._exit_stack = AsyncExitStack()
-        self._channels: dict[tuple[str, bool], grpc.aio.Channel] = {}
         self._stubs: dict[tuple[str, bool], RingAsyncStub] = {}
         self._demoted_until: dict[str, float] = {}
 
@@ -58,19 +57,10 @@ class ReplicaPool:
     def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
         """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
         if (replica, bulk) not in self._stubs:
-            self._stubs[replica, bulk] = RingStub(self._get_channel(replica, bulk))
-        return self._stubs[replica, bulk]
-
-    def _connect_bulk_channels(self) -> None:
-        """Start the handshakes, each of which would delay a download by three round trips."""
-        for replica in self.replica_names:
-            self._get_channel(replica, bulk=True).get_state(try_to_connect=True)
-
-    def _get_channel(self, replica: str, bulk: bool) -> grpc.aio.Channel:
-        if (replica, bulk) not in self._channels:
             channel = create_channel(self._addresses[replica], self.credentials, replica)
-            self._channels[replica, bulk] = self._exit_stack.push_async_exit(channel)
-        return self._channels[replica, bulk]
+            self._exit_stack.push_async_exit(channel)
+            self._stubs[replica, bulk] = RingStub(channel)
+        return self._stubs[replica, bulk]
 
     async def _call(
         self,
