@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from ringvet.bank.openmp import limit_spin_count
 from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
 from ringvet.cli.member_options import ConfigOption, JsonOption
@@ -79,6 +80,7 @@ def print_comparison(result: "Evaluation") -> None:
 @app.command("run")
 def run_bank(config: ConfigOption = None) -> None:
     """Train and vet in the ring until SIGTERM or Ctrl-C. Logs JSON lines to standard error."""
+    limit_spin_count()
     bank_config = load_config(config)
     from ringvet.bank import service
     from ringvet.consortium.service import run_service

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 
+from ringvet.bank.openmp import limit_spin_count
 from ringvet.bank.service import run_bank
 from ringvet.bench.ring.bank_cache import BankCache
 from ringvet.bench.ring.leader_failure import arm_leader_failure
@@ -58,6 +59,8 @@ class Machine(ExitStack):
             initialize = partial(
                 arm_leader_failure, directory, turn, plan.workload.is_leader_frozen
             )
+        if not plan.list_replicas(index):  # Members share a fork server, and a leader must spin.
+            limit_spin_count()
         self._supervisor = Supervisor(directory / "processes.json", initialize)
 
     def create_requests(self) -> tuple[SigningRequest, ...]:
