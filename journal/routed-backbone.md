@@ -136,7 +136,7 @@ The leader idles for about 45 ms of each step. Neither way to fill that time was
 | Option | `regional` | `transactions` | Time |
 |---|---|---|---|
 | `pipeline_depth = 2`, which remains a setting | 33.6 to 26.7 | 90.2 to 89.7 | Hides all of it |
-| Update the branches after the next forward pass | 26.0 to 25.3 | 91.4 to 91.3 | Would hide about 35 ms; not timed |
+| Update the branches after the next forward pass | 31.9 to 30.7 | 91.4 to 91.3 | Would hide about 35 ms; not timed |
 
 The second is the best untried gain, about a sixth of a turn. A fused optimizer kernel would save
 15 ms of conversions. Doubling the batch would raise the rows an hour by half and the learning an hour

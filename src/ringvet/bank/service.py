@@ -64,7 +64,7 @@ async def _serve_ring(
     settings, seed = load_settings(config.kit_directory), load_end_layer_seed(config.kit_directory)
     create_directory(config.state_directory, 0o700)
     private_seed = load_private_seed(config.state_directory, credentials)
-    set_thread_count(settings.model, config.thread_count)
+    set_thread_count(settings.model, config.thread_count, settings.training.batch_row_count)
     reserve_threads()
     compile_codec(settings.model, is_replica=False)
     create_participant = create_participant or partial(Participant, device=config.device)

@@ -11,32 +11,22 @@ from torch import Tensor, nn
 
 # Below this many multiplications, oneDNN's call overhead exceeds its gain.
 _MIN_MULTIPLICATION_COUNT = 2_000_000
-_MIN_TRANSPOSED_ROW_COUNT = 128
-_HAS_ONEDNN = hasattr(torch.ops.mkldnn, "_linear_pointwise")
 
 
 def _prefers_onednn(inputs: Tensor, weight: Tensor) -> bool:
     return (
-        _HAS_ONEDNN
-        and inputs.is_cpu
+        inputs.is_cpu
         and inputs.dtype == torch.float32
         and inputs.numel() * len(weight) >= _MIN_MULTIPLICATION_COUNT
     )
 
 
-def _prefers_transposed(inputs: Tensor, weight: Tensor) -> bool:
-    """oneDNN repacks the right operand of a bfloat16 product, so that should be the smaller one."""
-    return (
-        inputs.is_cpu
-        and inputs.dtype == torch.bfloat16
-        and inputs.dim() == 2
-        and _MIN_TRANSPOSED_ROW_COUNT <= len(inputs) < max(weight.shape)
-    )
-
-
-def _run_onednn(inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
+def run_onednn(
+    inputs: Tensor, weight: Tensor, bias: Tensor | None, activation: str = "none"
+) -> Tensor:
+    """Return inputs @ weight.T + bias without autograd. activation "relu" is fused into it."""
     operator = torch.ops.mkldnn._linear_pointwise.default
-    outputs: Tensor = operator(inputs, weight, bias, "none", [], "")
+    outputs: Tensor = operator(inputs, weight, bias, activation, [], "")
     return outputs
 
 
@@ -44,7 +34,7 @@ class _OneDnnLinear(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Any:
         context.save_for_backward(inputs, weight)
-        return _run_onednn(inputs, weight, bias)
+        return run_onednn(inputs, weight, bias)
 
     @staticmethod
     def backward(context: Any, *output_gradients: Tensor) -> tuple[Tensor | None, ...]:
@@ -60,13 +50,10 @@ class _OneDnnLinear(torch.autograd.Function):
 
 def apply_linear(inputs: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
     """Return inputs @ weight.T + bias through the fastest available library."""
-    if _prefers_transposed(inputs, weight):
-        product = weight @ inputs.T
-        return (product if bias is None else product.add_(bias[:, None])).T
     if not _prefers_onednn(inputs, weight):
         return nn.functional.linear(inputs, weight, bias)
     if not torch.is_grad_enabled():
-        return _run_onednn(inputs, weight, bias)
+        return run_onednn(inputs, weight, bias)
     if inputs.dim() != 2:
         return apply_linear(inputs.flatten(0, -2), weight, bias).view(*inputs.shape[:-1], -1)
     outputs: Tensor = _OneDnnLinear.apply(inputs, weight, bias)  # type: ignore[no-untyped-call]

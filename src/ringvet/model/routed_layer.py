@@ -15,6 +15,7 @@ from torch import Tensor, nn
 from torch.nn.functional import grouped_mm
 
 from ringvet.model.config import ModelConfig
+from ringvet.model.linear import run_onednn
 from ringvet.model.thread_team import map_in_team
 
 MAX_TILE_ROW_COUNT = 512
@@ -69,11 +70,10 @@ def _apply_in_tiles(
     rows: Tensor, input_weights: Tensor, output_weights: Tensor, sizes: list[int]
 ) -> Tensor:
     """Like _GroupedBranches without a gradient. Hidden values never leave a core's cache."""
-    linear = torch.ops.mkldnn._linear_pointwise.default
 
-    def apply_branch(tile: tuple[Tensor, Tensor, Tensor]) -> Any:
+    def apply_branch(tile: tuple[Tensor, Tensor, Tensor]) -> Tensor:
         inputs, first, second = tile
-        return linear(linear(inputs, first, None, "relu", [], ""), second, None, "none", [], "")
+        return run_onednn(run_onednn(inputs, first, None, "relu"), second, None)
 
     groups = zip(rows.split_with_sizes(sizes), input_weights, output_weights, strict=True)
     tiles = [

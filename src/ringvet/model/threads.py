@@ -15,10 +15,13 @@ import torch
 from torch import Tensor
 
 from ringvet.model.config import ModelConfig
+from ringvet.model.schedule import MIN_LARGE_BATCH_ROW_COUNT
 from ringvet.model.weights import count_parameters
 
-# A smaller model gains nothing from threads, and on a busy machine they made it 20 times slower.
+# A smaller model gains from threads only with large batches. On a busy machine, threads made small
+# batches 20 times slower.
 MIN_THREADED_PARAMETER_COUNT = 1_000_000
+MAX_SMALL_MODEL_THREAD_COUNT = 4
 # Each concurrent batch holds its own activations.
 MAX_CONCURRENT_BATCH_COUNT = 8
 CPU_QUOTA_PATH = Path("/sys/fs/cgroup/cpu.max")
@@ -37,12 +40,15 @@ def count_usable_cores() -> int:
     return core_count
 
 
-def set_thread_count(config: ModelConfig, thread_count: int | None = None) -> None:
-    """Use thread_count threads. None means one for a small model, and else the usable cores."""
-    if thread_count or count_parameters(config) < MIN_THREADED_PARAMETER_COUNT:
-        torch.set_num_threads(thread_count or 1)
-    elif torch.get_num_threads() > (core_count := count_usable_cores()):
-        torch.set_num_threads(core_count)
+def set_thread_count(
+    config: ModelConfig, thread_count: int | None = None, batch_row_count: int = 0
+) -> None:
+    """Use thread_count threads. None means as many usable cores as the model and batch can use."""
+    default_count = min(torch.get_num_threads(), count_usable_cores())
+    if count_parameters(config) < MIN_THREADED_PARAMETER_COUNT:
+        is_large_batch = batch_row_count >= MIN_LARGE_BATCH_ROW_COUNT
+        default_count = min(default_count, MAX_SMALL_MODEL_THREAD_COUNT if is_large_batch else 1)
+    torch.set_num_threads(thread_count or default_count)
 
 
 def map_batches(function: Callable[[Batch], Result], batches: Iterable[Batch]) -> Iterator[Result]:

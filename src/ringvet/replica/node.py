@@ -56,7 +56,9 @@ class Replica:
         charter = load_charter(config.kit_directory)
         self.credentials.roster.add_certificates(charter.certificates)
         self.settings = LearningSettings.model_validate_json(charter.settings)
-        set_thread_count(self.settings.model, config.thread_count)
+        set_thread_count(
+            self.settings.model, config.thread_count, self.settings.training.batch_row_count
+        )
         compile_codec(self.settings.model, is_replica=True)
         self.log = RingLog(charter, self.credentials)
         self.access = AccessControl(self._is_member, config.limits)
