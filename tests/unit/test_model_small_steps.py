@@ -1,13 +1,14 @@
 import pytest
 import torch
 
-from ringvet.model.batches import Batch
+from ringvet.model.batches import Batch, ClassificationLoss
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.layers import create_backbone
+from ringvet.model.layers import PoolingTail, create_backbone
 from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, BankSession, train_in_process
 from ringvet.model.sessions.small_backbone import SmallBackbone
+from ringvet.model.sessions.small_tail import compute_output_gradient
 from ringvet.model.weights import count_parameters, create_initial_weights
 
 
@@ -30,6 +31,26 @@ def test_open_steps_equal_autograd_in_order(preset):
         torch.testing.assert_close(activation_gradient, expected[0])
         torch.testing.assert_close(gradient, torch.cat([item.flatten() for item in expected[1:]]))
         assert norm == pytest.approx(float(gradient.norm()), rel=1e-4)
+
+
+@pytest.mark.parametrize(
+    "compute_loss",
+    [
+        ClassificationLoss(torch.arange(50.0) % 2, torch.linspace(0, 50, 50)),
+        lambda logits: logits.relu().sum(),
+    ],
+    ids=["classification", "other"],
+)
+@pytest.mark.parametrize("offset", [-200, 0, 200])
+def test_tail_gradient_equals_autograd(compute_loss, offset):
+    torch.manual_seed(0)
+    tail, outputs = PoolingTail(16), 3 * torch.randn(50, 16) + offset
+
+    gradient = compute_output_gradient(tail, outputs, compute_loss)
+
+    compute_loss(tail(outputs.requires_grad_()).squeeze(-1)).backward()
+    expected = outputs.grad, tail.log_priors.grad
+    torch.testing.assert_close((gradient, gradient.sum(0)), expected, rtol=1e-4, atol=1e-6)
 
 
 @pytest.mark.filterwarnings("error::RuntimeWarning")

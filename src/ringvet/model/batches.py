@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 from typing import TYPE_CHECKING, Protocol
 
 import torch
@@ -29,6 +28,17 @@ class Batch:
     compute_loss: Callable[[Tensor], Tensor]
 
 
+@dataclass(frozen=True)
+class ClassificationLoss:
+    """The mean of each row's binary cross-entropy times its weight."""
+
+    labels: Tensor
+    weights: Tensor
+
+    def __call__(self, logits: Tensor) -> Tensor:
+        return functional.binary_cross_entropy_with_logits(logits, self.labels, self.weights)
+
+
 class BatchSource(Protocol):
     """Supplies the batches of one turn."""
 
@@ -46,9 +56,7 @@ class LabelledBatchSource:
     def create_batch(self, step: int) -> Batch:
         rows, labels = sample_labelled_rows(self.dataset, self.plan, self.generator)
         weight = min(1, (self.dataset.fraud_count + 1) / FULL_WEIGHT_FRAUD_COUNT)
-        weights = weight * _weigh_rows(labels)  # Not in the loss, for which the server waits.
-        loss = partial(functional.binary_cross_entropy_with_logits, target=labels, weight=weights)
-        return Batch(rows, loss)
+        return Batch(rows, ClassificationLoss(labels, weight * _weigh_rows(labels)))
 
 
 def sample_labelled_rows(
@@ -68,7 +76,7 @@ def sample_labelled_rows(
 def compute_classification_loss(logits: Tensor, labels: Tensor) -> Tensor:
     """Return the mean binary cross-entropy of logits, with fraud rows weighted by FRAUD_WEIGHT."""
     labels = labels.to(logits)
-    return functional.binary_cross_entropy_with_logits(logits, labels, _weigh_rows(labels))
+    return ClassificationLoss(labels, _weigh_rows(labels))(logits)
 
 
 def _weigh_rows(labels: Tensor) -> Tensor:

@@ -10,11 +10,13 @@ from ringvet.model.batches import Batch, BatchSource
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.feature_noise import FeatureNoise
+from ringvet.model.layers import PoolingTail
 from ringvet.model.privacy import SecretGenerator
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
 from ringvet.model.sessions.optimizer import BETAS, Adam
 from ringvet.model.sessions.row_sampling import sample_gradient_rows
+from ringvet.model.sessions.small_tail import MAX_SMALL_ROW_COUNT, compute_output_gradient
 
 
 @dataclass(frozen=True)
@@ -42,7 +44,10 @@ class _LayerTrainer:
         if step % self._plan.micro_batch_count == 0:
             for parameter in self._parameters:
                 parameter.grad = torch.zeros_like(parameter)
-        torch.autograd.backward(result, gradient)
+        if result.is_leaf and result.grad is not None and gradient is not None:
+            result.grad.add_(gradient)
+        else:
+            torch.autograd.backward(result, gradient)
         self._pending_step = step if self._plan.is_update_step(step) else None
 
     def apply_update(self) -> None:
@@ -122,10 +127,7 @@ class BankSession:
     def _train_tail(self, frame: Frame) -> bytes:
         step = _pop_step(self._awaiting_outputs, frame)
         outputs = torch.empty_like(frame.values).index_copy_(0, step.row_order, frame.values)
-        loss = step.batch.compute_loss(self.end_layers.tail(outputs.requires_grad_()).squeeze(-1))
-        self._tail_trainer.add_gradient(step.index, loss)
-        assert outputs.grad is not None, "the loss does not depend on the logits"
-        gradient = self.transform_gradient(step.index, outputs.grad)
+        gradient = self.transform_gradient(step.index, self._differentiate_tail(step, outputs))
         if len(gradient) == len(outputs):
             gradient = gradient.index_select(0, step.row_order)
         kind, indexes = FrameKind.OUTPUT_GRADIENT, None
@@ -137,6 +139,18 @@ class BankSession:
             step = replace(step, features=step.features.index_select(0, indexes))
         self._awaiting_gradient.append(step)
         return self._codec.encode(kind, step.index, gradient, indexes)
+
+    def _differentiate_tail(self, step: _OpenStep, outputs: Tensor) -> Tensor:
+        """Add to the tail's gradient, and return that of outputs."""
+        tail = self.end_layers.tail
+        if type(tail) is PoolingTail and len(outputs) <= MAX_SMALL_ROW_COUNT:
+            gradient = compute_output_gradient(tail, outputs, step.batch.compute_loss)
+            self._tail_trainer.add_gradient(step.index, tail.log_priors, gradient.sum(0))
+            return gradient
+        loss = step.batch.compute_loss(tail(outputs.requires_grad_()).squeeze(-1))
+        self._tail_trainer.add_gradient(step.index, loss)
+        assert outputs.grad is not None, "the loss does not depend on the logits"
+        return outputs.grad
 
     def _train_head(self, frame: Frame) -> None:
         step = _pop_step(self._awaiting_gradient, frame)

@@ -1,0 +1,30 @@
+"""The gradient of a loss through the built-in tail in NumPy. See small_backbone.py."""
+
+from collections.abc import Callable
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from ringvet.model.batches import ClassificationLoss
+from ringvet.model.layers import PoolingTail
+
+MAX_SMALL_ROW_COUNT = 1024
+
+
+@np.errstate(all="ignore")
+def compute_output_gradient(
+    tail: PoolingTail, outputs: Tensor, compute_loss: Callable[[Tensor], Tensor]
+) -> Tensor:
+    """Return the gradient of outputs. Its sum over the rows is that of tail.log_priors."""
+    odds = np.add(outputs.numpy().T, tail.log_priors.numpy(force=True)[:, None], order="C")
+    odds -= (maximums := odds.max(0))
+    totals = np.exp(odds, out=odds).sum(0)
+    logits = np.log(totals / len(odds)) + maximums
+    if isinstance(compute_loss, ClassificationLoss):
+        errors = 1 / (1 + np.exp(-logits)) - compute_loss.labels.numpy()
+        gradient = errors * compute_loss.weights.numpy() / len(logits)
+    else:
+        leaf = torch.from_numpy(logits).requires_grad_()
+        gradient = torch.autograd.grad(compute_loss(leaf), leaf)[0].numpy()
+    return torch.from_numpy((odds * (gradient / totals)).T.copy())
