@@ -34,10 +34,14 @@ def run_benchmark(
         if machine_index:
             return None, uvloop.run(_join_run(machine, registration, secret, plan.workload.port))
         failure = uvloop.run(_host_run(operator, machine, registration, secret))
-    if (figures := operator.figures) and plan.workload.includes_unsplit and not failure:
+    if failure or not (figures := operator.figures):
+        return operator.figures, failure or "the ring completed its last lap during the warm-up"
+    if plan.workload.leader_failure_turn and "failover_seconds" not in figures:
+        return figures, "no failover was measured: the leader changed early, or no turn followed"
+    if plan.workload.includes_unsplit:
         rate = measure_unsplit_rows_per_second(plan.settings, plan.workload.device)
         figures["unsplit_rows_per_second"] = rate
-    return figures, failure
+    return figures, None
 
 
 async def _host_run(
