@@ -5,6 +5,7 @@ from tests.commands import run_command
 
 def test_ring_benchmark_reports_every_phase_over_an_emulated_link(tmp_path):
     options = "--model tiny --banks 3 --replicas 1 --rows 500 --link 1gbit --unsplit"
+    options += " --generator segments"
     turns = "--steps 4 --batch-rows 64 --micro-batches 2 --turns 2 --warmup-turns 1"
 
     output = run_command("bench", "ring", *options.split(), *turns.split(), cwd=tmp_path)

@@ -16,7 +16,7 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import plan_turn
 from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
-from ringvet.simulation.generators import GENERATORS
+from ringvet.simulation.generators.base import DataGenerator
 from ringvet.vetting.settings import LearningSettings
 
 WARMUP_CALL_COUNT = 2
@@ -52,7 +52,9 @@ def measure_codec(preset: str, device: str) -> dict[str, float]:
     return {name: 1e3 * measure_seconds(function, 9) for name, function in operations.items()}
 
 
-def measure_unsplit_rows_per_second(settings: LearningSettings, device: str) -> float:
+def measure_unsplit_rows_per_second(
+    settings: LearningSettings, generator: DataGenerator, device: str
+) -> float:
     """Return the training rate with no cut: no frames, no micro-batches and no repair rows.
 
     The batch is sampled once and the end layers get no update, so this errs on the fast side.
@@ -60,7 +62,7 @@ def measure_unsplit_rows_per_second(settings: LearningSettings, device: str) -> 
     config, schema = settings.model, settings.data_schema
     training = settings.training.model_copy(update={"micro_batch_count": 1})
     plan = plan_turn(training, 0, None, 0)
-    frame = GENERATORS["transactions"](0).generate_test_set(plan.batch_row_count)
+    frame = generator.generate_test_set(plan.batch_row_count)
     dataset = Dataset.from_tensors(*encode_frame(frame, schema))
     batch = LabelledBatchSource(dataset, plan, torch.Generator()).create_batch(0)
     end_layers = EndLayers(config, schema.level_counts, b"")

@@ -39,7 +39,7 @@ def run_benchmark(
     if plan.workload.leader_failure_turn and "failover_seconds" not in figures:
         return figures, "no failover was measured: the leader changed early, or no turn followed"
     if plan.workload.includes_unsplit:
-        rate = measure_unsplit_rows_per_second(plan.settings, plan.workload.device)
+        rate = measure_unsplit_rows_per_second(plan.settings, plan.generator, plan.workload.device)
         figures["unsplit_rows_per_second"] = rate
     return figures, None
 
