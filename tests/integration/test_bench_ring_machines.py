@@ -67,14 +67,8 @@ def test_stopped_machine_ends_the_run_with_the_figures_so_far(start_machine):
     assert "machine 1: interrupted" in errors and "machine 1: interrupted" in other_errors
 
 
-def test_machines_with_another_secret_or_other_options_are_refused(start_machine, tmp_path):
-    (tmp_path / "other").write_text(secrets.token_hex(32))
-    first = start_machine(0, 2, "--replicas 1")
-
-    _, errors = wait_for_exit(start_machine(1, 2, "--replicas 1 --secret-file other"), 1)
-    assert "another --secret-file" in errors
-
-    for machine in (start_machine(1, 2, "--replicas 1 --seed 1"), first):
+def test_machine_with_other_options_is_refused(start_machine):
+    for machine in [start_machine(index, 2, f"--replicas 1 --seed {index}") for index in range(2)]:
         assert "machines 0 and 1 differ in their options" in wait_for_exit(machine, 1)[1]
 
 

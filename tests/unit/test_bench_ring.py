@@ -74,6 +74,8 @@ def test_client_without_the_secret_receives_nothing():
             other = Channel(*await asyncio.open_connection(*address, ssl=other_context))
             with pytest.raises(ChannelError):
                 await other.receive(Conclusion)
+            with pytest.raises(ChannelError, match="another --secret-file"):
+                await Channel.connect(*address, b"b" * 32)
             member = await Channel.connect(*address, secret)
             assert await member.receive(Conclusion) == message
             await asyncio.gather(other.close(), member.close())
