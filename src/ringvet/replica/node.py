@@ -9,6 +9,7 @@ from ringvet.consortium.config import ReplicaConfig
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_charter
 from ringvet.model.delta import compile_codec
+from ringvet.model.thread_team import reserve_threads
 from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
 from ringvet.protocol.identity import Identity, Role, parse_certificate
@@ -59,6 +60,7 @@ class Replica:
         set_thread_count(
             self.settings.model, config.thread_count, self.settings.training.batch_row_count
         )
+        reserve_threads()  # Before any tensor operation, such as those of create_policy.
         compile_codec(self.settings.model, is_replica=True)
         self.log = RingLog(charter, self.credentials)
         self.access = AccessControl(self._is_member, config.limits)

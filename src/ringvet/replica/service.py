@@ -8,7 +8,6 @@ from typing import Any
 import structlog
 
 from ringvet.consortium.config import ReplicaConfig
-from ringvet.model.thread_team import reserve_threads
 from ringvet.protocol.command_effects import ActionRequest, plan_command
 from ringvet.protocol.commands import Command
 from ringvet.protocol.identity import Role
@@ -170,7 +169,6 @@ async def run_replica(config: ReplicaConfig) -> None:
     while True:
         try:
             replica = Replica(config)
-            reserve_threads()
             # This fetches the peers' rosters, before any caller can connect with a rotated key.
             async with replica.peers:
                 await serve_replica(replica)
