@@ -73,8 +73,9 @@ class Machine(ExitStack):
     def start_members(self, grants: Sequence[Grant]) -> None:
         plan, workload = self.plan, self.plan.workload
         if plan.list_replicas(self.index):
-            model, thread_count = plan.settings.model, self._replica_thread_count
-            self._hardware = measure_hardware(model, workload.device, thread_count)
+            self._hardware = measure_hardware(
+                plan.settings, workload.device, self._replica_thread_count
+            )
         with ThreadPoolExecutor(count_usable_cores()) as executor:
             list(executor.map(BankCache.prepare_directory, self._caches.values()))
         link_count = sum(plan.get_link(name) != LinkConditions() for name in self._caches)

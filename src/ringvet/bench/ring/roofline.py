@@ -1,5 +1,7 @@
 """Lower bounds on a turn and a hand-off, from measured hardware. See docs/benchmarks.md."""
 
+import time
+from collections.abc import Callable
 from functools import partial
 
 import torch
@@ -12,7 +14,9 @@ from ringvet.model.linear import apply_linear
 from ringvet.model.schedule import TrainingConfig
 from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import count_active_parameters, count_parameters
+from ringvet.vetting.settings import LearningSettings
 
+MEASUREMENT_SECONDS = 0.5
 MATRIX_SHAPE = (4096, 1024)
 COPY_BYTE_COUNT = 256 << 20
 OPTIMIZER_BYTES_PER_PARAMETER = 28
@@ -23,14 +27,24 @@ HANDOFF_ROUND_TRIP_COUNT = 2
 """A delta and its verdict, then the next turn's opening and its first activations."""
 
 
-def measure_hardware(config: ModelConfig, device_name: str, thread_count: int | None) -> Hardware:
-    set_thread_count(config, thread_count)
+def _measure_best_seconds(function: Callable[[], object]) -> float:
+    """A limit needs the peak rate, which a virtual machine does not deliver at every moment."""
+    durations, deadline = [measure_seconds(function, 1)], time.monotonic() + MEASUREMENT_SECONDS
+    while time.monotonic() < deadline:
+        durations.append(measure_seconds(function, 1))
+    return min(durations)
+
+
+def measure_hardware(
+    settings: LearningSettings, device_name: str, thread_count: int | None
+) -> Hardware:
+    set_thread_count(config := settings.model, thread_count, settings.training.batch_row_count)
     device = parse_device(device_name)
     dtype, width = choose_compute_dtype(config, device), MATRIX_SHAPE[1]
     inputs = torch.randn(MATRIX_SHAPE, dtype=dtype, device=device)
-    matrix_seconds = measure_seconds(partial(apply_linear, inputs, inputs[:width].clone()), 9)
+    matrix_seconds = _measure_best_seconds(partial(apply_linear, inputs, inputs[:width].clone()))
     source = torch.ones(COPY_BYTE_COUNT // 4, device=device)
-    memory_seconds = measure_seconds(source.neg_, 5)
+    memory_seconds = _measure_best_seconds(source.neg_)
     return Hardware(
         processor=torch.cuda.get_device_name(device)
         if device.type == "cuda"
