@@ -45,6 +45,8 @@ Both are within the limit of 5 s, and the failover was left unchanged. The inter
   machines carries 430 to 560 Mbit/s, so the nominal rate would have made the link's limit twice too optimistic.
 - The median of nine matrix products ranged from 550 to 1,490 GFLOP/s between runs. A limit needs the peak, so
   the probe takes the best product of half a second.
+- With raw deltas, the hand-off's limit was 1.37 s in a run whose quickest hand-off took 0.9 s. Downloads are
+  compressed, so the limit uses their measured size.
 
 ## What the first runs found
 
@@ -55,4 +57,5 @@ once a process's teams outnumber its cores. Six threads instead of eight did not
 
 Reserving the threads for the training thread did not end this at first, because building the vetting policy had
 already started a team on the main thread. In a loop of 2,000 operations on 5 cores, reserving before that cut
-voluntary context switches from 15,979 to 65.
+voluntary context switches from 15,979 to 65. In a real leader they fell from about 25,000 to 3,000 in a turn of
+8 steps. That machine was too busy to time the gain.

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from statistics import fmean
+from statistics import fmean, median_low
 from typing import Any
 
 import numpy as np
@@ -29,7 +29,8 @@ def compute_figures(
     trainings = {event["attempt_id"]: event for event in _select(events, "training_finished")}
     counts, start = _average_counts(turns, trainings), log.entries[turns[0].attempt.id].unix_seconds
     end, fetches = start + sum(turn.seconds for turn in turns), _select(events, "object_fetched")
-    fetched = sum(event["byte_count"] for event in fetches if start <= event["unix_seconds"] < end)
+    fetched = [event["byte_count"] for event in fetches if start <= event["unix_seconds"] < end]
+    delta_byte_count = median_low(fetched or [0])  # Most downloads are compressed deltas.
     hardware = next((item.hardware for item in reports if leader in item.disk_bytes), None)
     slow_turns = [turn for turn in turns if turn.is_slow]
     other_turns = [turn for turn in turns if not turn.is_slow]
@@ -42,7 +43,7 @@ def compute_figures(
         "backward_rows_per_turn": counts.get("backward_row_count"),
         "parameter_count": count_parameters(plan.settings.model),
         "active_parameter_count": count_active_parameters(plan.settings.model),
-        "megabytes_to_banks_per_turn": fetched / len(turns) / 1e6,
+        "megabytes_to_banks_per_turn": sum(fetched) / len(turns) / 1e6,
         **_summarize_resources(log, reports, leader),
         "startup_seconds": log.entries[log.turns[0].attempt.id].unix_seconds - started_at,
         "last_expert_review_seconds": reviews[-1].unix_seconds - started_at if reviews else None,
@@ -52,7 +53,9 @@ def compute_figures(
         "leader": hardware and dict(hardware),
         "network": dict(network),
         "roofline_seconds": hardware
-        and _compare_with_roofline(plan, other_turns, trainings, hardware, network),
+        and _compare_with_roofline(
+            plan, other_turns, trainings, hardware, network, delta_byte_count
+        ),
     }
     return {name: value for name, value in figures.items() if value is not None}
 
@@ -151,6 +154,7 @@ def _compare_with_roofline(
     trainings: Mapping[int, Event],
     hardware: Hardware,
     network: Network,
+    delta_byte_count: int,
 ) -> Figures | None:
     counts, phases = _average_counts(turns, trainings), _collect_phases(turns)
     if not counts:
@@ -159,7 +163,7 @@ def _compare_with_roofline(
     sizes = min(plan.rules.committee_size, workload.bank_count - 1), workload.replica_count
     limits = {
         "train": compute_training_limits(model, plan.settings.training, hardware, network, counts),
-        "handoff": compute_handoff_limits(model, hardware, network, *sizes),
+        "handoff": compute_handoff_limits(model, hardware, network, delta_byte_count, *sizes),
     }
     return {
         phase: parts | {"measured_mean": fmean(phases[phase])}

@@ -81,13 +81,18 @@ def compute_training_limits(
 
 
 def compute_handoff_limits(
-    config: ModelConfig, hardware: Hardware, network: Network, seat_count: int, replica_count: int
+    config: ModelConfig,
+    hardware: Hardware,
+    network: Network,
+    delta_byte_count: int,
+    seat_count: int,
+    replica_count: int,
 ) -> dict[str, float]:
     """Return seconds, without the verifiers' scoring. The three parts cannot overlap."""
     parameter_count = count_parameters(config)
     memory_byte_count = HANDOFF_BYTES_PER_PARAMETER * parameter_count
     copies_per_link = max(1.0, (seat_count + replica_count - 1) / replica_count)
-    delta_megabits = 1e-6 * config.delta_bit_count * parameter_count
+    delta_megabits = 8e-6 * delta_byte_count
     limits = {
         "memory": 1e-9 * memory_byte_count / hardware.memory_gigabytes_per_second,
         "link": copies_per_link * delta_megabits / network.megabits_per_second,
