@@ -1,0 +1,78 @@
+# The speed of `simulate`
+
+## Problem
+
+24 banks of 20,000 rows train for 168 turns of about 65 steps of 256 rows. At 1c49d40 the command
+took 193 s on an 8-core virtual machine, of which `elapsed_seconds` counts 175:
+
+| Phase | Seconds |
+|---|---:|
+| Imports and validation of the files | 15 |
+| The fork server's imports, and the start of etcd | 12 |
+| Turns: 0.68 s of training and 0.20 s of hand-off each | 154 |
+| Exports | 8 |
+| Stopping, and the interpreter's exit | 4 |
+
+The leader's event loop was 91% busy, and the machine 65% idle.
+
+**Roofline.** Steps are serial: the leader's backward pass, update and forward pass, then the
+bank's tail. The leader's 76 MFLOP take 1.1 ms in a tight loop with AVX2, so the run needs 12 s. A
+step took 10 ms. `perf` put 5% of the leader's samples in oneDNN's kernels, 25% in the interpreter,
+21% in the rest of PyTorch and 19% in the kernel. Calls had to be removed, not arithmetic.
+
+Speed drifted by up to a factor of 2 within minutes, on every machine. Only runs side by side or
+in alternation are comparable. All machines had `OPENBLAS_CORETYPE=Haswell` set.
+
+## Options
+
+Each row compares one change with the code before it, in single runs.
+
+| Change | Before | After | Kept |
+|---|---:|---:|---|
+| Start the fork server before the simulator's imports, with the command line preloaded: until the first entry | 11 s | 3.5 to 4.9 s | yes |
+| Freeze imported modules for the collector: exit | 2.6 s | 0.5 s | yes |
+| Cache the noisy rows of a small file, and call Adam's kernel directly: the bank's head and next batch | 2.8 ms | 1.8 ms | yes |
+| MKL instead of oneDNN: the leader's step | 4.1 ms | 3.9 ms | no |
+| The backbone as one autograd node in NumPy (7a54680): the leader's step | 4.1 ms | 3.2 ms | replaced |
+| The head and the tail as such nodes: the bank's step | 2.6 ms | 2.9 ms | no |
+| The kept and replaced rows above, with the bank's steps on its event loop: a turn's training | 0.72 s | 0.57 s | yes |
+| The backbone without autograd, float32 frames in NumPy, writes before reads: a turn's training | 0.57 s | 0.49 s | yes |
+| The tail and the classification loss without autograd: a turn's training | 0.50 s | 0.45 s | yes |
+| bfloat16 at the cut: a turn's training | 0.51 s | 0.49 s | no: within noise, and it changes results |
+
+Kept but not timed by themselves: the tail's update follows the sending of its gradient, the
+simulator polls twice a second instead of five times, and gRPC creates no debug record for each
+call, which was 2% of the leader's profile.
+
+**Wrong guesses.** A tight loop said that a handwritten backward pass gains only 15 to 20%. Between
+network events the same PyTorch calls take two to three times as long, presumably for cold caches,
+and NumPy suffers less. Two gRPC messages a step instead of four saved 10% of an echo server's time,
+and would put the large frames on a slow link's critical path, so it was not built.
+
+The NumPy passes repeat what `layers.py` defines. Tests compare both with autograd, and custom,
+routed, large and CUDA models never use the NumPy backbone. With OpenBLAS's AVX-512 kernels, the
+autograd node gained 40% instead of 22%.
+
+### Exports
+
+| 24 banks | Seconds |
+|---|---:|
+| 4 threads | 5.4 |
+| 8 threads | 7.5 |
+| 4 threads, each with 8 concurrent batches | 12.7 |
+
+More threads were slower, because they wait for the GIL ([scoring-speed.md](scoring-speed.md)). Exports
+now run in processes from the fork server, each of which parses the experts once. On the virtual
+machine that took 2.9 s instead of 6.9. X240
+
+## Result
+
+RESULT
+
+## What remains
+
+The hand-off is a third of a turn and has hardly changed. It is a chain of short waits: four ledger
+appends of 11 to 20 ms, 15 to 35 ms for seven downloads from the leader, 30 ms of search, and the
+bank's fsync. Half of a step is gRPC and thread wake-ups, and the leader's failure detection takes
+a tenth of its time. `pipeline_depth = 2` would overlap the round trip with the leader's work, but
+costs quality. Three times the speed would need the step loop and its transport outside Python.
