@@ -23,6 +23,7 @@ import typer
 from ringvet.bank.calibration_cache import CALIBRATION_DIRECTORY
 from ringvet.bank.expert_exchange import publish_expert
 from ringvet.bank.release_download import EXPERT_CACHE_DIRECTORY
+from ringvet.consortium.config import save_config
 from ringvet.data.dataset import open_dataset
 from ringvet.data.schema import load_schema
 from ringvet.logs import configure_logging
@@ -106,7 +107,10 @@ def measure_commands(
     for author in authors:
         del cluster.children[author]
     state = cluster.get_state_directory("bank-000")
-    command = ["bank", "export", "--config", state.with_name("bank.toml"), "--output", export]
+    # A simulated bank gets a share of the cores, and a deployed one all of them.
+    config = cluster.bank_configs["bank-000"].model_copy(update={"thread_count": None})
+    save_config(config, config_path := state.with_name("export.toml"))
+    command = ["bank", "export", "--config", config_path, "--output", export]
     with cluster:
         if not export.exists():
             asyncio.run(publish_experts(cluster, authors))

@@ -82,17 +82,22 @@ async def fetch_parts(
     client: RingClient, selection: Selection, state_directory: Path, expert_directory: Path | None
 ) -> tuple[Buffer | None, dict[str, bytes]]:
     """Return the release's weights and the experts by author, through caches on the disk."""
-    data, digests = None, selection.expert_digests
-    if selection.release:
-        data = await _fetch_weights(client, state_directory / "release", selection.release.digest)
+    digests = selection.expert_digests
     directory = expert_directory or state_directory / EXPERT_CACHE_DIRECTORY
-    experts = await fetch_experts(client, directory, list(digests.values()))
+    data, experts = await asyncio.gather(
+        _fetch_weights(client, state_directory / "release", selection.release),
+        fetch_experts(client, directory, list(digests.values())),
+    )
     await asyncio.to_thread(prune_expert_cache, directory, selection.state)
     return data, dict(zip(digests, experts, strict=True))
 
 
-async def _fetch_weights(client: RingClient, cache_directory: Path, digest: str) -> Buffer:
-    cache = ObjectStore(cache_directory)
+async def _fetch_weights(
+    client: RingClient, cache_directory: Path, release: Checkpoint | None
+) -> Buffer | None:
+    if release is None:
+        return None
+    cache, digest = ObjectStore(cache_directory), release.digest
     with suppress(ObjectUnavailableError):
         return bytearray(cache.get(digest))  # PyTorch warns about read-only buffers.
     data = await client.fetch_object(digest)

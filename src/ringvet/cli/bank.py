@@ -41,11 +41,13 @@ def load_scoring_config(path: Path | None) -> "BankConfig":
     with freeze_imports():
         import ringvet.bank.serving  # noqa: F401
         from ringvet.consortium.kits import load_settings
+        from ringvet.model.thread_team import reserve_threads
         from ringvet.model.threads import set_thread_count
         from ringvet.storage.buffers import retain_freed_memory
 
     retain_freed_memory()
     set_thread_count(load_settings(config.kit_directory).model, config.thread_count)
+    reserve_threads()  # For concurrent batches. A team of threads only slows the other operations.
     return config
 
 

@@ -16,6 +16,7 @@ from torch import Tensor
 
 from ringvet.model.config import ModelConfig
 from ringvet.model.schedule import MIN_LARGE_BATCH_ROW_COUNT
+from ringvet.model.thread_team import get_thread_count
 from ringvet.model.weights import count_parameters
 
 # A smaller model gains from threads only with large batches. On a busy machine, threads made small
@@ -60,7 +61,7 @@ def map_batches(function: Callable[[Batch], Result], batches: Iterable[Batch]) -
     thread_count = torch.get_num_threads()
     worker_count = min(count_usable_cores(), MAX_CONCURRENT_BATCH_COUNT)
     futures: deque[Future[Result]] = deque()
-    initializer = partial(torch.set_num_threads, max(1, thread_count // worker_count))
+    initializer = partial(torch.set_num_threads, max(1, get_thread_count() // worker_count))
     with ExitStack() as stack, ThreadPoolExecutor(worker_count, "scoring", initializer) as executor:
         stack.callback(torch.set_num_threads, thread_count)  # New threads get the last count.
         for batch in batches:
@@ -81,7 +82,7 @@ def map_rows(
     function: Callable[[Tensor], Tensor], rows: Tensor, max_row_count: int = sys.maxsize
 ) -> Tensor:
     """Return function(rows) on the caller's threads. function must treat each row by itself."""
-    if torch.get_num_threads() == 1 or not len(rows):
+    if get_thread_count() == 1 or not len(rows):
         return function(rows)
     count = max(MAX_CONCURRENT_BATCH_COUNT, math.ceil(len(rows) / max_row_count))
     return torch.cat(list(map_batches(function, rows.chunk(count))))
