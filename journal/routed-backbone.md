@@ -141,3 +141,7 @@ The leader idles for about 45 ms of each step. Neither way to fill that time was
 The second is the best untried gain, about a sixth of a turn. A fused optimizer kernel would save
 15 ms of conversions. Doubling the batch would raise the rows an hour by half and the learning an hour
 hardly at all, so it was not done.
+
+On CUDA an empty branch is padded to 8 rows, whose output gradient is zero. `grouped_mm` is reported
+to give an empty group a nonzero weight gradient on Blackwell GPUs
+(https://github.com/pytorch/pytorch/issues/172439). This was not reproduced, for lack of a GPU.
