@@ -74,8 +74,8 @@ through Python: it opened this 171 MB ledger after 12.3 s, against 7.6 s when et
 
 Folding an entry took 0.48 ms with its signatures verified and 0.05 ms without (536 entries, 5 banks).
 A replica therefore skips the signatures of entries that its own checksummed log held at the start,
-and checks only their hash chain. The time still grows with the ledger; a snapshot of the fold would
-end that, and is not built.
+and checks only their hash chain. The time still grew with the ledger, until the
+[snapshot of the fold](replica-restart.md).
 
 The first version was ready only once it had every checkpoint file, which is gigabytes a lap. It now
 needs the newest keyframe and the deltas after it, and fetches the rest in the background.
