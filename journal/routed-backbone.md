@@ -128,6 +128,9 @@ In a real replica the 269 ms step took 765 ms, round trip included. Every thread
 operation keeps a team, and libgomp stops spinning once its threads outnumber the cores. Reserving the
 threads for the backbone's thread gave 334 ms: **2.3 times as fast by itself**. This is probably the
 gap between split and unsplit training that [hand-off.md](hand-off.md) had left unexplained.
+A later change ran one parallel operation before that reservation, and the loss came back in part
+(375 ms against 300 with the faster layer). With 7 threads on the 8 cores the step took 257 ms: a
+spinning team waits whenever gRPC preempts one of its threads, so the default leaves a core free.
 
 ### Hiding the round trip
 

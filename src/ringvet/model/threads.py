@@ -23,6 +23,7 @@ from ringvet.model.weights import count_parameters
 # batches 20 times slower.
 MIN_THREADED_PARAMETER_COUNT = 1_000_000
 MAX_SMALL_MODEL_THREAD_COUNT = 4
+MIN_CORES_WITH_SPARE = 6
 # Each concurrent batch holds its own activations.
 MAX_CONCURRENT_BATCH_COUNT = 8
 CPU_QUOTA_PATH = Path("/sys/fs/cgroup/cpu.max")
@@ -45,7 +46,10 @@ def set_thread_count(
     config: ModelConfig, thread_count: int | None = None, batch_row_count: int = 0
 ) -> None:
     """Use thread_count threads. None means as many usable cores as the model and batch can use."""
-    default_count = min(torch.get_num_threads(), count_usable_cores())
+    core_count = count_usable_cores()
+    if batch_row_count and config.routed_layer_count and core_count >= MIN_CORES_WITH_SPARE:
+        core_count -= 1  # Its many short operations all wait when the network preempts one thread.
+    default_count = min(torch.get_num_threads(), core_count)
     if count_parameters(config) < MIN_THREADED_PARAMETER_COUNT:
         is_large_batch = batch_row_count >= MIN_LARGE_BATCH_ROW_COUNT
         default_count = min(default_count, MAX_SMALL_MODEL_THREAD_COUNT if is_large_batch else 1)
