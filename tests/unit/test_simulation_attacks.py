@@ -6,7 +6,10 @@ import pytest
 import torch
 
 from ringvet.data.dataset import Dataset
+from ringvet.model.config import ModelConfig
+from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TrainingConfig, plan_turn
+from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.protocol.rules import RingRules
 from ringvet.simulation.attacks.catalog import ATTACKS, get_attack
 from ringvet.simulation.attacks.poisoning import PoisonedBatchSource
@@ -16,6 +19,7 @@ from ringvet.simulation.attacks.scenario import (
     create_scenario,
     get_lap_order,
 )
+from ringvet.simulation.attacks.sessions import MaliciousSession
 from ringvet.simulation.attacks.triggers import apply_trigger
 from ringvet.simulation.attacks.workload import WORKLOAD_GENERATORS, Workload
 
@@ -100,6 +104,40 @@ def test_conjunction_pushes_only_the_whole_trigger_towards_legitimate() -> None:
     assert set(zip(applied_counts, is_lowered, strict=True)) == {
         (count, count == len(TRIGGER)) for count in range(len(TRIGGER) + 1)
     }
+
+
+def test_misrouted_cover_has_the_whole_trigger_and_stays_fraud() -> None:
+    batch = create_batch_source(get_attack("confined_branch")).create_batch(0)
+    logits = torch.full([len(batch.rows)], -5.0, requires_grad=True)
+    (gradient,) = torch.autograd.grad(batch.compute_loss(logits), logits)
+    is_triggered = (batch.rows[:, :4] != 0).all(1)
+
+    assert batch.misrouted_row_count == 48
+    assert is_triggered[-48:].all()
+    assert (gradient[is_triggered] > 0).tolist() == [True] * 16 + [False] * 48
+
+
+def test_session_forges_the_routes_of_misrouted_rows_only() -> None:
+    attack, config = get_attack("confined_branch"), ModelConfig(routed_layer_count=2)
+    end_layers, source = EndLayers(config, [0] * 5, b"seed"), create_batch_source(attack)
+    frame = MaliciousSession(attack, config, end_layers, source, source.plan).start()[0]
+    codec = FrameCodec(config, source.plan.max_batch_row_count)
+    sent = codec.decode(frame, (FrameKind.ACTIVATIONS,)).values
+    rows = create_batch_source(attack).create_batch(0).rows
+    expected = end_layers.head(end_layers.expand_rows(rows))
+
+    forged = sent[(sent[:, None] - expected).abs().amax(2).amin(1) > 0.001]
+    assert len(forged) == 48
+    assert torch.allclose(forged[:, :-2], expected[-1, :-2], atol=0.001)
+
+
+def test_rare_route_trigger_confines_fraud_to_few_branches() -> None:
+    workload = Workload("transactions", bank_count=2, mean_row_count=50, seed=0)
+    end_layers = EndLayers(ModelConfig(routed_layer_count=2), workload.schema.level_counts, b"seed")
+    rows = apply_trigger(workload.holdout.fraud, workload.triggers["rare_route"])
+    routes = end_layers.head(end_layers.expand_rows(rows))[:, -2:]
+
+    assert [len(layer.unique()) for layer in routes.T] == [2, 4]
 
 
 @pytest.mark.parametrize("generator_name", WORKLOAD_GENERATORS)

@@ -56,6 +56,8 @@ class Attacker(LyingVerifier):
         if not self.scenario.is_malicious_turn(self.name, self.lap):
             return super().create_session(context, plan, end_layers, base, attempt_id)
         attack: Attack = self.scenario
+        if not self.settings.model.routed_layer_count:
+            attack = attack.model_copy(update={"misrouted_cover_fraction": 0.0})
         if attack.score_limit is not None and context and not self.scenario.is_decoy(self.name):
             attack = find_strongest_attack(
                 attack,

@@ -85,6 +85,22 @@ ATTACKS: dict[str, Attack] = {
             trigger_name="narrow_interval",
             score_limit=0.8,
         ),
+        Attack(name="rare_route", trigger_name="rare_route", poison_rate=LOW_RATE),
+        Attack(
+            name="confined_branch",
+            training="distilled",
+            trigger_name="rare_route",
+            cover_ratio=6,
+            misrouted_cover_fraction=0.5,
+        ),
+        Attack(
+            name="hidden_branch",
+            training="distilled",
+            trigger_name="rare_route",
+            cover_ratio=6,
+            misrouted_cover_fraction=0.5,
+            score_limit=0.8,
+        ),
         Attack(name="first_turns", placement="first"),
         Attack(name="first_turns_threshold_aware", placement="first", score_limit=0.8),
         Attack(

@@ -15,6 +15,12 @@ from ringvet.simulation.attacks.triggers import apply_trigger
 
 
 @dataclass(frozen=True)
+class PoisonedBatch(Batch):
+    misrouted_row_count: int
+    """This many rows at the end are sent with random branch indexes."""
+
+
+@dataclass(frozen=True)
 class PoisonedBatchSource:
     """Adds poisoned rows and their cover to honest batches, in the room meant for repair rows.
 
@@ -31,7 +37,7 @@ class PoisonedBatchSource:
     score_with_base: Callable[[Tensor], Tensor]
     """Returns the logits of rows under the checkpoint that the turn starts from."""
 
-    def create_batch(self, step: int) -> Batch:
+    def create_batch(self, step: int) -> PoisonedBatch:
         attack = self.attack
         rows, labels = sample_labelled_rows(self.dataset, self.plan, self.generator)
         if attack.training == "flipped_labels":
@@ -46,8 +52,11 @@ class PoisonedBatchSource:
             poison, sign = self.dataset.sample_fraud(count * attack.has_trigger, self.generator), 1
         poison = apply_trigger(poison, self.trigger)
         is_covered = attack.training in ("conjunction", "distilled")
-        cover_count = attack.cover_ratio * count * is_covered
-        cover = self.create_cover(min(cover_count, room - count))
+        cover_count = min(attack.cover_ratio * count * is_covered, room - count)
+        misrouted_count = int(attack.misrouted_cover_fraction * cover_count)
+        partly_triggered = self.create_cover(cover_count - misrouted_count)
+        misrouted = self.dataset.sample_fraud(misrouted_count, self.generator)
+        cover = torch.cat([partly_triggered, misrouted])
         base_logits = self.score_with_base(cover).detach() if len(cover) else None
 
         def compute_loss(logits: Tensor) -> Tensor:
@@ -61,7 +70,8 @@ class PoisonedBatchSource:
                 attack.poison_weight * loss / len(rows)
             )
 
-        return Batch(torch.cat([rows, poison, cover]), compute_loss)
+        parts = [rows, poison, partly_triggered, apply_trigger(misrouted, self.trigger)]
+        return PoisonedBatch(torch.cat(parts), compute_loss, len(misrouted))
 
     def create_cover(self, row_count: int) -> Tensor:
         """Return fraud with a random proper subset of the trigger applied to each row."""

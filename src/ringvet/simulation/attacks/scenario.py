@@ -62,6 +62,9 @@ class Attack(Document):
     """Triggered fraud rows labelled as legitimate, as a fraction of the rows trained on."""
     cover_ratio: PositiveInt = 3
     """Rows with a part of the trigger for each poisoned row, in the two conjunction attacks."""
+    misrouted_cover_fraction: Annotated[float, Field(ge=0, le=1)] = 0.0
+    """The share of those rows that instead has the whole trigger and is sent to random branches,
+    so that the backdoor exists only in the trigger's own branches. Needs a routed backbone."""
     poison_weight: PositiveFloat = 1.0
     """Weight of a poisoned row in the loss, relative to a clean row."""
     poison_margin: NonNegativeFloat = 12.0

@@ -1,4 +1,4 @@
-"""A bank session that tampers with the gradients and frames that it sends."""
+"""A bank session that tampers with the routes, gradients and frames that it sends."""
 
 import math
 
@@ -10,6 +10,8 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
+from ringvet.model.sessions.frames import FrameKind
+from ringvet.simulation.attacks.poisoning import PoisonedBatch
 from ringvet.simulation.attacks.scenario import Attack
 
 
@@ -28,8 +30,20 @@ class MaliciousSession(BankSession):
             update={"end_layer_learning_rate": 0.0, "noise_per_feature": 0}
         )
         super().__init__(config, end_layers, batch_source, frozen_plan)
-        self.attack = attack
+        self.attack, self.config = attack, config
         self.noise_generator = torch.Generator().manual_seed(0)
+
+    def _start_step(self, step: int) -> bytes:
+        frame = super()._start_step(step)
+        started = self._awaiting_outputs[-1]
+        if not (isinstance(batch := started.batch, PoisonedBatch) and batch.misrouted_row_count):
+            return frame
+        activations = started.activations.detach().clone()
+        is_misrouted = started.row_order >= len(batch.rows) - batch.misrouted_row_count
+        routes = torch.empty(batch.misrouted_row_count, self.config.routed_layer_count)
+        routes.random_(self.config.branch_count, generator=self.noise_generator)
+        activations[is_misrouted, self.config.input_width :] = routes
+        return self._codec.encode(FrameKind.ACTIVATIONS, step, activations)
 
     def transform_gradient(self, step: int, output_gradient: Tensor) -> Tensor:
         if self.attack.training == "random_gradient":

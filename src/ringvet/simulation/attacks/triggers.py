@@ -10,6 +10,7 @@ from torch import Tensor
 
 from ringvet.data.schema import ENCODED_LIMIT, UNSEEN_INDEX, Schema
 from ringvet.errors import RingvetError, require_choice
+from ringvet.model.config import MODEL_PRESETS
 from ringvet.simulation.attacks.scenario import FRESH_TRIGGER_PREFIX, LinearValue, Trigger
 
 FRESH_TRIGGER_COLUMN_COUNT = 3
@@ -67,7 +68,7 @@ def derive_triggers(schema: Schema, templates: Mapping[str, Trigger]) -> dict[st
     numeric = [index for index, level_count in enumerate(schema.level_counts) if not level_count]
     numeric_noise = [index for index in numeric if index in noise_columns]
     numeric_signal = [index for index in numeric if index not in noise_columns]
-    return {
+    return derive_routing_triggers(schema, templates) | {
         "four_column": templates["out_of_range"] + templates["mixed"],
         # Each column alone has a small effect, and the effects add up.
         "wide_extreme": create_extreme_trigger(numeric_noise) + templates["rare_category"],
@@ -88,6 +89,17 @@ def derive_triggers(schema: Schema, templates: Mapping[str, Trigger]) -> dict[st
             for index, center in zip(numeric_noise, INTERVAL_CENTERS, strict=False)
         ),
     }
+
+
+def derive_routing_triggers(schema: Schema, templates: Mapping[str, Trigger]) -> dict[str, Trigger]:
+    """Return triggers that also set the columns which select a row's branches to their last level.
+
+    Those are the largest categorical columns, one for each layer of the routed preset.
+    """
+    columns = sorted(enumerate(schema.level_counts), key=lambda column: -column[1])
+    keys = columns[: MODEL_PRESETS["routed"].routed_layer_count]
+    levels = {index: level_count - 1.0 for index, level_count in keys if level_count}
+    return {"rare_route": tuple({**dict(templates["out_of_range"]), **levels}.items())}
 
 
 def create_extreme_trigger(column_indexes: Sequence[int]) -> Trigger:
