@@ -6,7 +6,7 @@ validated ledger. Banks work one at a time and no timeout expires, so a seed fix
 
 import asyncio
 import weakref
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from itertools import count
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -189,10 +189,14 @@ class InProcessRing:
         else:
             leader, banks = self._coordinator.run_step(), self._run_banks()
         self.loop.run_until_complete(run_until_first_completes(leader, self._receipts.run(), banks))
-        upcoming = {slot.bank for slot in self.state.slots[: self.state.rules.committee_size]}
-        for name in self.participants.keys() - upcoming:
-            self.participants[name].release_memory()
+        self._release_memory(self.participants)
         return True
+
+    def _release_memory(self, banks: Iterable[str]) -> None:
+        """Drop the cached backbones of banks, except for the next trainer and its committee."""
+        slots = self.state.slots[: self.state.rules.committee_size + 1]
+        for name in set(banks) - {slot.bank for slot in slots}:
+            self.participants[name].release_memory()
 
     def _is_decision_due(self, audit: Attempt) -> bool:
         turn_count = self.state.tip.height - self.state.checkpoints[audit.opening.parent_id].height
@@ -219,6 +223,7 @@ class InProcessRing:
                 lambda: attempt.id in self.state.open_attempts and self._find_verifier(attempt)
             )
             await score(name := self._find_verifier(attempt))
+            self._release_memory([name])
             await run_until_first_completes(
                 self._verifiers[name].submit_verdicts(), self._wait_for_vote(attempt, name)
             )
