@@ -13,7 +13,7 @@ Between two turns, in sequence:
 | Four ledger appends, three round trips | 15 ms + 90 ms |
 
 That is about 0.7 s on loopback with a core for each verifier, and 1.5 s when replicas have 1 Gbit/s
-links. Measured: 1.6-1.7 s on a float32 machine that all processes share, and 2.6 s on separate
+links. Measured at first: 1.6-1.7 s on a float32 machine that all processes share, and 2.6 s on separate
 machines. Each bottleneck below was found by merging all processes' logs into one timeline.
 
 ## Bottlenecks, in the order found
@@ -36,6 +36,105 @@ runs). They are off for the reason in [delta-codec.md](delta-codec.md).
 `OMP_WAIT_POLICY=PASSIVE` was expected to help when 10 processes share a machine. The hand-off was
 1.68 s against 1.59-1.71 s, so it is not set.
 
+## Panels and the replicas' links
+
+In a ring of 240 banks the median hand-off was 2.6 s and a panel took 15 to 30 s. Three links of
+1 Gbit/s need 0.73 s for nine copies of a delta, and 7.6 s for the parents and deltas of 19 panel
+members. No schedule can beat that, so the bytes had to shrink.
+
+The figures below are for the routed preset and turns of 16 steps of 256 rows. Three replicas had a
+machine each, and the banks shared seven; every machine had 8 cores and 1 Gbit/s, with 30 ms between
+banks and replicas. These virtual machines were noisy: the same turn trained for 2.3 to 7 s.
+
+Seconds after the last step, for the median turn:
+
+| Event | Before, 28 banks | After, 28 banks | After, 120 banks and 100 turns |
+|---|---|---|---|
+| Verifiers seated | 0.08 | 0.07 | 0.08 |
+| Delta at the median verifier; at the last | 1.30; 1.44 | 0.47; 0.52 | 0.33; 0.49 |
+| Median verdict; the last | 1.79; 2.40 | 0.67; 0.80 | 0.63; 0.81 |
+| Next turn opened | 2.38 | 0.85 | 0.84 |
+| **First step** | **2.63** | **0.97** (1.17 with another seed) | **1.01** |
+| Delta on the wire, MB | 30.6 | 10.0 | 3.9 |
+
+The long run had one release and five panels of 19, whose hand-offs took 4.5 to 6.1 s. Only one pair
+of old and new runs was made on these machines. On one overloaded machine, with one thread for each
+bank and no limit on the replicas' links, three alternating pairs gave medians of 1.50, 1.43 and 1.47 s
+before, and 1.32, 1.16 and 1.25 s after. Their maxima were 1.7 to 1.9 s before and 1.5 to 2.1 s after.
+
+| Finding | Change | Its gain |
+|---|---|---|
+| Seats were dealt out evenly, but the leader also serves two followers, so it sent five copies | Each replica sends three | 1.22 s to 0.73 s of link time, computed |
+| Codes and float16 exponents are far from uniform | Each chunk travels as a Zstandard frame, compressed once for all callers | Delta 30.6 to 24 MB, checkpoint 120 to 100 MB |
+| The low bits of a weight are noise | [Fixed-point weights](#fixed-point-weights) | Delta to 2-12 MB, checkpoint to 40-46 MB. Median 1.37 s to 1.17 s, one run each; a panel's link time 6.3 s to 2.3 s, computed |
+| Each bank compiled the codec during its first verdict, so the newest seat was always late and the leader always waited for stragglers | Compile at start-up | 0.5 to 1 s of that verdict; a leader's first seal 3.8 s to 0.1 s |
+| Building a module of 64 branches takes 35 ms, and the next bank converted its base a second time | One module is kept and overwritten | A turn's session starts in 0.06 s instead of 0.12 s |
+| Fresh memory costs 0.3 s for each 120 MB in a virtual machine, and a panel member needs four such buffers | Fault them in during the download | The quickest members vote 0.2 s after their download instead of 0.6 to 0.9 s |
+| The first transfer on a connection takes 0.2 s longer, and a bank used all three replicas | A bank keeps one replica from its prefetch to its turn | 0.52 s to 0.31 s for three readers of 11 MB |
+| Beside three low-priority jobs, such as experts in training, a verdict on four threads took 2.5 to 4.6 s instead of 0.2 s | Banks set `GOMP_SPINCOUNT` to 3,000 | That verdict takes 0.6 s; a run's first hand-off 1.5 to 1.7 s instead of 10 to 29 s |
+
+Banks also keep their OpenMP threads for one thread, as replicas do. That was not measured alone.
+
+### Fixed-point weights
+
+A routed turn moves a weight by 2e-4 to 5e-4, while float16 resolves 1.5e-5 or less. If the initial
+weights and every quantisation step are multiples of 2^-10, so is every later weight, and a checkpoint
+has 6 bits of entropy a value instead of 14. Only the encoder changes; stored deltas apply as before.
+
+Rounding must be stochastic. To nearest, an update below half a step would vanish, the calibration
+would see smaller deltas, and the clip would shrink the next update further.
+
+PR-AUC / recall at 0.1% / at 1% on a plain ring, the mean of seeds 0 to 2. The runs are short: 40 turns
+of 32 steps, or 100 of 16 for `transactions`.
+
+| | `transactions` | `regional` | Sparkov | Handbook |
+|---|---|---|---|---|
+| float16 | 88.8 / 70.9 / 91.3 | 28.9 / 13.4 / 29.2 | 85.4 / 72.4 / 91.9 | 71.4 / 63.1 / 74.8 |
+| Multiples of 2^-10 | 89.1 / 70.7 / 91.5 | 28.8 / 13.8 / 28.7 | 85.3 / 72.5 / **91.1** | 71.3 / 63.2 / 74.5 |
+
+Sparkov's recall at 1% was lower with all three seeds, by 0.3 to 1.1 points. On seed 0, no figure had
+a trend over 2^-11, 2^-10 and 2^-9:
+
+| Resolution | 2^-11 | 2^-10 | 2^-9 |
+|---|---|---|---|
+| Bits for each weight of a checkpoint | 7.4 | 6.2 | 5.1 |
+| A Sparkov delta's entropy, MB | 11.3 | 7.8 | 4.7 |
+| Its root mean square over the update's | 1.08 | 1.25 | 1.6 |
+
+The last row is a trap. The clip and the server check are multiples of honest deltas' sizes, so the
+noise would have widened both by a quarter. The encoder therefore records the variance that it added,
+in four bytes of the header that were always zero, and the check subtracts it. That needs white noise:
+one table of 256 offsets for all blocks, my first version, would have put it into the low frequencies.
+
+The dense preset has no resolution, because its updates and its quality were not measured with one. Its
+panels get only the lossless fifth.
+
+### Compression
+
+Megabytes and processor seconds to compress a routed checkpoint in 1 MiB chunks:
+
+| | float16 | Multiples of 2^-10 |
+|---|---|---|
+| Zstandard, level 1 | 109; 0.35 | 51; 0.39 |
+| Blosc with shuffle and Zstandard | 109; 0.32 | 44; 0.32 |
+| Even bytes before odd ones, level 1 | 100; 0.23 | 42; 0.26 |
+| The same with a minimal match search (chosen) | 100; 0.22 | 40; 0.21 |
+
+Objects on disk stay uncompressed, so their names remain the digests of their content.
+
+### Rejected
+
+| Option | Why not |
+|---|---|
+| A difference against a checkpoint that an idle bank holds | Against the initial one it had 12.1 bits a weight after four turns, where the checkpoint itself has 13.5. |
+| Striping each download over the replicas | Not built. Whole objects already load the links evenly for a committee, and within a tenth for a panel. |
+| Serving a panel's first seats first | Not built. A malicious member votes without a download, so it would weigh more in the medians. Two of the five panels were also closely split. |
+| A shorter wait for stragglers | It drops honest verdicts for the same reason. |
+| Opening all bulk connections early (commit 15555c0) | It saves the handshake but not TCP's ramp. Keeping one replica saves both. |
+| An initial or a fixed HTTP/2 window of 8 MiB | I had blamed gRPC's bandwidth probe. First transfers took 0.4 to 0.6 s with every setting, and later ones 0.3 s. |
+| `SCHED_IDLE` for background jobs | It removed the slowdown entirely (0.22 s), but a job would get 0.3% of a contended core. |
+| Starting transfers before the seal is committed | Not built. Sealing and seating take 0.08 s together. |
+
 ## Ring size
 
 A first comparison on 8 cores gave a hand-off of 0.21 s at 24 banks and 0.29 s at 240. The suspect
@@ -47,16 +146,21 @@ of that.
 
 ## What is left
 
-- **The search is two thirds of the hand-off.** It runs near the processor's peak
+- **The last verdict comes 0.2 s after the median one.** Some transfers take 0.2 s longer, about every
+  10 s on each connection. That matches the interval and the length of BBR's round-trip probe, but
+  another congestion control was not tried.
+- **A panel's downloads take 2.7 to 3.5 s**, against 2.3 s of link time. Members that shared a machine
+  then needed up to 2 s more. A hand-off of 3 s needs faster links or more replicas.
+- **The dense preset's search** runs near the processor's peak
   ([backbone-speed.md](backbone-speed.md)), so only a smaller budget or a GPU shortens it.
+- **Slow links.** With full turns and 3 of 30 banks at 50 Mbit/s, three hand-offs took 1.7 to 2.5 s; the
+  longest waited for a slow next bank. A panel that needs a slow member's vote would take about 9 s.
 - **The leader trains at 64-70% of the unsplit rate on 4 threads, and 42% on 16.** Repair rows
   explain 13 points. Running the step on a second thread costs nothing (1,680 against 1,670 rows/s).
   Idle OpenMP teams on other threads cost about 6% on 4 threads (noisy), presumably because libgomp stops spinning
   once it manages more threads than there are cores. A replica has several such teams. That may
   grow with the thread count, which was not tested. Confining all tensor work to one team is the
   next thing to try.
-- **The first hand-off takes 15 s.** Compiling the codec and fetching the first checkpoint at
-  start-up would hide it.
 - **No GPU could be obtained**, in five attempts. The codec's PyTorch version, which CUDA uses, is
   bit-exact against NumPy on the CPU, but nothing has run on a CUDA device. For the same reason the
   full preset's learning rate is untuned and its PR-AUC unknown.
