@@ -63,11 +63,29 @@ autograd node gained 40% instead of 22%.
 
 More threads were slower, because they wait for the GIL ([scoring-speed.md](scoring-speed.md)). Exports
 now run in processes from the fork server, each of which parses the experts once. On the virtual
-machine that took 2.9 s instead of 6.9. X240
+machine that took 2.9 s instead of 6.9.
+On 8 cores of a busy machine, 240 banks took 19 and 21 s instead of 135.
 
 ## Result
 
-RESULT
+Alternating runs on one 8-core AMD EPYC virtual machine, with data of seed 100 and seeds 100 to 102.
+Each kept 2,784,768 rows in 168 turns.
+
+| | 1c49d40 | 9c1591c | Ratio of medians |
+|---|---|---|---:|
+| `rows_per_second` | 15,517; 18,716; 16,219 | 25,961; 26,826; 29,015 | 1.65 |
+| Wall time, seconds | 198; 164; 188 | 123; 119; 108 | 1.58 |
+| The release's PR-AUC on held-out rows | 0.896; 0.898; 0.895 | 0.894; 0.894; 0.888 | |
+
+The slowest new run over the fastest old one is 1.39. Runs are not reproducible: the seed that gave
+0.888 gave 0.900 shortly before the tail's change.
+
+PR-AUC and recall at 0.1% on a plain ring of 3 laps, with seeds 100 and 101:
+
+| | Autograd | NumPy |
+|---|---|---|
+| Sparkov | 92.7 / 84.5; 92.8 / 84.7 | 92.7 / 84.3; 92.9 / 84.5 |
+| Handbook | 74.8 / 70.1; 74.9 / 69.5 | 75.1 / 70.3; 75.1 / 70.5 |
 
 ## What remains
 
