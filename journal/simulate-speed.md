@@ -87,6 +87,9 @@ PR-AUC and recall at 0.1% on a plain ring of 3 laps, with seeds 100 and 101:
 | Sparkov | 92.7 / 84.5; 92.8 / 84.7 | 92.7 / 84.3; 92.9 / 84.5 |
 | Handbook | 74.8 / 70.1; 74.9 / 69.5 | 75.1 / 70.3; 75.1 / 70.5 |
 
+Through `simulate --laps 3` and `predict`, in single runs, the first bank's `fraud_score` had
+90.1 / 80.4 on Sparkov and 74.7 / 68.6 on Handbook, against 90.1 / 80.8 and 74.9 / 68.9 at 1c49d40.
+
 ## What remains
 
 The hand-off is a third of a turn and has hardly changed. It is a chain of short waits: four ledger
