@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+from time import monotonic
 
 import structlog
 
@@ -18,6 +19,10 @@ from ringvet.storage.failpoints import reach_failpoint
 from ringvet.transport import ring_pb2 as messages
 
 logger = structlog.get_logger()
+
+MAX_INLINE_SECONDS = 0.05
+"""A small frame runs on the event loop, saving two thread switches, if the last one was this quick.
+A slow disk or head would otherwise delay the heartbeats."""
 
 
 class Turn:
@@ -89,11 +94,10 @@ class Turn:
         )
         self._requests.put_nowait(messages.TrainRequest(completion=completion.to_bytes()))
 
-    async def _exchange_frames(
-        self, call: TrainCall, session: BankSession, is_inline: bool
-    ) -> bool:
-        """Return whether the session ran all its steps. is_inline saves the thread switches."""
+    async def _exchange_frames(self, call: TrainCall, session: BankSession, is_small: bool) -> bool:
+        """Return whether the session ran all its steps."""
         frames = await self._workspace.thread.run(session.start)
+        is_inline = False
         while True:
             for frame in frames:
                 self._requests.put_nowait(messages.TrainRequest(frame=frame))
@@ -102,8 +106,10 @@ class Turn:
             await asyncio.sleep(0)  # The leader waits for the write, so it precedes the next read.
             if not isinstance(reply := await call.read(), messages.Frame):
                 return False
+            started_at = monotonic()
             if is_inline:
                 frames = session.handle_frame(reply.data)
             else:
                 frames = await self._workspace.thread.run(session.handle_frame, reply.data)
+            is_inline = is_small and monotonic() - started_at < MAX_INLINE_SECONDS
             reach_failpoint("bank.training_step")
