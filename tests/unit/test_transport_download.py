@@ -3,6 +3,7 @@ import random
 
 import numpy as np
 import pytest
+import zstandard
 from blake3 import blake3
 
 from ringvet.transport import download as download_module
@@ -11,6 +12,7 @@ from ringvet.transport.compression import CHUNK_BYTES, compress_chunk, decompres
 from ringvet.transport.download import Download, ObjectSender
 
 DATA = random.Random(0).randbytes(3 * CHUNK_BYTES + 5)
+OVERSIZED_CHUNK = bytes(CHUNK_BYTES + 1)
 
 
 class ChunkQueue(asyncio.Queue):
@@ -117,7 +119,11 @@ def test_fixed_point_weights_compress_to_under_half():
     assert download.wire_bytes < len(data) / 2
 
 
-@pytest.mark.parametrize("frame", [b"", b"invalid", compress_chunk(bytes(CHUNK_BYTES + 1))])
+@pytest.mark.parametrize(
+    "frame",
+    [b"", b"invalid", compress_chunk(OVERSIZED_CHUNK), zstandard.compress(OVERSIZED_CHUNK)],
+    ids=["empty", "invalid", "oversized", "oversized_with_content_size"],
+)
 def test_invalid_or_oversized_frame_adds_nothing(frame):
     download = Download()
     download.append(messages.Chunk(data=frame, object_size=len(DATA)))

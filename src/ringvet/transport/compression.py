@@ -26,6 +26,8 @@ def compress_chunk(data: Buffer) -> bytes:
 
 def decompress_chunk(frame: bytes) -> memoryview:
     """Invert compress_chunk. Raises ZstdError for an invalid frame or more than CHUNK_BYTES."""
+    if (size := zstandard.frame_content_size(frame)) > CHUNK_BYTES:  # It overrides max_output_size.
+        raise zstandard.ZstdError(f"frame declares {size} bytes, at most {CHUNK_BYTES} allowed")
     planes = np.frombuffer(zstandard.decompress(frame, max_output_size=CHUNK_BYTES), np.uint8)
     values = np.empty_like(planes)
     values[::2], values[1::2] = np.array_split(planes, 2)
