@@ -83,6 +83,28 @@ def test_checker_reports_a_second_open_turn_or_release(is_second_release):
     assert "opens before the last is decided" in violation.description
 
 
+def test_checker_reports_a_release_that_opens_during_a_turn():
+    ring = RingDriver(4)
+    ring.accept_attempts()
+    ring.open_vote()
+    ring.entries.append(ring.build_entry(ring.build_opening(release=True)))
+
+    (violation,) = check_ledger(ring.parse_entries())[1]
+
+    assert "opens before the last is decided" in violation.description
+
+
+@pytest.mark.parametrize("rules", [{"rollback_horizon": 32}, {"release_interval_turns": 16}])
+def test_checker_reports_a_turn_beyond_the_limit_of_a_pending_release(rules):
+    ring, audit = open_audit(**rules)
+    ring.accept_attempts(16)
+    ring.entries.append(ring.build_entry(ring.build_opening()))
+
+    (violation,) = check_ledger(ring.parse_entries())[1]
+
+    assert f"16 turns after the pending release {audit.id}" in violation.description
+
+
 @pytest.mark.parametrize(
     "cause", ["first turn", "parent", "later turn", "bank", "policy", "circuit breaker", "reset"]
 )

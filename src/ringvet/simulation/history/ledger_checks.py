@@ -50,9 +50,7 @@ def check_ledger(entries: Sequence[Json]) -> tuple[LedgerModel, list[Violation]]
 def check_record(model: LedgerModel, index: int, record: Json) -> Violations:
     attempt = model.find_open_attempt(record)
     if record["type"] == "attempt_opened":
-        kinds = [record["kind"], *(item.kind for item in model.open_attempts.values())]
-        is_free = len(kinds) - 1 <= kinds.count("release") <= 1
-        yield from expect(is_free, "P4", f"attempt {index} opens before the last is decided")
+        yield from check_open_attempts(model, index, record["kind"])
         yield from check_base(model, index, record)
     elif record["type"] == "certificate_renewed":
         is_renewal = model.members.is_renewal(record["certificate"])
@@ -69,6 +67,19 @@ def check_record(model: LedgerModel, index: int, record: Json) -> Violations:
         yield from check_vote(model, attempt, record)
     elif record["type"] == "attempt_refused":
         yield from check_refusal(model, attempt, record)
+
+
+def check_open_attempts(model: LedgerModel, index: int, kind: str) -> Violations:
+    """An attempt opens only beside an earlier release, and a limited number of turns after it."""
+    rules, subject = model.rules, f"attempt {index} opens"
+    max_turn_count = min(rules["release_interval_turns"], rules["rollback_horizon"] // 2)
+    for other in model.open_attempts.values():
+        if other.kind != "release" or kind == "release":
+            yield Violation("P4", f"{subject} before the last is decided")
+            continue
+        turn_count = sum(item > other.id for item in model.lineage)
+        description = f"{subject} {turn_count} turns after the pending release {other.id}"
+        yield from expect(turn_count < max_turn_count, "P4", description)
 
 
 def check_base(model: LedgerModel, index: int, record: Json) -> Violations:
