@@ -1,4 +1,4 @@
-"""Version 1 histories with rollbacks, reviews and member changes. See tests/stored/README.md."""
+"""Stored histories with rollbacks, reviews and member changes. See tests/stored/README.md."""
 
 import json
 import lzma
@@ -10,17 +10,18 @@ from ringvet.storage.ledger_file import summarize_ledger_file
 from tests.commands import run_command
 
 DIRECTORY = Path(__file__).parents[1] / "stored" / "version-1" / "ledgers"
+VERSION_2_DIRECTORY = DIRECTORY.parents[1] / "version-2"
 NAMES = (
     *("finished-replay", "unfinished-replay", "repeated-flags", "member-changes", "reviews"),
     *("flags-after-eviction", "random-0", "random-1", "random-2"),
 )
 
 
-def extract_ledger(name, output_directory):
+def extract_ledger(name, output_directory, input_directory=DIRECTORY):
     """Return the ledger's path, and what the released code derived from it."""
     path = output_directory / "ledger.jsonl"
-    path.write_bytes(lzma.decompress((DIRECTORY / f"{name}.jsonl.xz").read_bytes()))
-    return path, json.loads((DIRECTORY / f"{name}.json").read_text())
+    path.write_bytes(lzma.decompress((input_directory / f"{name}.jsonl.xz").read_bytes()))
+    return path, json.loads((input_directory / f"{name}.json").read_text())
 
 
 @pytest.mark.parametrize("name", NAMES)
@@ -40,6 +41,17 @@ def test_ledger_folds_to_the_same_lineage_and_members(name, tmp_path):
     assert sorted(summary.find_contributing_turns(state.tip.id)) == expected["lineage_turn_ids"]
     statuses = {name: member.status for name, member in state.members.items()}
     assert statuses == expected["member_statuses"]
+
+
+def test_version_2_ledger_verifies_and_folds_to_the_same_state(tmp_path):
+    path, expected = extract_ledger("ledger", tmp_path, VERSION_2_DIRECTORY)
+    lines = run_command("ledger", "verify", path, cwd=tmp_path).splitlines()
+    assert lines[:-1] == expected["verify_output"]
+
+    state = summarize_ledger_file(path).state.model_dump(mode="json")
+    assert state["attempt"] is None
+    state |= {"attempt": state["audit"], "last_audit_parent_id": state["audit_origin_id"]}
+    assert {name: state[name] for name in expected["state"]} == expected["state"]
 
 
 @pytest.mark.parametrize("field", ["unix_seconds", "anomaly"])
