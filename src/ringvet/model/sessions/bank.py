@@ -16,7 +16,7 @@ from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
 from ringvet.model.sessions.optimizer import BETAS, Adam
 from ringvet.model.sessions.row_sampling import sample_gradient_rows
-from ringvet.model.sessions.small_tail import MAX_SMALL_ROW_COUNT, compute_output_gradient
+from ringvet.model.sessions.small_tail import compute_output_gradient
 
 
 @dataclass(frozen=True)
@@ -143,7 +143,7 @@ class BankSession:
     def _differentiate_tail(self, step: _OpenStep, outputs: Tensor) -> Tensor:
         """Add to the tail's gradient, and return that of outputs."""
         tail = self.end_layers.tail
-        if type(tail) is PoolingTail and len(outputs) <= MAX_SMALL_ROW_COUNT:
+        if type(tail) is PoolingTail:
             gradient = compute_output_gradient(tail, outputs, step.batch.compute_loss)
             self._tail_trainer.add_gradient(step.index, tail.log_priors, gradient.sum(0))
             return gradient

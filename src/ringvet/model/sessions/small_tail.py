@@ -9,8 +9,6 @@ from torch import Tensor
 from ringvet.model.batches import ClassificationLoss
 from ringvet.model.layers import PoolingTail
 
-MAX_SMALL_ROW_COUNT = 1024
-
 
 @np.errstate(all="ignore")
 def compute_output_gradient(
