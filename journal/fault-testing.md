@@ -513,3 +513,88 @@ A shorter run on 16af78c with the two fixes above (3 replicas, seed 273, 213 fau
 
 In the second run, one defective expert stayed pending because the workload stopped its author during
 the upload. Only the third run waited for every author's decision, as E5 describes.
+
+## A seventh review: audits beside training, snapshots and the upgrade
+
+Since the previous check, the system had gained ledger version 3, the fold snapshot, compressed downloads, fixed-point
+weights, the routed backbone and NumPy steps. The check ran on 4bc306d, and the run with slow audits on c549683. Each run was made
+once. [docs/fault-testing.md](../docs/fault-testing.md#random-faults) has the figures: 1,351 faults in five runs, and no violation by
+the checker or by a separate script that compares the clients' record with the ledger. The 68 scenario tests of privacy,
+acknowledged entries, admission, recovery, audits and idle training passed too.
+
+### The standard runs hardly reach the new code
+
+I expected `bench faults` to cover the new mechanisms. Counting them in its record showed otherwise.
+
+| Mechanism | In the two standard runs | Change for a further run, and its seed | Then |
+|---|---|---|---|
+| An audit beside training | 2 checkpoints per audit; 6 flags and 19 leader changes during 72 audits | A 10 s sleep in `audit_release`; 291 | 15 per audit; 12 flags and 26 leader changes during 19 |
+| A start from a fold snapshot | **None**: no replica restarted after the first snapshot, at entry 4,096 | `SNAPSHOT_INTERVAL_ENTRIES` and `VERIFIED_TAIL_LENGTH` of 128; 289 | 97 |
+| Sampled gradients and routes | None | 2 routed layers of 4 branches, 10 fraction bits, int8 frames, 2,048 rows; 287 | 321 turns |
+
+With slow audits, only 3 of 19 releases were accepted, because every flag cancels the pending one. Flags that come faster than
+retraining and an audit keep the old release in service.
+
+### The checker had become weaker
+
+Its rule of one open attempt had become "at most one release and one other attempt". That accepted two histories that the fold refuses:
+
+- A release that opens during a turn. That turn has a lower id than the release without being in it, so its bank would
+  export the wrong end layers.
+- Any number of turns beside a pending release, which could move the release's parent into the archive.
+
+The checker now reports both, and every ledger of these runs passes the stricter rule. The traffic check still counts uncompressed bytes.
+The existing tests that changed are as strict as before: most wait for both open attempts instead of one, and the download limit
+is measured after decompression. The privacy test did not change, but it cannot see into a compressed download.
+
+### Bad input
+
+- `zstandard.decompress` ignores `max_output_size` if a frame declares its size, so one chunk could expand to 50 MB. Only replicas send
+  chunks, so no bank could use that. Such a frame is now refused.
+- 2,039 random sessions sent the server bad row indexes, negative, fractional and huge routes, subnormal and overflowing values and
+  changed header bytes, in all three encodings. Each completed or ended in `InvalidFrameError`.
+
+### A flag that blocks the event loop
+
+At 1.4M entries a flag blocks each replica for 3 to 8 s, which is longer than the heartbeat timeout. It cannot be lost or repeated:
+the slow step runs only after etcd has committed the entry, and a retried command has the same id. To confirm that, I added an 8 s
+sleep to the fold of every flag.
+
+| 3 flags each | Acknowledged after | Next turn after |
+|---|---|---|
+| No other fault | 8.1 to 8.3 s | 8.3 to 8.5 s |
+| The leader is killed 2 s into the flag | 11.1 to 11.4 s | 11.3 to 11.5 s |
+
+The checker found no violation. The cost that I had not expected is at a restart, which folds every flag after the snapshot again:
+the replica that was killed in the sixth flag took 44 s to open its ledger.
+
+### An upgrade from 0.2.0
+
+1c49d40 simulated 6 banks of the Handbook data on 3 replicas, and every process was killed while the second release was open.
+
+| Continued by | Turns | Bank b04's PR-AUC on the test file |
+|---|---|---|
+| 1c49d40 | 72 of 72 | 0.7325 |
+| 4bc306d | 72 of 72 | 0.7315 |
+
+The upgraded ledger verifies, and its first 203 entries are unchanged. The new code scores the 153,502 test rows with the old export
+to within 1e-17 of the old code. Resuming the finished old run gives an export with the same model ID. `tests/stored/version-2` now holds a ledger that 1c49d40 wrote.
+
+### The sixth review's runs
+
+| Replicas, seed | 3, 263 | 5, 265 |
+|---|---|---|
+| **Violations** | **0** | **0** |
+| Faults, counting a blackout once per replica | 342 | 379 |
+| Of those, torn writes; old, empty or corrupt disks | 23; 65 | 21; 70 |
+| Flags of turns, and of banks | 26, 0 | 26, 2 |
+| Turns attempted | 982 | 1,609 |
+| Reads of the state | 3,614 | 9,345 |
+| Exports, and those refused before any expert or release was accepted | 22, 1 | 24, 0 |
+| Releases proposed, and accepted | 36, 27 | 59, 35 |
+| Largest loss of PR-AUC from one release to the next | 0.020 | 0.048 |
+| PR-AUC of the best release, and of the last | 0.432, 0.412 | 0.513, 0.466 |
+| Pauses because no release passed | 0 | 0 |
+| Sample experts, valid or defective | 297 | 268 |
+
+In these runs, training waited for each release's audit.
