@@ -155,13 +155,8 @@ of that.
   ([backbone-speed.md](backbone-speed.md)), so only a smaller budget or a GPU shortens it.
 - **Slow links.** With full turns and 3 of 30 banks at 50 Mbit/s, three hand-offs took 1.7 to 2.5 s; the
   longest waited for a slow next bank. A panel that needs a slow member's vote would take about 9 s.
-- **The leader trains at 64-70% of the unsplit rate on 4 threads, and 42% on 16.** Repair rows
-  explain 13 points. Running the step on a second thread costs nothing (1,680 against 1,670 rows/s).
-  Idle OpenMP teams on other threads cost about 6% on 4 threads (noisy), presumably because libgomp stops spinning
-  once it manages more threads than there are cores. A replica has several such teams. That may
-  grow with the thread count, which was not tested. Confining all tensor work to one team is the
-  next thing to try.
-- **No GPU could be obtained**, in five attempts. The codec's PyTorch version, which CUDA uses, is
-  bit-exact against NumPy on the CPU, but nothing has run on a CUDA device. For the same reason the
-  full preset's learning rate is untuned and its PR-AUC unknown.
-- NVFlare was not run beside this system, so no ratio to it is published.
+- **The leader's training rate** was limited by several OpenMP teams ([routed-backbone.md](routed-backbone.md)).
+- **No GPU could be obtained.** The codec's PyTorch version, which CUDA uses, is bit-exact against NumPy
+  on the CPU, but nothing has run on a CUDA device.
+- **NVFlare** 2.9.0 in float16 hands off in 2.17 to 2.33 s on 32 idle cores, and the routed preset in 0.56 to
+  0.90 s, alternating: a ratio of 0.29. One round on 8 busy cores gave 0.55.
