@@ -56,7 +56,7 @@ class _PreparedParent:
 
 
 class Participant:
-    """An honest bank. Its methods must not be called concurrently.
+    """An honest bank. Only prepare_audit and audit may run beside its other methods.
 
     dataset has the rows that it trains, repairs and searches on, and held_out the others.
     An empty context means that the policy asks nothing of banks: no repair, and every check passes.

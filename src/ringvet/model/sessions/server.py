@@ -56,7 +56,6 @@ class BackboneTrainer:
         self.lock = threading.Lock()
         self.session: ServerSession | None = None
         self._small_backbone: SmallBackbone | None = None
-        # Nothing is written before the first session, so a follower pays no memory for these.
         allocate = partial(allocate_vector, count_parameters(config), device=self.device)
         self.master_weights = working_weights = allocate(torch.float32)
         if (dtype := choose_compute_dtype(config, self.device)) != torch.float32:
