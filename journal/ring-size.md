@@ -17,7 +17,7 @@ CPU time at 1,000 banks, on a busy machine:
 The calibration was a wrong guess. It first seemed to cost 25 ms more, but that was a cold cache of
 parsed evidence. The context takes 7 to 14 ms with a full history at either size.
 
-## The ratio is not settled
+## On two small machines
 
 Median of 12 hand-offs in the first lap, without experts or their job servers. Two virtual machines
 of 8 cores and 32 GB held the replicas and all banks:
@@ -33,9 +33,21 @@ the three later pairs. So these runs mostly measure the machines. Even relative 
 hand-off was 16 to 22% longer, against 14 and 29% before.
 
 Idle banks are the remaining suspect. In a paused ring, 720 of them used 2.3 cores, and each
-replica 0.21 of a core. Keep-alive pings, every 5 s on each connection, are the likely cause; that was
-not tested.
+replica 0.21 of a core. Keep-alive pings, every 5 s on each connection, were the likely cause.
 
 `benchmarks/ring_size.py` repeats the comparison on one machine, after every expert is published. A
 bank with its job server needs about 70 MB and 30 threads, so 1,000 need 70 GB and nearly all of a
 `kernel.pid_max` of 32,768.
+
+## On 32 idle cores: still 1.19
+
+| Seed | 24 banks, 1,000 | With keep-alive pings and the data file's poll every 60 s |
+|---|---|---|
+| 100 | 165 ms, 189 ms | 165 ms, 184 ms |
+| 101 | 157 ms, 190 ms | 158 ms, 195 ms |
+| 102 | 171 ms, 202 ms | |
+| Ratio of all hand-offs' medians | 1.19 | 1.13 |
+
+So the changes above did not move the ratio. Nor do the pings explain it: seed by seed, the quieter
+banks gained 5 ms and lost 5 ms, and that change was not kept. About 30 ms are unexplained. The next
+step is a merged timeline of one hand-off at each size, instead of more guesses.
