@@ -60,9 +60,8 @@ class _MappedRows:
     @cached_property
     def _cached_rows(self) -> NDArray[np.float32] | None:
         """Few rows are read in many small batches, so they are transformed once."""
-        if len(self) * self.rows[np.arange(0)].shape[1] > _MAX_CACHED_VALUE_COUNT:
-            return None
-        return self.transform(self.rows[np.arange(len(self))])
+        values = _read_class(self.rows, _MAX_CACHED_VALUE_COUNT)
+        return None if values is None else self.transform(values)
 
 
 class Dataset:
@@ -179,9 +178,15 @@ def _hash_class(rows: Rows) -> NDArray[np.uint64]:
 
 
 def _cache_class(rows: Rows) -> Rows:
+    values = _read_class(rows, MAX_MAPPED_BYTES // np.dtype(np.float32).itemsize)
+    return rows if values is None else values
+
+
+def _read_class(rows: Rows, max_value_count: int) -> NDArray[np.float32] | None:
+    """Return all of rows, or None if they have more than max_value_count values."""
     shape = len(rows), rows[np.arange(0)].shape[1]
-    if shape[0] * shape[1] * np.dtype(np.float32).itemsize > MAX_MAPPED_BYTES:
-        return rows
+    if shape[0] * shape[1] > max_value_count:
+        return None
     values = np.empty(shape, np.float32)
     for indexes in _iterate_chunks(rows):
         values[indexes] = rows[indexes]
