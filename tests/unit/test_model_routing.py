@@ -8,7 +8,7 @@ import torch
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.model.config import MODEL_PRESETS, ModelConfig, choose_model_config, find_preset_name
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.routed_layer import RoutedLayer
+from ringvet.model.routed_layer import RoutedLayer, multiply_factors
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.model.weights import count_active_parameters, count_parameters
 from ringvet.simulation.generators import GENERATORS
@@ -113,12 +113,18 @@ def test_routed_layer_equals_each_row_through_its_branch(thread_count, repeat_co
     expected = inputs + 2 * branch_outputs[routes % 5, torch.arange(len(routes))]
     output_gradient = torch.randint_like(expected, -1, 2)
 
-    results = [
-        [outputs, *torch.autograd.grad(outputs, [inputs, *layer.parameters()], output_gradient)]
-        for outputs in (layer(inputs, routes), expected)
-    ]
+    expected_gradients = torch.autograd.grad(
+        expected, [inputs, *layer.parameters()], output_gradient
+    )
 
-    torch.testing.assert_close(*results)
+    (outputs := layer(inputs, routes)).backward(output_gradient)
+
+    torch.testing.assert_close(outputs, expected)
+    torch.testing.assert_close(inputs.grad, expected_gradients[0])
+    torch.testing.assert_close(
+        [4 * multiply_factors([item]) for item in layer.pop_gradient_factors(divisor=4)],
+        [*expected_gradients[1], *expected_gradients[2]],
+    )
     with torch.no_grad():
         torch.testing.assert_close(layer(inputs, routes), expected)
 
@@ -127,12 +133,12 @@ def test_routed_layer_equals_each_row_through_its_branch(thread_count, repeat_co
 def test_branch_without_rows_gets_a_zero_gradient(device):
     layer = RoutedLayer(CONFIG.model_copy(update={"branch_count": 5})).to(device, torch.bfloat16)
     layer.output_weights.data.fill_(0.01)
-    inputs = layer.input_weights.new_ones(3, CONFIG.width)
+    inputs = layer.input_weights.new_ones(3, CONFIG.width, requires_grad=True)
 
     layer(inputs, torch.tensor([1, 3, 1], device=device)).sum().backward()
 
-    for parameter in layer.parameters():
-        assert parameter.grad.flatten(1).any(1).tolist() == [False, True, False, True, False]
+    gradients = [multiply_factors([item]) for item in layer.pop_gradient_factors(divisor=1)]
+    assert [bool(item.any()) for item in gradients] == 2 * [False, True, False, True, False]
 
 
 @pytest.mark.parametrize("field", ["width", "hidden_width", "output_width", "branch_hidden_width"])

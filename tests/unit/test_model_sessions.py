@@ -21,10 +21,11 @@ from ringvet.model.sessions import (
     InvalidFrameError,
     train_in_process,
 )
+from ringvet.model.sessions.backbone_optimizer import MAX_GRADIENT_NORM
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.model.sessions.optimizer import BETAS
 from ringvet.model.sessions.row_sampling import sample_gradient_rows
-from ringvet.model.sessions.server import MAX_GRADIENT_NORM, SessionSupersededError
+from ringvet.model.sessions.server import SessionSupersededError
 from ringvet.model.weights import create_initial_weights
 from tests.devices import requires_cuda
 
@@ -109,7 +110,7 @@ def test_split_gradients_equal_unsplit_gradients():
     for split, unsplit in zip(bank.end_layers.parameters(), end_layers.parameters(), strict=True):
         torch.testing.assert_close(split.grad, unsplit.grad)
     expected = parameters_to_vector(parameter.grad for parameter in backbone.parameters())
-    torch.testing.assert_close(server._trainer._gradient, expected)
+    torch.testing.assert_close(server._trainer.optimizer.gradient, expected)
 
 
 @pytest.mark.parametrize("device", ["cpu", pytest.param("cuda", marks=requires_cuda)])
@@ -278,13 +279,13 @@ def test_sampled_gradient_is_unbiased_and_always_has_the_largest_rows():
 
 def test_bucketed_optimizer_equals_a_single_bucket(monkeypatch):
     bank, server = create_sessions(create_plan())
-    monkeypatch.setattr("ringvet.model.sessions.server.BUCKET_LENGTH", 100)
+    monkeypatch.setattr("ringvet.model.sessions.backbone_optimizer.BUCKET_LENGTH", 100)
     bucketed_bank, bucketed_server = create_sessions(create_plan())
 
     train_in_process(bank, server)
     train_in_process(bucketed_bank, bucketed_server)
 
-    assert len(bucketed_server._trainer._buckets) > 3
+    assert len(bucketed_server._trainer.optimizer._buckets) > 3
     torch.testing.assert_close(bucketed_server.get_update(), server.get_update())
 
 

@@ -22,7 +22,7 @@ def test_open_steps_equal_autograd_in_order(preset):
 
     for rows, outputs in [(rows, backbone.compute_outputs(rows)) for rows in batches]:
         output_gradient = torch.randn(outputs.shape) / len(rows)
-        activation_gradient, norm = backbone.compute_gradients(output_gradient)
+        activation_gradient = backbone.compute_gradients(output_gradient)
 
         expected_outputs = layers(rows.requires_grad_())
         leaves = [rows, *layers.parameters()]
@@ -30,7 +30,6 @@ def test_open_steps_equal_autograd_in_order(preset):
         torch.testing.assert_close(outputs, expected_outputs)
         torch.testing.assert_close(activation_gradient, expected[0])
         torch.testing.assert_close(gradient, torch.cat([item.flatten() for item in expected[1:]]))
-        assert norm == pytest.approx(float(gradient.norm()), rel=1e-4)
 
 
 @pytest.mark.parametrize(
@@ -54,15 +53,15 @@ def test_tail_gradient_equals_autograd(compute_loss, offset):
 
 
 @pytest.mark.filterwarnings("error::RuntimeWarning")
-def test_overflow_gives_a_non_finite_norm_and_no_warning():
+def test_overflow_gives_a_non_finite_gradient_and_no_warning():
     config = MODEL_PRESETS["tiny"]
     parameters = list(map(torch.ones_like, create_backbone(config).parameters()))
-    backbone = SmallBackbone(parameters, torch.empty(count_parameters(config)))
+    backbone = SmallBackbone(parameters, gradient := torch.zeros(count_parameters(config)))
 
     outputs = backbone.compute_outputs(torch.full((4, config.input_width), 3e38))
-    _, norm = backbone.compute_gradients(torch.ones_like(outputs))
+    backbone.compute_gradients(torch.ones_like(outputs))
 
-    assert not torch.tensor(norm).isfinite()
+    assert not gradient.norm().isfinite()
 
 
 @pytest.mark.parametrize(("frozen_name", "trained_name"), [("head", "tail"), ("tail", "head")])

@@ -75,6 +75,8 @@ def measure_unsplit_rows_per_second(
     def train_step() -> None:
         loss = batch.compute_loss(tail(trainer.backbone(activations)).squeeze(-1))
         rate = plan.backbone_learning_rate * plan.get_learning_rate_factor(0)
-        trainer.train_step([activations], [loss], [torch.ones(())], rate)
+        trainer.add_gradients([activations], [loss], [torch.ones(())])
+        trainer.optimizer.take_step(rate * config.learning_rate_scale, 1)
+        trainer.optimizer.update_branches()
 
     return len(batch.rows) / measure_seconds(train_step, min(plan.step_count, 50))

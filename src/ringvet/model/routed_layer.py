@@ -5,9 +5,11 @@ A branch's products are too small to divide among threads, so each thread takes 
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import accumulate, pairwise
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 import torch
@@ -23,15 +25,32 @@ MAX_TILE_ROW_COUNT = 512
 BRANCH_COST_ROW_COUNT = 64
 """Reading a branch's weights takes about as long as multiplying them with this many rows."""
 
+GradientFactors: TypeAlias = tuple[Tensor, Tensor]
+"""The gradient of a matrix's outputs, and its inputs. They are far smaller than its gradient."""
+
+
+def multiply_factors(factors: Sequence[GradientFactors]) -> Tensor:
+    """Return the sum of the gradients of one matrix."""
+    row_count = sum(len(inputs) for _, inputs in factors)
+    padding_count = _round_row_count(row_count, 4) - row_count
+    padding = [factor.new_zeros(padding_count, factor.shape[1]) for factor in factors[0]]
+    output_gradients, inputs = map(torch.cat, zip(*factors, padding, strict=True))
+    return output_gradients.T @ inputs
+
 
 class RoutedLayer(nn.Module):
-    """Adds to each row the output of its branch, which is zero before training."""
+    """Adds to each row the output of its branch, which is zero before training.
+
+    Autograd gives the weights no gradient: see pop_gradient_factors.
+    """
 
     def __init__(self, config: ModelConfig) -> None:
         super().__init__()
         count, width, hidden_width = config.branch_count, config.width, config.branch_hidden_width
-        self.input_gain, self.output_gain = max(1, config.branch_gain), config.branch_gain
-        limit = 1 / (self.input_gain * math.sqrt(width))
+        input_gain = max(1, config.branch_gain)
+        self._gain = input_gain * config.branch_gain
+        self._last_backward: list[_Shard] = []
+        limit = 1 / (input_gain * math.sqrt(width))
         input_weights = torch.empty(count, hidden_width, width).uniform_(-limit, limit)
         self.input_weights = nn.Parameter(input_weights)
         self.output_weights = nn.Parameter(torch.zeros(count, width, hidden_width))
@@ -40,11 +59,29 @@ class RoutedLayer(nn.Module):
         if not len(inputs):
             return inputs
         sources, slots, sizes = _sort_rows(routes, len(self.input_weights))
-        rows = inputs.index_select(0, sources).mul_(self.input_gain)
-        is_tiled = rows.is_cpu and not torch.is_grad_enabled()
-        apply_branches = _apply_in_tiles if is_tiled else _GroupedBranches.apply
-        outputs = apply_branches(rows, self.input_weights, self.output_weights, sizes)
-        return inputs.add(outputs.index_select(0, slots), alpha=self.output_gain)
+        arguments = inputs.index_select(0, sources), self.input_weights, self.output_weights, sizes
+        if inputs.is_cpu and not torch.is_grad_enabled():
+            outputs = _apply_in_tiles(*arguments)
+        else:
+            record = self._last_backward if self.training else []
+            outputs = _GroupedBranches.apply(*arguments, record)  # type: ignore[no-untyped-call]
+        return inputs.add(outputs.index_select(0, slots), alpha=self._gain)
+
+    @torch.no_grad()
+    def pop_gradient_factors(self, divisor: float) -> list[GradientFactors]:
+        """Return the last backward pass's gradient / divisor for each matrix, in storage order."""
+        first, second = list[GradientFactors](), list[GradientFactors]()
+        for shard in self._last_backward:
+            split = partial(Tensor.split_with_sizes, split_sizes=shard.sizes)
+            first += zip(split(shard.hidden_gradient), split(shard.rows / divisor), strict=True)
+            second += zip(split(shard.output_gradient / divisor), split(shard.hidden), strict=True)
+        self._last_backward.clear()
+        return first + second
+
+
+def _round_row_count(row_count: int, min_zero_bit_count: int) -> int:
+    """Round up to at most 4 significant bits, since oneDNN compiles a kernel for each shape."""
+    return row_count + -row_count % (1 << max(min_zero_bit_count, row_count.bit_length() - 4))
 
 
 def _sort_rows(routes: Tensor, branch_count: int) -> tuple[Tensor, Tensor, list[int]]:
@@ -52,12 +89,8 @@ def _sort_rows(routes: Tensor, branch_count: int) -> tuple[Tensor, Tensor, list[
     # A bank may send any value. NumPy sorts bytes in linear time.
     branches = (routes % branch_count).byte().numpy(force=True)
     counts = np.bincount(branches, minlength=branch_count)
-    # oneDNN compiles a kernel for each shape, so sizes are padded to 4 significant bits. CUDA's
-    # grouped products need multiples of 8, and on Blackwell GPUs an empty group gets a nonzero
-    # weight gradient (pytorch/pytorch#172439).
-    shift, min_size = (2, 0) if routes.is_cpu else (3, 1)
-    sizes = counts.clip(min_size).tolist()
-    sizes = [size + -size % (1 << max(shift, size.bit_length() - 4)) for size in sizes]
+    # CUDA's grouped products need multiples of 8.
+    sizes = [_round_row_count(count, 2 if routes.is_cpu else 3) for count in counts.tolist()]
     paddings, indexes = sizes - counts, np.arange(len(branches))
     slots = (paddings.cumsum() - paddings)[branches]
     slots[branches.argsort(kind="stable")] += indexes
@@ -89,28 +122,26 @@ def _apply_in_tiles(
 class _Shard:
     """Consecutive branches. Grouped products let a thread run them with few waits for the GIL."""
 
-    branches: slice
     slots: slice
+    sizes: list[int]
     group_ends: Tensor
     rows: Tensor
     input_weights: Tensor
     output_weights: Tensor
     hidden: Tensor = field(init=False)
+    hidden_gradient: Tensor = field(init=False)
+    output_gradient: Tensor = field(init=False)
 
     def compute_outputs(self) -> Tensor:
         self.hidden = grouped_mm(self.rows, self.input_weights.mT, offs=self.group_ends).relu_()
         return grouped_mm(self.hidden, self.output_weights.mT, offs=self.group_ends)
 
-    def compute_gradients(self, output_gradient: Tensor, weight_gradients: list[Tensor]) -> Tensor:
-        """Return the gradient of the rows, and fill this shard's part of weight_gradients."""
-        ends, gradient = self.group_ends, output_gradient[self.slots]
-        hidden_gradient = torch.ops.aten.threshold_backward.default(
-            grouped_mm(gradient, self.output_weights, offs=ends), self.hidden, 0
+    def compute_row_gradient(self, output_gradient: Tensor) -> Tensor:
+        ends, self.output_gradient = self.group_ends, output_gradient[self.slots]
+        self.hidden_gradient = torch.ops.aten.threshold_backward.default(
+            grouped_mm(self.output_gradient, self.output_weights, offs=ends), self.hidden, 0
         )
-        factors = (hidden_gradient, self.rows), (gradient, self.hidden)
-        for target, (left, right) in zip(weight_gradients, factors, strict=False):
-            target[self.branches] = grouped_mm(left.T, right, offs=ends)
-        return grouped_mm(hidden_gradient, self.input_weights, offs=ends)
+        return grouped_mm(self.hidden_gradient, self.input_weights, offs=ends)
 
 
 class _GroupedBranches(torch.autograd.Function):
@@ -118,25 +149,29 @@ class _GroupedBranches(torch.autograd.Function):
 
     @staticmethod
     def forward(
-        context: Any, rows: Tensor, input_weights: Tensor, output_weights: Tensor, sizes: list[int]
+        context: Any,
+        rows: Tensor,
+        input_weights: Tensor,
+        output_weights: Tensor,
+        sizes: list[int],
+        record: list[_Shard],
     ) -> Tensor:
         shard_count = torch.get_num_threads() if rows.is_cpu else 1
         costs = np.add(sizes, BRANCH_COST_ROW_COUNT)
         limits = np.linspace(0, costs.sum(), shard_count + 1)
         bounds = np.unique((costs.cumsum() - costs / 2).searchsorted(limits)).tolist()
         offsets = list(accumulate(sizes, initial=0))
-        context.shards = []
+        context.shards, context.record = [], record
         for start, stop in pairwise(bounds):
             branches, slots = slice(start, stop), slice(offsets[start], offsets[stop])
             ends = rows.new_tensor(list(accumulate(sizes[branches])), dtype=torch.int32)
             tensors = rows[slots], input_weights[branches], output_weights[branches]
-            context.shards.append(_Shard(branches, slots, ends, *tensors))
-        context.save_for_backward(input_weights, output_weights)
+            context.shards.append(_Shard(slots, sizes[branches], ends, *tensors))
         return torch.cat(map_in_team(_Shard.compute_outputs, context.shards))
 
     @staticmethod
     def backward(context: Any, *output_gradients: Tensor) -> tuple[Tensor | None, ...]:
-        gradient, trains_weights = output_gradients[0].contiguous(), context.needs_input_grad[1]
-        results = [torch.empty_like(item) for item in context.saved_tensors if trains_weights]
-        rows = map_in_team(lambda shard: shard.compute_gradients(gradient, results), context.shards)
-        return torch.cat(rows), *(results or (None, None)), None
+        gradient = output_gradients[0].contiguous()
+        rows = map_in_team(lambda shard: shard.compute_row_gradient(gradient), context.shards)
+        context.record[:] = context.shards
+        return torch.cat(rows), None, None, None, None

@@ -52,17 +52,22 @@ def map_in_team(function: Callable[[Task], Result], tasks: Sequence[Task]) -> li
     remaining, results, errors = enumerate(tasks), dict[int, Result](), list[BaseException]()
 
     @torch.no_grad()
-    def run_remaining(_: object) -> None:
+    def run_remaining() -> None:
         try:
             for index, task in remaining:
                 results[index] = function(task)
         except BaseException as error:  # ctypes would print and discard it.
             errors.append(error)
 
+    def run_member(_: object) -> None:
+        # oneDNN would otherwise block each product for the whole team. This ends with the region.
+        _TORCH_LIBRARY.omp_set_num_threads(1)
+        run_remaining()
+
     if min(thread_count, len(tasks)) > 1:
-        _TORCH_LIBRARY.GOMP_parallel(_TeamFunction(run_remaining), None, thread_count, 0)
+        _TORCH_LIBRARY.GOMP_parallel(_TeamFunction(run_member), None, thread_count, 0)
     else:
-        run_remaining(None)
+        run_remaining()
     if errors:
         raise errors[0]
     return [results[index] for index in range(len(tasks))]

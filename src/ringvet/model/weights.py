@@ -36,19 +36,18 @@ def view_buffer(data: Buffer, dtype: torch.dtype) -> Tensor:
 
 
 @cache
-def count_parameters(config: ModelConfig) -> int:
-    """Return the length of the backbone's weights."""
-    return sum(parameter.numel() for parameter in create_empty_backbone(config).parameters())
+def count_parameters(config: ModelConfig, branch_fraction: float = 1.0) -> int:
+    """Return the length of the backbone's weights, with branch_fraction of any branches."""
+    backbone = create_empty_backbone(config)
+    layers = [module for module in backbone.modules() if isinstance(module, RoutedLayer)]
+    routed_count = sum(parameter.numel() for layer in layers for parameter in layer.parameters())
+    total_count = sum(parameter.numel() for parameter in backbone.parameters())
+    return total_count - round((1 - branch_fraction) * routed_count)
 
 
 def count_active_parameters(config: ModelConfig) -> int:
     """Return how many of the backbone's parameters one row uses."""
-    return count_parameters(config) - sum(
-        parameter[1:].numel()
-        for module in create_empty_backbone(config).modules()
-        if isinstance(module, RoutedLayer)
-        for parameter in module.parameters()
-    )
+    return count_parameters(config, branch_fraction=1 / config.branch_count)
 
 
 def create_initial_weights(config: ModelConfig, seed: int) -> Weights:

@@ -12,6 +12,7 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.devices import choose_compute_dtype, parse_device
 from ringvet.model.linear import apply_linear
 from ringvet.model.schedule import TrainingConfig
+from ringvet.model.sessions.backbone_optimizer import BRANCH_UPDATE_INTERVAL
 from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import count_active_parameters, count_parameters
 from ringvet.vetting.settings import LearningSettings
@@ -66,7 +67,8 @@ def compute_training_limits(
     """Return seconds. counts has the means of the leader's training_finished events."""
     pass_row_count = counts["forward_row_count"] + 2 * counts["backward_row_count"]
     matrix = 2e-9 * count_active_parameters(config) * pass_row_count / hardware.matrix_gigaflops
-    optimizer_bytes = OPTIMIZER_BYTES_PER_PARAMETER * count_parameters(config)
+    updated_count = count_parameters(config, branch_fraction=1 / BRANCH_UPDATE_INTERVAL)
+    optimizer_bytes = OPTIMIZER_BYTES_PER_PARAMETER * updated_count
     memory = 1e-9 * optimizer_bytes * counts["update_count"] / hardware.memory_gigabytes_per_second
     link_byte_count = max(counts["received_byte_count"], counts["sent_byte_count"])
     link = 8e-6 * link_byte_count / network.megabits_per_second

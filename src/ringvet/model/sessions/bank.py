@@ -14,7 +14,7 @@ from ringvet.model.layers import PoolingTail
 from ringvet.model.privacy import SecretGenerator
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
-from ringvet.model.sessions.optimizer import BETAS, Adam
+from ringvet.model.sessions.optimizer import Adam
 from ringvet.model.sessions.row_sampling import sample_gradient_rows
 from ringvet.model.sessions.small_tail import compute_output_gradient
 
@@ -35,7 +35,7 @@ class _LayerTrainer:
         self._plan = plan
         self._parameters = [p for p in layer.parameters() if p.requires_grad]
         self._optimizer = Adam(self._parameters)
-        self._optimizer.reset(BETAS)
+        self._optimizer.reset()
         self._pending_step: int | None = None
 
     def add_gradient(self, step: int, result: Tensor, gradient: Tensor | None = None) -> None:

@@ -20,7 +20,6 @@ class Adam:
 
     def __init__(self, parameters: Iterable[Tensor], epsilon: float = 1e-8) -> None:
         self._parameters = [parameter.data for parameter in parameters]
-        self._betas = BETAS
         self._epsilon = epsilon
         sizes = [parameter.numel() for parameter in self._parameters]
         device = self._parameters[0].device if sizes else "cpu"
@@ -30,9 +29,8 @@ class Adam:
         self._means, self._variances = states[: len(sizes)], states[len(sizes) :]
         self._step_counts = [parameter.new_zeros(()) for parameter in self._parameters]
 
-    def reset(self, betas: tuple[float, float]) -> None:
+    def reset(self) -> None:
         """Forget all earlier gradients. Call before the first step too."""
-        self._betas = betas
         for state in (self.moments, *self._step_counts):
             state.zero_()
 
@@ -43,6 +41,7 @@ class Adam:
         divisor: Tensor | None = None,
         weight_decay: float = 0.0,
         start: int = 0,
+        betas: tuple[float, float] = BETAS,
     ) -> None:
         """Take one step along gradients / divisor, which belong to the parameters from start."""
         span = slice(start, start + len(gradients))
@@ -57,8 +56,8 @@ class Adam:
             self._step_counts[span],
             grad_scale=divisor,
             amsgrad=False,
-            beta1=self._betas[0],
-            beta2=self._betas[1],
+            beta1=betas[0],
+            beta2=betas[1],
             lr=learning_rate,
             weight_decay=weight_decay,
             eps=self._epsilon,

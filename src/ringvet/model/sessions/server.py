@@ -1,6 +1,5 @@
 """The server's end of a turn. It owns the optimizer and the step budget."""
 
-import math
 import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -16,34 +15,17 @@ from ringvet.model.backbone import Backbone
 from ringvet.model.buffers import allocate_vector
 from ringvet.model.config import ModelConfig
 from ringvet.model.devices import choose_compute_dtype, parse_device
-from ringvet.model.schedule import TurnPlan
-from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind, InvalidFrameError
-from ringvet.model.sessions.optimizer import BETAS, STALE_BETAS, Adam
+from ringvet.model.schedule import MIN_LARGE_BATCH_ROW_COUNT, TurnPlan
+from ringvet.model.sessions.backbone_optimizer import BackboneOptimizer
+from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
+from ringvet.model.sessions.optimizer import BETAS, STALE_BETAS
 from ringvet.model.sessions.small_backbone import SmallBackbone, supports_turn
 from ringvet.model.weights import Weights, count_parameters
 from ringvet.storage.buffers import MIN_RECYCLED_BYTES, retain_freed_memory
 
-MAX_GRADIENT_NORM = 1.0
-BUCKET_LENGTH = 1 << 20
-"""The optimizer converts and updates this many parameters at a time, within the cache."""
-
 
 class SessionSupersededError(RingvetError):
     """A session was used after its trainer had started another one."""
-
-
-def _iterate_buckets(tensors: Sequence[Tensor], buffer: Tensor) -> Iterator[Tensor]:
-    """Yield the concatenated values of tensors, in buffer, as often as they fill it."""
-    length = 0
-    for tensor in tensors:
-        values = tensor.flatten()
-        while len(values) > (room := len(buffer) - length):
-            buffer[length:] = values[:room]
-            values, length = values[room:], 0
-            yield buffer
-        buffer[length : length + len(values)] = values
-        length += len(values)
-    yield buffer[:length]
 
 
 class BackboneTrainer:
@@ -56,29 +38,24 @@ class BackboneTrainer:
         self.lock = threading.Lock()
         self.session: ServerSession | None = None
         self._small_backbone: SmallBackbone | None = None
-        allocate = partial(allocate_vector, count_parameters(config), device=self.device)
-        self.master_weights = working_weights = allocate(torch.float32)
-        if (dtype := choose_compute_dtype(config, self.device)) != torch.float32:
-            working_weights = allocate(dtype)
-        self.backbone = Backbone(config, working_weights, requires_grad=True)
-        self._parameters = list(self.backbone.parameters())
-        masters = torch.split(self.master_weights, BUCKET_LENGTH)
-        self._buckets = list(zip(masters, torch.split(working_weights, BUCKET_LENGTH), strict=True))
-        self._optimizer = Adam(masters, config.adam_epsilon)
-        self._gradient = torch.empty_like(masters[0])
+        dtype = choose_compute_dtype(config, self.device)
+        vector = allocate_vector(count_parameters(config), dtype, self.device)
+        self.backbone = Backbone(config, vector, requires_grad=True)
+        self.optimizer = BackboneOptimizer(self.backbone, config.adam_epsilon)
 
     def start_session(self, base: Weights, plan: TurnPlan) -> "ServerSession":
         """Start a turn from base with a fresh optimizer. Any earlier session becomes invalid."""
         with self.lock:
             base = base.to(self.device)
-            if base.is_cpu and base.nbytes >= MIN_RECYCLED_BYTES:
+            is_large_batch = plan.max_batch_row_count >= MIN_LARGE_BATCH_ROW_COUNT
+            if base.is_cpu and (is_large_batch or base.nbytes >= MIN_RECYCLED_BYTES):
                 retain_freed_memory()
-            self.master_weights.copy_(base)
-            self.backbone.vector.copy_(self.master_weights)
-            self._optimizer.reset(STALE_BETAS if plan.pipeline_depth > 1 else BETAS)
+            optimizer, betas = self.optimizer, STALE_BETAS if plan.pipeline_depth > 1 else BETAS
+            optimizer.start_turn(base, betas, plan.weight_decay)
             self._small_backbone = None
-            if len(self._buckets) == 1 and supports_turn(self.config, plan, self.backbone.vector):
-                self._small_backbone = SmallBackbone(self._parameters, self._gradient)
+            if optimizer.has_one_bucket and supports_turn(self.config, plan, self.backbone.vector):
+                parameters = optimizer.shared_parameters
+                self._small_backbone = SmallBackbone(parameters, optimizer.gradient)
             self.session = ServerSession(self, base, plan)
             return self.session
 
@@ -91,47 +68,23 @@ class BackboneTrainer:
             return (self.backbone.layers(parts[0]),)
         return torch.split(self.backbone.layers(torch.cat(parts)), list(map(len, parts)))
 
-    def train_step(
+    def add_gradients(
         self,
         activations: Sequence[Tensor],
         outputs: Sequence[Tensor],
         output_gradients: Sequence[Tensor],
-        learning_rate: float,
-        weight_decay: float = 0.0,
     ) -> Sequence[Tensor]:
-        """Step along the micro-batches' clipped mean gradient. Return that of each activations."""
-        learning_rate *= self.config.learning_rate_scale
+        """Add the micro-batches' gradient to the next step's. Return that of each activations."""
         if self._small_backbone and not outputs[0].requires_grad:
-            activation_gradient, norm = self._small_backbone.compute_gradients(*output_gradients)
-            divisor = self._compute_divisor(norm, 1)
-            self._optimizer.apply_gradients([self._gradient], learning_rate, divisor, weight_decay)
-            return [activation_gradient]
+            return [self._small_backbone.compute_gradients(*output_gradients)]
         gradients = torch.autograd.grad(
             outputs,
-            [*activations, *self._parameters],
+            [*activations, *self.optimizer.shared_parameters],
             [gradient.to(outputs[0]) for gradient in output_gradients],
             materialize_grads=True,
         )
-        count = len(activations)
-        # PyTorch parallelises the norms of rows, but not that of a whole tensor.
-        norms = torch.cat([item.norm(dim=-1).flatten() for item in gradients[count:]])
-        divisor = self._compute_divisor(float(norms.float().norm()), count)
-        for index, bucket in enumerate(_iterate_buckets(gradients[count:], self._gradient)):
-            master, working = self._buckets[index]
-            self._optimizer.apply_gradients([bucket], learning_rate, divisor, weight_decay, index)
-            working.copy_(master)
-        return gradients[:count]
-
-    def _compute_divisor(self, norm: float, micro_batch_count: int) -> Tensor:
-        """Return the number that turns a sum of gradients with norm into their clipped mean."""
-        if not math.isfinite(norm):
-            raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
-        return self._gradient.new_full((), max(norm / MAX_GRADIENT_NORM, micro_batch_count))
-
-    def compute_update(self, base: Weights) -> Tensor:
-        """Return the current weights minus base, in the memory of the optimizer."""
-        update = self._optimizer.moments[: len(base)].copy_(base)
-        return torch.sub(self.master_weights, update, out=update)
+        self.optimizer.add_gradients(gradients[len(activations) :])
+        return gradients[: len(activations)]
 
 
 class ServerSession:
@@ -150,6 +103,7 @@ class ServerSession:
         self._queued_frames: deque[Frame] = deque()
         self._open_steps: deque[tuple[Tensor, Tensor]] = deque()
         self._micro_batches: list[tuple[Tensor, Tensor, Tensor]] = []
+        self._activation_gradients: list[Tensor] = []
         self._gradient_kind = FrameKind.OUTPUT_GRADIENT
         if plan.backward_row_count:
             self._gradient_kind = FrameKind.SAMPLED_OUTPUT_GRADIENT
@@ -181,6 +135,9 @@ class ServerSession:
         # Last, because the bank answers each by preparing a batch, which would delay the outputs.
         for step, gradient in enumerate(gradients, self.completed_step_count - len(gradients)):
             yield self._codec.encode(FrameKind.ACTIVATION_GRADIENT, step, gradient)
+        if gradients and self._trainer.config.routed_layer_count:
+            with self._use_trainer() as trainer:  # This overlaps with the outputs' round trip.
+                trainer.optimizer.update_branches()
 
     def get_update(self) -> Tensor:
         """Return trained - base as float32, on the trainer's device. Call after the last step.
@@ -188,7 +145,7 @@ class ServerSession:
         The trainer's next session overwrites the result.
         """
         with self._use_trainer() as trainer:
-            return trainer.compute_update(self._base)
+            return trainer.optimizer.compute_update(self._base)
 
     @contextmanager
     def _use_trainer(self) -> Iterator[BackboneTrainer]:
@@ -242,17 +199,28 @@ class ServerSession:
         else:
             frame.require_position(step, row_count)
         self._micro_batches.append((activations, outputs, frame.values))
-        gradients = self._run_backward(step) if self.plan.is_update_step(step) else ()
+        is_update_step = self.plan.is_update_step(step)
+        # A small backbone's pass overlaps with the next gradient's round trip. A large one's would
+        # spend more than that on reading the weights and summing their gradients.
+        if is_update_step or self._trainer.optimizer.has_one_bucket:
+            self._run_backward()
+        gradients = self._take_step(step) if is_update_step else ()
         self.completed_step_count += 1
         self.row_count += min(row_count, self.plan.batch_row_count)
         self.backward_row_count += len(activations)
         return gradients
 
-    def _run_backward(self, step: int) -> Sequence[Tensor]:
+    def _run_backward(self) -> None:
         activations, outputs, gradients = zip(*self._micro_batches, strict=True)
         self._micro_batches = []
-        rate = self.plan.backbone_learning_rate * self.plan.get_learning_rate_factor(step)
         with self._use_trainer() as trainer:
             if self.plan.backward_row_count:
                 outputs = trainer.compute_outputs(activations)
-            return trainer.train_step(activations, outputs, gradients, rate, self.plan.weight_decay)
+            self._activation_gradients += trainer.add_gradients(activations, outputs, gradients)
+
+    def _take_step(self, step: int) -> Sequence[Tensor]:
+        gradients, self._activation_gradients = self._activation_gradients, []
+        rate = self.plan.backbone_learning_rate * self.plan.get_learning_rate_factor(step)
+        with self._use_trainer() as trainer:
+            trainer.optimizer.take_step(rate * trainer.config.learning_rate_scale, len(gradients))
+        return gradients

@@ -53,7 +53,6 @@ class SmallBackbone:
         arrays = [parameter.detach().numpy() for parameter in parameters]
         views = gradient.split_with_sizes([array.size for array in arrays])
         self._weights, self._biases = arrays[::2], [bias[:, None] for bias in arrays[1::2]]
-        self._gradient = gradient.numpy()
         self._gradients = [view.numpy() for view in map(Tensor.view_as, views, parameters)]
         self._block_starts = range(1, len(self._weights) - 1, 2)
         self._open_steps: deque[tuple[list[Array], Array]] = deque()
@@ -82,8 +81,8 @@ class SmallBackbone:
         return torch.from_numpy((np.log(totals) + maximums - DETECTOR_OFFSET).T)
 
     @np.errstate(all="ignore")
-    def compute_gradients(self, output_gradient: Tensor) -> tuple[Tensor, float]:
-        """For the oldest open step, return the activations' gradient and the norm of gradient."""
+    def compute_gradients(self, output_gradient: Tensor) -> Tensor:
+        """For the oldest open step, overwrite gradient and return the activations' gradient."""
         layer_inputs, slopes = self._open_steps.popleft()
         ones = np.ones(slopes.shape[-1], np.float32)
 
@@ -100,5 +99,4 @@ class SmallBackbone:
             hidden_gradient = differentiate_layer(index + 1, gradient)
             hidden_gradient *= layer_inputs[index + 1] > 0
             gradient += differentiate_layer(index, hidden_gradient)
-        activation_gradient = torch.from_numpy(differentiate_layer(0, gradient))
-        return activation_gradient, float(np.linalg.norm(self._gradient))
+        return torch.from_numpy(differentiate_layer(0, gradient))
