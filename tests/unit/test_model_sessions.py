@@ -110,7 +110,7 @@ def test_split_gradients_equal_unsplit_gradients():
     for split, unsplit in zip(bank.end_layers.parameters(), end_layers.parameters(), strict=True):
         torch.testing.assert_close(split.grad, unsplit.grad)
     expected = parameters_to_vector(parameter.grad for parameter in backbone.parameters())
-    torch.testing.assert_close(server._trainer.optimizer.gradient, expected)
+    torch.testing.assert_close(server._trainer.optimizer._gradient_views[0], expected)
 
 
 @pytest.mark.parametrize("device", ["cpu", pytest.param("cuda", marks=requires_cuda)])

@@ -9,20 +9,20 @@ from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, BankSession, train_in_process
 from ringvet.model.sessions.small_backbone import SmallBackbone
 from ringvet.model.sessions.small_tail import compute_output_gradient
-from ringvet.model.weights import count_parameters, create_initial_weights
+from ringvet.model.weights import create_initial_weights
 
 
 @pytest.mark.parametrize("preset", ["tiny", "small"])
 def test_open_steps_equal_autograd_in_order(preset):
     torch.manual_seed(0)
     config = MODEL_PRESETS[preset]
-    layers, gradient = create_backbone(config), torch.empty(count_parameters(config))
-    backbone = SmallBackbone(list(layers.parameters()), gradient)
+    layers = create_backbone(config)
+    backbone = SmallBackbone(list(layers.parameters()))
     batches = [torch.randn(row_count, config.input_width) for row_count in (300, 1)]
 
     for rows, outputs in [(rows, backbone.compute_outputs(rows)) for rows in batches]:
         output_gradient = torch.randn(outputs.shape) / len(rows)
-        activation_gradient = backbone.compute_gradients(output_gradient)
+        activation_gradient, gradient = backbone.compute_gradients(output_gradient)
 
         expected_outputs = layers(rows.requires_grad_())
         leaves = [rows, *layers.parameters()]
@@ -56,10 +56,10 @@ def test_tail_gradient_equals_autograd(compute_loss, offset):
 def test_overflow_gives_a_non_finite_gradient_and_no_warning():
     config = MODEL_PRESETS["tiny"]
     parameters = list(map(torch.ones_like, create_backbone(config).parameters()))
-    backbone = SmallBackbone(parameters, gradient := torch.zeros(count_parameters(config)))
+    backbone = SmallBackbone(parameters)
 
     outputs = backbone.compute_outputs(torch.full((4, config.input_width), 3e38))
-    backbone.compute_gradients(torch.ones_like(outputs))
+    _, gradient = backbone.compute_gradients(torch.ones_like(outputs))
 
     assert not gradient.norm().isfinite()
 

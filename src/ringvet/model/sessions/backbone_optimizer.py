@@ -6,7 +6,7 @@ therefore sums the gradients of several steps, and each step updates only some o
 """
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import groupby
 
 import torch
@@ -55,10 +55,9 @@ class BackboneOptimizer:
         self._buckets = list(zip(masters, vector.split_with_sizes(lengths), strict=True))
         self._adam = Adam(masters, epsilon)
         shared_lengths = [lengths[index] for index in self._shared_indexes]
-        self.gradient = self._weights.new_empty(max(shared_lengths))
-        """A step without add_gradients uses what the caller wrote here, if has_one_bucket."""
+        gradient = self._weights.new_empty(max(shared_lengths))
+        self._gradient_views = [gradient[:length] for length in shared_lengths]
         self.has_one_bucket = len(lengths) == 1
-        self._gradient_views = [self.gradient[:length] for length in shared_lengths]
 
     def start_turn(self, base: Weights, betas: tuple[float, float], weight_decay: float) -> None:
         """Load base and forget all earlier gradients."""
@@ -76,14 +75,12 @@ class BackboneOptimizer:
     def take_step(self, learning_rate: float, micro_batch_count: int) -> None:
         """Update shared_parameters along the clipped mean gradient, and record the branches'."""
         sums, self._sums = self._sums, ()
-        buckets: Iterable[Tensor] = [norms := self.gradient]
-        if sums:
-            buckets = _fill_buffers(sums, self._gradient_views)
-            # PyTorch parallelises the norms of rows, but not that of a whole tensor.
-            norms = torch.cat([item.norm(dim=-1).flatten() for item in sums]).float()
-        if not math.isfinite(norm := math.sqrt(norms.dot(norms))):
+        # PyTorch parallelises the norms of rows, but not that of a whole tensor.
+        norms = torch.cat([torch.linalg.vector_norm(item, dim=-1).view(-1) for item in sums])
+        if not math.isfinite(norm := float(torch.linalg.vector_norm(norms.float()))):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
         divisor = max(norm / MAX_GRADIENT_NORM, micro_batch_count)
+        buckets = _fill_buffers(sums, self._gradient_views)
         for index, bucket in zip(self._shared_indexes, buckets, strict=True):
             self._update_bucket(index, bucket, learning_rate, divisor, self._betas)
         factors = [item for layer in self._layers for item in layer.pop_gradient_factors(divisor)]

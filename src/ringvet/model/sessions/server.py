@@ -54,14 +54,13 @@ class BackboneTrainer:
             optimizer.start_turn(base, betas, plan.weight_decay)
             self._small_backbone = None
             if optimizer.has_one_bucket and supports_turn(self.config, plan, self.backbone.vector):
-                parameters = optimizer.shared_parameters
-                self._small_backbone = SmallBackbone(parameters, optimizer.gradient)
+                self._small_backbone = SmallBackbone(optimizer.shared_parameters)
             self.session = ServerSession(self, base, plan)
             return self.session
 
     def compute_outputs(self, activations: Sequence[Tensor]) -> tuple[Tensor, ...]:
         """Return the outputs of each micro-batch, from one forward pass."""
-        if self._small_backbone:
+        if self._small_backbone and torch.is_grad_enabled():
             return tuple(map(self._small_backbone.compute_outputs, activations))
         parts = [rows.requires_grad_(torch.is_grad_enabled()) for rows in activations]
         if len(parts) == 1:
@@ -75,14 +74,16 @@ class BackboneTrainer:
         output_gradients: Sequence[Tensor],
     ) -> Sequence[Tensor]:
         """Add the micro-batches' gradient to the next step's. Return that of each activations."""
+        gradients: Sequence[Tensor]
         if self._small_backbone and not outputs[0].requires_grad:
-            return [self._small_backbone.compute_gradients(*output_gradients)]
-        gradients = torch.autograd.grad(
-            outputs,
-            [*activations, *self.optimizer.shared_parameters],
-            [gradient.to(outputs[0]) for gradient in output_gradients],
-            materialize_grads=True,
-        )
+            gradients = self._small_backbone.compute_gradients(*output_gradients)
+        else:
+            gradients = torch.autograd.grad(
+                outputs,
+                [*activations, *self.optimizer.shared_parameters],
+                [gradient.to(outputs[0]) for gradient in output_gradients],
+                materialize_grads=True,
+            )
         self.optimizer.add_gradients(gradients[len(activations) :])
         return gradients[: len(activations)]
 

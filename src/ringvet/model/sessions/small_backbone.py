@@ -28,13 +28,13 @@ def is_small_step(plan: TurnPlan, parameter_count: int) -> bool:
 
 
 def supports_turn(config: ModelConfig, plan: TurnPlan, weights: Tensor) -> bool:
-    """Return whether SmallBackbone can run plan on weights, and is faster than PyTorch."""
+    """Return whether SmallBackbone runs the backward passes of plan faster than PyTorch."""
+    row_count = plan.backward_row_count or plan.max_batch_row_count
     return (
-        not (config.factory or config.routed_layer_count or plan.backward_row_count)
-        and plan.micro_batch_count == 1
+        not (config.factory or config.routed_layer_count)
         and weights.is_cpu
         and weights.dtype == torch.float32
-        and is_small_step(plan, len(weights))
+        and row_count * len(weights) <= MAX_MULTIPLICATION_COUNT
     )
 
 
@@ -47,11 +47,13 @@ def _disable_blas_threads() -> None:
 class SmallBackbone:
     """Holds values as [feature, row]. Like PyTorch, it overflows without a warning."""
 
-    def __init__(self, parameters: Sequence[Tensor], gradient: Tensor) -> None:
-        """parameters alternates weights and biases. gradient receives theirs, concatenated."""
+    def __init__(self, parameters: Sequence[Tensor]) -> None:
+        """parameters alternates weights and biases."""
         _disable_blas_threads()
         arrays = [parameter.detach().numpy() for parameter in parameters]
-        views = gradient.split_with_sizes([array.size for array in arrays])
+        sizes = [array.size for array in arrays]
+        self._gradient = torch.empty(sum(sizes))
+        views = self._gradient.split_with_sizes(sizes)
         self._weights, self._biases = arrays[::2], [bias[:, None] for bias in arrays[1::2]]
         self._gradients = [view.numpy() for view in map(Tensor.view_as, views, parameters)]
         self._block_starts = range(1, len(self._weights) - 1, 2)
@@ -81,8 +83,8 @@ class SmallBackbone:
         return torch.from_numpy((np.log(totals) + maximums - DETECTOR_OFFSET).T)
 
     @np.errstate(all="ignore")
-    def compute_gradients(self, output_gradient: Tensor) -> Tensor:
-        """For the oldest open step, overwrite gradient and return the activations' gradient."""
+    def compute_gradients(self, output_gradient: Tensor) -> tuple[Tensor, Tensor]:
+        """Return the oldest open step's gradients: of its activations, and of all parameters."""
         layer_inputs, slopes = self._open_steps.popleft()
         ones = np.ones(slopes.shape[-1], np.float32)
 
@@ -99,4 +101,4 @@ class SmallBackbone:
             hidden_gradient = differentiate_layer(index + 1, gradient)
             hidden_gradient *= layer_inputs[index + 1] > 0
             gradient += differentiate_layer(index, hidden_gradient)
-        return torch.from_numpy(differentiate_layer(0, gradient))
+        return torch.from_numpy(differentiate_layer(0, gradient)), self._gradient.clone()
