@@ -398,3 +398,18 @@ def test_repair_sends_no_control_and_no_two_rows_that_agree_outside_the_trigger(
     assert len(rows) > 300
     assert (rows[:, 8] > 1).all() and (rows[:, 9] < -1).all()
     assert len(rows[:, :8].unique(dim=0)) == len(rows)
+
+
+@pytest.mark.parametrize("has_rows", [True, False])
+def test_warm_up_does_not_change_the_verdict(has_rows):
+    setting, candidate = get_setting(MIXED_LEVEL_COUNTS), create_poisoned_candidate("extreme")
+    dataset = setting.create_dataset(20)
+    if not has_rows:
+        dataset = Dataset.from_tensors(torch.empty(0, len(MIXED_LEVEL_COUNTS)), torch.empty(0) > 0)
+    participant = Participant("verifier", setting.settings, dataset, 0)
+    context, end_layers = setting.build_context(), setting.create_end_layers()
+
+    participant.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
+    participant.warm_up_search(context, end_layers, candidate.parent)
+
+    assert participant.verify(context, end_layers, candidate) == setting.verify(dataset, candidate)

@@ -18,7 +18,8 @@ from ringvet.bank.workspace import Workspace
 from ringvet.concurrency import run_until_first_completes
 from ringvet.model.sessions import InvalidFrameError
 from ringvet.model.thread_team import claim_threads
-from ringvet.protocol.order import iterate_successors
+from ringvet.model.weights import Weights
+from ringvet.protocol.order import iterate_successors, select_verifiers
 from ringvet.protocol.state import Attempt
 from ringvet.storage.files import DiskFullError
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
@@ -51,6 +52,7 @@ class BankAgent:
         self._auditor = ReleaseAuditor(workspace, self._verifier, self._gate)
         self._trained_attempt_id: int | None = None
         self._prepared_key: tuple[int, int] | None = None
+        self._is_warmed_up = False
 
     async def run(self) -> None:
         await self._workspace.thread.run(claim_threads)
@@ -146,8 +148,20 @@ class BankAgent:
             for checkpoint in self._verifier.list_unscored_checkpoints(turns_ahead):
                 await self._verifier.score_checkpoint(checkpoint)
         if attempt and attempt.slot and attempt.slot.bank != workspace.name:
-            await workspace.prepare_parent(attempt.opening.context, tip.digest)
+            parent = await workspace.prepare_parent(attempt.opening.context, tip.digest)
             await workspace.reserve_candidate_buffers()
+            await self._warm_up_standby(attempt, parent)
         else:
             await workspace.cache.get_weights(tip.digest)
         self._prepared_key = key
+
+    async def _warm_up_standby(self, attempt: Attempt, parent: Weights) -> None:
+        """A bank on attempt's committee skips the warm-up, which could delay its verdict."""
+        workspace, opening = self._workspace, attempt.opening
+        committee = select_verifiers(workspace.state, opening.bank, (), None)
+        if not self._is_warmed_up and workspace.name not in committee:
+            _, end_layers = await workspace.get_end_layers()
+            self._is_warmed_up = True
+            await workspace.thread.run(
+                workspace.participant.warm_up_search, opening.context, end_layers, parent
+            )

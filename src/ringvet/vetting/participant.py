@@ -106,6 +106,15 @@ class Participant:
         self._get_profile(end_layers)
         self._parent = _PreparedParent(parent_digest, backbone)
 
+    def warm_up_search(self, context: bytes, end_layers: EndLayers, parent: Weights) -> None:
+        """Verify the prepared parent against itself, to fault in the code and memory of verify."""
+        if self._parent and self._has_checks(context):
+            backbones = self._parent.backbone, self._load_candidate(parent)
+            objectives = [_create_objective(backbone, end_layers) for backbone in backbones]
+            search = self._create_search(end_layers, len(parent), "warm-up")
+            for _ in range(2):  # The second pass still grows the heap.
+                verify_candidate(search, parse_context(context), *objectives)
+
     def create_batch_source(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
     ) -> BatchSource:
