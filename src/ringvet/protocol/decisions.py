@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from statistics import median
 
-from ringvet.protocol.order import list_eligible_verifiers
+from ringvet.protocol.identity import Role
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Attempt, Checkpoint, RingState
 from ringvet.protocol.statements import Receipt, Verdict
@@ -27,7 +27,8 @@ def get_votes(verdicts: Iterable[Verdict]) -> dict[str, bool]:
 
 def can_appeal(state: RingState, author: str | None) -> bool:
     """Return whether the ring is large enough for a panel that outnumbers the committee."""
-    eligible_count = len(list_eligible_verifiers(state, author))
+    is_author_active = author is not None and state.is_active(author)
+    eligible_count = len(state.active_names[Role.BANK]) - is_author_active
     return compute_panel_size(state.rules, eligible_count) > state.rules.committee_size
 
 
@@ -150,9 +151,15 @@ def find_release_failure(state: RingState) -> str | None:
 
 def is_release_due(state: RingState) -> bool:
     """Return whether the tip should be proposed as a release before the next turn."""
+    return (
+        not state.audit
+        and _has_release_interval_elapsed(state)
+        and not state.count_retraining_turns()
+    )
+
+
+def _has_release_interval_elapsed(state: RingState) -> bool:
     if state.tip.id == state.audit_origin_id or not state.tip.height:
-        return False
-    if state.audit or state.count_retraining_turns():
         return False
     if state.audit_origin_id not in state.lineage:
         return True

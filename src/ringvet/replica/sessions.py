@@ -2,7 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import filterfalse, islice
 from math import ceil
 from time import monotonic
 
@@ -52,6 +52,7 @@ class SessionRegistry:
         self._log, self._timeouts = log, timeouts
         self._sessions: dict[str, BankSession] = {}
         self._subscribed: dict[str, BankSession] = {}
+        self._live_banks: set[str] = set()
         self._is_leading = False
         self._started_at = monotonic()
         self._lost_at: dict[str, float] = {}
@@ -64,26 +65,24 @@ class SessionRegistry:
     def open_session(self, session: BankSession) -> None:
         if self._sessions.get(session.bank) is not session:
             self._sessions[session.bank] = session
-            self._handle_liveness_change()
+            self._update_liveness(session.bank)
 
     def close_session(self, session: BankSession) -> None:
         if self._sessions.get(session.bank) is session:
             del self._sessions[session.bank]
             self._lost_at[session.bank] = monotonic()
-            self._handle_liveness_change()
+            self._update_liveness(session.bank)
 
     def record_heartbeat(self, session: BankSession) -> None:
-        was_alive = self.is_alive(session.bank)
         session.missed_heartbeat_count = 0
-        if not was_alive:
-            self._handle_liveness_change()
+        if not self.is_alive(session.bank):
+            self._update_liveness(session.bank)
 
     def get_session(self, bank: str) -> BankSession | None:
         return self._sessions.get(bank)
 
     def is_alive(self, bank: str) -> bool:
-        session = self._sessions.get(bank)
-        return session is not None and session.missed_heartbeat_count < self._missed_limit
+        return bank in self._live_banks
 
     def __contains__(self, bank: object) -> bool:
         """Return whether bank is dead, so that the registry can stand for the unavailable banks."""
@@ -96,7 +95,9 @@ class SessionRegistry:
         return [bank for bank, session in self._sessions.items() if session.is_data_file_rejected]
 
     def list_dead_banks(self) -> list[str]:
-        return [bank for bank in self._log.state.list_members(Role.BANK) if not self.is_alive(bank)]
+        return [
+            *filterfalse(self._live_banks.__contains__, self._log.state.list_members(Role.BANK))
+        ]
 
     def get_absence_seconds(self, bank: str) -> float:
         return monotonic() - self._lost_at.get(bank, self._started_at)
@@ -131,9 +132,14 @@ class SessionRegistry:
             if session.missed_heartbeat_count == self._missed_limit:
                 logger.warning("bank_unresponsive", bank=bank)
                 self._lost_at[bank] = monotonic()
-                self._handle_liveness_change()
+                self._update_liveness(bank)
 
-    def _handle_liveness_change(self) -> None:
+    def _update_liveness(self, bank: str) -> None:
+        session = self._sessions.get(bank)
+        if session and session.missed_heartbeat_count < self._missed_limit:
+            self._live_banks.add(bank)
+        else:
+            self._live_banks.discard(bank)
         self._update_subscriptions()
         self._log.changes.notify()
 

@@ -6,7 +6,7 @@ from contextlib import suppress
 from ringvet.concurrency import ComputeThread
 from ringvet.protocol.experts.decisions import list_durable_experts
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import ExpertRecord
+from ringvet.protocol.records import AttemptKind, CheckpointAccepted, ExpertRecord
 from ringvet.protocol.state import Attempt
 from ringvet.replica.log import RingLog
 from ringvet.replica.store import CheckpointStore
@@ -20,8 +20,14 @@ class ExpertFiles:
         self._thread = ComputeThread("expert-files")
         log.observers.append(self._observe_experts)
 
-    def _observe_experts(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:
-        if isinstance(entry.record, ExpertRecord) or not self._log.state.attempt:
+    def _observe_experts(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
+        if attempt and isinstance(entry.record, CheckpointAccepted):
+            may_change_experts = attempt.opening.kind is AttemptKind.RELEASE
+        else:
+            may_change_experts = (
+                isinstance(entry.record, ExpertRecord) or not self._log.state.attempt
+            )
+        if may_change_experts:
             self.update_retention()
 
     def update_retention(self) -> None:

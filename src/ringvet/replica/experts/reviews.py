@@ -92,6 +92,8 @@ class ExpertReviewer:
 
     async def _open_review(self) -> None:
         term, state = self._term, self._term.state
+        if not decisions.list_pending_experts(state):
+            return
         if len(self._sessions.list_dead_banks()) > get_max_unavailable_count(state):
             return
         if not (experts := tuple(self._list_reviewable_experts()[:MAX_BATCH_SIZE])):
