@@ -35,5 +35,8 @@ async def test_standby_gets_its_snapshot_during_training_and_not_in_the_handoff(
 
     await append_entries(second_id + 1)
     standby = sessions[2 + ring.state.rules.committee_size]
-    assert (await asyncio.wait_for(standby.events.get(), 30)).HasField("snapshot")
+    await asyncio.sleep(0.05)
+    assert standby.events.empty()
+    registry.subscribe_standby()
+    assert standby.events.get_nowait().HasField("snapshot")
     informing.cancel()

@@ -118,12 +118,14 @@ class SessionRegistry:
             while True:
                 await asyncio.sleep(self._timeouts.heartbeat_interval_seconds)
                 self._send_heartbeats()
-                # A snapshot grows with the membership, so a standby's stays out of the hand-off.
-                attempt = self._log.state.attempt
-                self._update_subscriptions(adds_standby=not (attempt and attempt.candidate))
         finally:
             self._is_leading = False
             self._subscribed.clear()
+
+    def subscribe_standby(self) -> None:
+        """Call once a turn is training. A snapshot grows with the membership, and would delay a
+        hand-off."""
+        self._update_subscriptions(adds_standby=True)
 
     def _send_heartbeats(self) -> None:
         for bank, session in list(self._subscribed.items()):
@@ -140,7 +142,7 @@ class SessionRegistry:
             self._live_banks.add(bank)
         else:
             self._live_banks.discard(bank)
-        self._update_subscriptions()
+        self._update_subscriptions(adds_standby=True)
         self._log.changes.notify()
 
     def _observe(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:

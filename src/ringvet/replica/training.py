@@ -110,6 +110,7 @@ class TurnTrainer:
         )
         request = await self._receive("the first step", first_step_timeout)
         self.first_step_at, self._waited_seconds = monotonic(), 0.0
+        self._term.sessions.subscribe_standby()
         while True:
             if request.WhichOneof("kind") != "frame":
                 raise AttemptFailedError(RefusalReason.MALFORMED, "the turn ended before its steps")

@@ -73,6 +73,9 @@ class MemorySessions:
     def get_row_count(self, bank: str) -> int:
         return self.row_counts[bank]
 
+    def subscribe_standby(self) -> None:
+        return
+
     async def inform_banks(self) -> None:
         await asyncio.Future()
 
