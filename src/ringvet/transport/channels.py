@@ -14,15 +14,20 @@ REPLICA_DOMAIN = "replica.ringvet.invalid"
 """Every replica's certificate holds this DNS name, and its own name as a subdomain of it."""
 
 _KEEPALIVE_INTERVAL_MS = 5_000
+_KEEPALIVE_TIMEOUT_MS = 20_000
+_CLIENT_PING_DELAY_MS = 500
+"""A server's ping restarts the client's timer, so only one side of a healthy connection pings."""
 # Flow control is left to gRPC's bandwidth probe; see journal/identity-and-enrolment.md.
 _COMMON_OPTIONS = {
     "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
     "grpc.keepalive_time_ms": _KEEPALIVE_INTERVAL_MS,
-    "grpc.keepalive_timeout_ms": 20_000,
-    "grpc.http2.ping_timeout_ms": 20_000,
+    "grpc.keepalive_timeout_ms": _KEEPALIVE_TIMEOUT_MS,
+    "grpc.http2.ping_timeout_ms": _KEEPALIVE_TIMEOUT_MS,
     "grpc.http2.max_pings_without_data": 0,
 }
 _CHANNEL_OPTIONS = _COMMON_OPTIONS | {
+    "grpc.keepalive_time_ms": _KEEPALIVE_INTERVAL_MS + _CLIENT_PING_DELAY_MS,
+    "grpc.keepalive_timeout_ms": _KEEPALIVE_TIMEOUT_MS - _CLIENT_PING_DELAY_MS,
     "grpc.enable_http_proxy": 0,
     "grpc.enable_retries": 0,
     "grpc.initial_reconnect_backoff_ms": 100,
