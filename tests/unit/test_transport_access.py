@@ -7,6 +7,7 @@ from datetime import timedelta
 from pathlib import Path
 
 import grpc
+import psutil
 import pytest
 
 from ringvet.consortium.authority import Authority
@@ -26,6 +27,7 @@ from ringvet.transport.channels import MAX_MESSAGE_BYTES, BindError, create_chan
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.echo import create_echo_handler
+from ringvet.transport.roster_exchange import create_roster_handler
 from ringvet.transport.versions import PROTOCOL_PACKAGE, PROTOCOL_VERSION, VersionMismatchHandler
 
 GENERATOR = GENERATORS["transactions"](0)
@@ -81,6 +83,7 @@ async def serve(credentials: Credentials, **limits: float):
     grpc_server.add_generic_rpc_handlers(
         [create_echo_handler(server.access), grpc.method_handlers_generic_handler("Test", handlers)]
     )
+    grpc_server.add_generic_rpc_handlers([create_roster_handler(server.access, credentials.roster)])
     await grpc_server.start()
     try:
         yield server
@@ -315,3 +318,28 @@ def test_caller_names_both_versions_if_the_replica_has_version_1(replica, bank, 
                 await client.get_state(timeout_seconds=0)
 
     asyncio.run(run())
+
+
+def test_idle_member_receives_new_rosters_on_a_single_connection(tmp_path):
+    consortium = Consortium(tmp_path)
+    replica, other_replica = (consortium.enrol(name, Role.REPLICA) for name in ("r1", "r2"))
+    bank = consortium.enrol("bank", Role.BANK)
+
+    def count_connections(address):
+        connections = psutil.Process().net_connections()
+        return sum(address.endswith(f":{item.raddr.port}") for item in connections if item.raddr)
+
+    async def run_scenario():
+        async with (
+            asyncio.timeout(TIMEOUT_SECONDS),
+            serve(replica) as server,
+            RingClient({"r1": server.address}, bank) as client,
+        ):
+            await client.get_stub("r1").Follow().code()
+            while count_connections(server.address) != 1:
+                await asyncio.sleep(0.1)
+            replica.roster.add_certificates([other_replica.certificate_pem])
+            await bank.roster.changes.wait_until(lambda: "r2" in bank.roster.identities)
+            assert count_connections(server.address) == 1
+
+    asyncio.run(run_scenario())

@@ -15,7 +15,7 @@ from ringvet.protocol.identity import parse_certificate
 from ringvet.transport.channels import create_channel, get_tls_name
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.echo import measure_link
-from ringvet.transport.roster_exchange import follow_roster
+from ringvet.transport.pool import ReplicaPool
 from ringvet.transport.versions import describe_call_error
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
@@ -27,7 +27,8 @@ _NOT_YET_VALID, _EXPIRED, _INVALID_PURPOSE, _HOSTNAME_MISMATCH = 9, 10, 26, 62
 
 
 async def check_replicas(config: ClientConfig, credentials: Credentials) -> list[Finding]:
-    async with follow_roster([replica.address for replica in config.replicas], credentials):
+    addresses = {replica.name: replica.address for replica in config.replicas}
+    async with ReplicaPool(addresses, credentials):  # Updates credentials.roster.
         failures = await asyncio.gather(
             *(asyncio.to_thread(check_handshake, item, credentials) for item in config.replicas)
         )

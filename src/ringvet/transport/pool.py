@@ -43,12 +43,13 @@ class ReplicaPool:
         self._addresses = addresses
         self.credentials = credentials
         self._exit_stack = AsyncExitStack()
+        self._channels: dict[tuple[str, bool], grpc.aio.Channel] = {}
         self._stubs: dict[tuple[str, bool], RingAsyncStub] = {}
         self._demoted_until: dict[str, float] = {}
 
     async def __aenter__(self) -> Self:
-        roster_updates = follow_roster(self._addresses.values(), self.credentials)
-        await self._exit_stack.enter_async_context(roster_updates)
+        channels = {address: self._get_channel(name) for name, address in self._addresses.items()}
+        await self._exit_stack.enter_async_context(follow_roster(channels, self.credentials))
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -57,10 +58,14 @@ class ReplicaPool:
     def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
         """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
         if (replica, bulk) not in self._stubs:
-            channel = create_channel(self._addresses[replica], self.credentials, replica)
-            self._exit_stack.push_async_exit(channel)
-            self._stubs[replica, bulk] = RingStub(channel)
+            self._stubs[replica, bulk] = RingStub(self._get_channel(replica, bulk))
         return self._stubs[replica, bulk]
+
+    def _get_channel(self, replica: str, bulk: bool = False) -> grpc.aio.Channel:
+        if (replica, bulk) not in self._channels:
+            channel = create_channel(self._addresses[replica], self.credentials, replica)
+            self._channels[replica, bulk] = self._exit_stack.push_async_exit(channel)
+        return self._channels[replica, bulk]
 
     async def _call(
         self,

@@ -1,7 +1,7 @@
 """The stream on which a replica sends its roster to every member, at once and at each change."""
 
 import asyncio
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 
 import grpc
@@ -17,6 +17,7 @@ from ringvet.transport.versions import PROTOCOL_PACKAGE
 
 _SERVICE = f"{PROTOCOL_PACKAGE}.Roster"
 _RETRY_INTERVAL_SECONDS = 0.2
+_UNPINNED_OPTIONS = [("grpc.client_idle_timeout_ms", 2_000)]
 _MAJORITY_TIMEOUT_SECONDS = 3.0
 _MINORITY_TIMEOUT_SECONDS = 0.5
 
@@ -37,40 +38,52 @@ def create_roster_handler(access: AccessControl, roster: ReplicaRoster) -> grpc.
 
 @asynccontextmanager
 async def follow_roster(
-    addresses: Collection[str], credentials: Credentials
+    channels: Mapping[str, grpc.aio.Channel], credentials: Credentials
 ) -> AsyncIterator[None]:
     """Keep credentials.roster current. Entering waits for the replicas' first answers.
 
-    The holder of a rotated key may answer first, so one answer is not enough.
+    channels are the pinned channels by address. The holder of a rotated key may answer first, so
+    one answer is not enough.
     """
     has_answered: dict[str, bool] = {}
     changes = ChangeNotifier()
 
+    async def read_rosters(address: str, channel: grpc.aio.Channel, is_first_only: bool) -> None:
+        watch: grpc.aio.UnaryStreamMultiCallable[bytes, bytes]
+        watch = channel.unary_stream(f"/{_SERVICE}/Watch")
+        call = watch(b"")
+        try:
+            while isinstance(data := await call.read(), bytes):
+                certificates = CertificateList.model_validate_json(data).certificates
+                credentials.roster.add_certificates(certificates)
+                has_answered[address] = True
+                changes.notify()
+                if is_first_only:
+                    return
+        finally:
+            call.cancel()
+
     async def follow_replica(address: str) -> None:
         # The replica may have a newer certificate than the roster, so this channel accepts any.
-        async with create_channel(address, credentials, None) as channel:
-            watch: grpc.aio.UnaryStreamMultiCallable[bytes, bytes]
-            watch = channel.unary_stream(f"/{_SERVICE}/Watch")
+        # Later rosters share the pinned connection, and this one closes instead of being pinged.
+        async with create_channel(address, credentials, None, _UNPINNED_OPTIONS) as channel:
             while True:
                 with suppress(grpc.aio.AioRpcError, ValidationError):
-                    async for data in watch(b""):
-                        certificates = CertificateList.model_validate_json(data).certificates
-                        credentials.roster.add_certificates(certificates)
-                        has_answered[address] = True
-                        changes.notify()
+                    await read_rosters(address, channel, is_first_only=True)
+                    await read_rosters(address, channels[address], is_first_only=False)
                 has_answered.setdefault(address, False)
                 changes.notify()
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
     def is_complete() -> bool:
-        return len(has_answered) == len(addresses)
+        return len(has_answered) == len(channels)
 
-    tasks = [asyncio.create_task(follow_replica(address)) for address in addresses]
+    tasks = [asyncio.create_task(follow_replica(address)) for address in channels]
     try:
         with suppress(TimeoutError):
             async with asyncio.timeout(_MAJORITY_TIMEOUT_SECONDS):
                 await changes.wait_until(
-                    lambda: is_complete() or 2 * sum(has_answered.values()) > len(addresses)
+                    lambda: is_complete() or 2 * sum(has_answered.values()) > len(channels)
                 )
             async with asyncio.timeout(_MINORITY_TIMEOUT_SECONDS):
                 await changes.wait_until(is_complete)
