@@ -93,6 +93,16 @@ class ModelConfig(Document):
         """The activations of a row, followed by its branch index in each routed layer."""
         return self.input_width + self.routed_layer_count
 
+    @property
+    def output_cut_width(self) -> int:
+        """The outputs of a row on each path."""
+        return self.output_width * len(self.list_paths())
+
+    def list_paths(self) -> list[Self]:
+        """Return the layers of the shared path and, if there are branches, of the routed path."""
+        shared = self.model_copy(update={"routed_layer_count": 0})
+        return [shared, self] if self.routed_layer_count else [self]
+
 
 MODEL_PRESETS: dict[str, ModelConfig] = {
     "tiny": ModelConfig(input_width=32, output_width=8, width=32, hidden_width=64, block_count=1),
