@@ -11,19 +11,56 @@ This file has what the whole ring showed.
 | **240 banks, cached experts, 125 steps, 40 turns** | **45.0 s; 138M rows an hour** | Turns 1 to 20 took 29 to 38 s, and turns 28 to 40 took 58 to 81 s. |
 | 240 banks on other machines, a tenth of them slow | 44 s for 1.8M rows at the fast banks | |
 
-**The rate was missed**, by 4%. Six of the 40 turns were malicious instead of four, but the larger cause is the
+**That version missed the rate**, by 4%. Six of the 40 turns were malicious instead of four, but the larger cause is the
 slowdown. It was not repair: slow turns had 2.0M or 2.3M forward rows, like fast ones. The backbone's thread was
 busy 92% of the time, its profile had the same shape, page faults were few, and sealing, which hardly uses OpenMP,
 took 0.12 to 0.19 s instead of 0.07. That points to other tenants of the host. It was not proved, and a cause in the
 process, such as memory that lost its huge pages, is not excluded. Timing a fixed matrix product on the leader between
 turns would tell the two apart. The same step took 121 to 202 ms in one process on 15 machines at the same moment.
 
-The roofline is 10.5 s, and a fast turn trains for 29 s. Untried, in the order of expected gain:
+## Updating the branches in the round trip
 
-1. Update the branches during the round trip: about a sixth of a turn, for 1 point of PR-AUC on `regional`.
-2. A fused optimizer kernel: about 15 ms of a 230 ms step.
-3. Move the backbone out of the leader's interpreter, whose event loop serves 240 banks. During the experts'
-   publication a step computed for 320 ms, against 198 in a process of its own on the same machine.
+A profile of that version on a slow machine gave 264 to 293 ms a step: 87 forward, 26 to run the sampled rows again,
+and 150 to 170 for gradients and the update. Adam itself was only 20 to 32 of those. The rest wrote a 120 MB
+gradient, copied it, took its norm and converted it. Then the leader idled for a round trip of 45 ms. The guess that a fused optimizer kernel
+was the remedy was wrong: the gradient should not exist at all.
+
+A branch sees about 62 sampled rows a step, so its gradient is the product of two thin factors. It now keeps those, and
+multiplies them only when it is updated, one matrix at a time within the cache. Clipping uses the shared parameters' norm.
+Momentum spreads a gradient over ten steps anyway, so a branch can also sum several steps and update once.
+
+PR-AUC on `regional`, seeds 0 and 1, with branches 256 wide, 40 banks and 10M rows. A rate of 1 is the step's rate times the
+square root of the interval, at which a noisy gradient moves a weight as far as before.
+
+| Steps between updates | Momentum | Rate 0.7 | Rate 1 | Rate 1.5 | Rate 2.2 |
+|---|---:|---|---|---|---|
+| 1, before the next forward pass (d29aa9f) | 0.9 | | 24.8, 27.3 | | |
+| 1, after it, as in all rows below | 0.9 | | 24.6, 27.6 | | |
+| 4 | 0 | | 22.5, 24.8 | | |
+| 4 | 0.5 | 22.5, 24.4 | 22.8, 25.9 | 25.2, 26.4 | |
+| **4** | **0.75** | | 23.6, 25.8 | **25.4, 28.1** | |
+| 8 | 0 | 21.8, 25.2 | 23.1, 26.2 | 24.3, 26.6 | |
+| 8 | 0.5 | | 23.7, 25.4 | 24.8, 27.4 | 26.0, 28.3 |
+| 16 | 0 | | 24.1, 26.3 | 24.8, 26.7 | |
+
+The delay by itself costs nothing, against the single earlier run that had lost a point. A consistent gradient moves a
+weight less in a summed step, which the higher rate restores; the old optimizer was not tried at that rate. Four is the
+shortest interval whose update, 25 to 40 ms, fits into the round trip. Longer ones hold more factors in memory.
+
+A leader and three banks on two machines at 1 Gbit/s and 30 ms took these seconds for turns of 60 steps, in order:
+**18.4, 16.7**; 19.7, 18.6; **14.1, 14.4**; 19.3, 18.4; **15.3, 9.7** (bold is new). A step now has 81 ms forward, 64 backward
+and a gap of 47. While the host was busy, the update overran and the gap grew to 60 to 110.
+
+| Rejected | Measured |
+|---|---|
+| One thread for each branch's update | 45 to 88 ms against 37 with parallel operations in turn. An update has about 15 short calls, and each waits for the GIL. |
+| No gradient through the branches to the shared block, which would move 40 ms into the gap | 23.7, 26.3 against 25.1, 28.0 |
+| `pipeline_depth = 2` | 21.1, 23.1, and the gap is now full anyway |
+| int8 for the forward pass | A product of 512 rows takes 0.8 ms against 1.6, so about 27 ms a step. Repacking takes 2.4 ms a matrix on one thread, in a gap that has no room. |
+| Tiles of 256 or 1,024 rows, or of equal size | 55 to 61 ms against 55 |
+
+Telling oneDNN that a task has one thread gained 4 to 10% on the forward products by itself. They now run at the
+machine's matrix rate. What is left above the roofline is the backward pass, which reads all 120 MB twice for 2,000 rows.
 
 ## The small backbone
 
@@ -39,6 +76,20 @@ the bank's last tail (3) and thread switches. The bank prepares batches meanwhil
 | bfloat16 in the small backbone | 7% on one machine and 22% on a noisy one. Not kept: its effect on vetting is unmeasured. |
 | `pipeline_depth = 2` | 5.4 s against 5.9. It costs 3 of 13.6 points on `regional`. |
 | glibc's thresholds raised | About 7%, within the noise |
+
+Whole runs were too noisy to rank the next options, so one ring switched among all 16 combinations every second.
+Mean milliseconds a step, from 50 to 85 steps each:
+
+| Option | Step |
+|---|---:|
+| One backward pass after the last gradient | 74.3 |
+| **Each micro-batch backward as its gradient arrives, in NumPy** | 70.9 |
+| With that, the bank's tail on its event loop | 71.9 |
+| With that, one forward pass for the batch | 78.1 |
+| **With that, the detectors pooled by `log_softmax`**, which is one kernel where `logsumexp` is nine | 68.5 |
+
+The passes are bound by dispatch and cold caches, not by arithmetic: bfloat16 shortens a forward pass from 3.7 to 3.5 ms, and
+fusing the ReLU by 0.2 ms.
 
 A bank at 50 Mbit/s takes 64 s, of which its 388 MB need 62. Only uploading before the turn can shorten that. It needs
 a frozen head, and was not built.
