@@ -132,6 +132,21 @@ def test_attackers_that_open_a_large_ring_do_not_raise_the_limits() -> None:
     assert attacked.effect_limits == honest.effect_limits
 
 
+@pytest.mark.parametrize("turn_count", [5, 30])
+@pytest.mark.parametrize(("step_count", "is_refused"), [(4, True), (16, True), (64, False)])
+def test_short_turns_have_lower_limits_before_calibration(
+    turn_count: int, step_count: int, is_refused: bool
+) -> None:
+    training = TrainingConfig(min_step_count=step_count, max_step_count=step_count)
+    policy = create_policy(SETTINGS.model_copy(update={"training": training}))
+    honest_effect, poisoned_effect = 1.5, 3
+
+    context = parse_context(policy.build_context(create_history([HONEST] * turn_count, 240)))
+
+    assert honest_effect < min(context.effect_limits)
+    assert (min(context.effect_limits) < poisoned_effect) == is_refused
+
+
 def test_limits_rise_when_most_turns_are_refused() -> None:
     assert min(build_context([*[HONEST] * 40, *[REFUSED] * 20]).effect_limits) > 5
 

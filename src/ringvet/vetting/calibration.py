@@ -4,10 +4,10 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 
-from ringvet.model.schedule import TURN_STEP_COUNT
+from ringvet.model.schedule import MIN_TURN_STEP_COUNT, TURN_STEP_COUNT
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.search import FAMILIES
-from ringvet.vetting.settings import VettingConfig
+from ringvet.vetting.settings import LearningSettings
 
 MIN_WINDOW_TURN_COUNT = 32
 MIN_SAMPLE_COUNT = 4
@@ -34,26 +34,32 @@ class Calibration:
 
     Refused turns count too: otherwise limits that are too low for a data set could never rise.
     The window spans a lap and is padded to half a lap, so 10% of banks supply at most a fifth.
+    The settings in logits are for turns of TURN_STEP_COUNT steps. Shorter turns have smaller
+    effects, poisoned or not (journal/short-turns.md).
     """
 
     def __init__(
-        self, config: VettingConfig, updates: Sequence[ObservedUpdate], bank_count: int
+        self, settings: LearningSettings, updates: Sequence[ObservedUpdate], bank_count: int
     ) -> None:
-        self.config = config
+        self.config = settings.vetting
+        step_count = max(MIN_TURN_STEP_COUNT, settings.training.max_step_count)
+        self.length_ratio = step_count / TURN_STEP_COUNT
         self.bank_count = bank_count
         self.all_turns = [item for item in updates if item[0].kind == "train"]
         self.turns = _select_window(self.all_turns, bank_count)
 
-    def compute_cold_start_allowance(self, turn_index: int, step_count: int) -> float:
+    def compute_cold_start_allowance(self, turn_index: int) -> float:
         """Return the logits added to the limits. Longer turns learn more before any calibration."""
-        length_factor = math.sqrt(max(1, step_count / TURN_STEP_COUNT))
+        length_factor = min(self.length_ratio, math.sqrt(self.length_ratio))
         decay = math.exp2(-turn_index / self.config.cold_start_half_life_turns)
         return self.config.cold_start_logits * length_factor * decay
 
     def compute_effect_limits(self, allowance: float) -> tuple[float, ...]:
         """Return one limit per finding. They differ only in their share of allowance."""
         values = [turn.largest_effect for turn in self.turns]
-        limit = self._compute_limit(self.config.effect_floor_logits, values, PRIOR_EFFECT_LOGITS)
+        length_factor = math.sqrt(min(1, self.length_ratio))
+        floor = length_factor * self.config.effect_floor_logits
+        limit = self._compute_limit(floor, values, length_factor * PRIOR_EFFECT_LOGITS)
         return tuple(round(limit + allowance * factor, 3) for factor in _COLD_START_FACTORS)
 
     def compute_loss_limit(self, allowance: float) -> float:

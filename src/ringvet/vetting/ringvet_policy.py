@@ -38,8 +38,7 @@ class RingvetPolicy(Policy):
     def build_context(self, history: History) -> bytes:
         updates = self._observe_updates(history)
         limits = self._calibrate(history, updates)
-        step_count = self.settings.training.max_step_count
-        allowance = limits.compute_cold_start_allowance(history.turn_index, step_count)
+        allowance = limits.compute_cold_start_allowance(history.turn_index)
         audit_limit, strict_audit_limit = release.compute_audit_limits(self._config, history)
         return Context(
             clip_size=limits.compute_clip_size(),
@@ -153,7 +152,7 @@ class RingvetPolicy(Policy):
     def _calibrate(
         self, history: History, updates: Sequence[ObservedUpdate]
     ) -> calibration.Calibration:
-        return calibration.Calibration(self._config, updates, history.bank_count)
+        return calibration.Calibration(self.settings, updates, history.bank_count)
 
 
 def _get_size_unit(plan: TurnPlan) -> float:

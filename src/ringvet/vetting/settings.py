@@ -18,7 +18,7 @@ class VettingConfig(Document):
     """Backbone operations that a verifier may spend on a candidate."""
     search_iteration_count: NonNegativeInt = 2
     effect_floor_logits: PositiveFloat = 2.0
-    """The lowest limit on how much further a candidate's trigger may lower fraud logits."""
+    """The lowest limit on how much further a 64-step turn's trigger may lower fraud logits."""
     loss_floor: PositiveFloat = 0.5
     """The lowest limit on the increase of a verifier's ranking loss."""
     calibration_ratio: NonNegativeFloat = 2.0
