@@ -24,7 +24,7 @@ def backbone(request):
 @pytest.fixture
 def optimizer(backbone):
     optimizer = BackboneOptimizer(backbone, epsilon=1e-8)
-    optimizer.start_turn(BASE, BETAS, weight_decay=0)
+    optimizer.start_turn(BASE, BETAS, weight_decay=0, step_row_count=16_000)
     return optimizer
 
 
@@ -64,11 +64,27 @@ def test_update_includes_the_gradients_that_were_still_pending(backbone, optimiz
 def test_pending_gradients_of_an_abandoned_turn_are_discarded(backbone, optimizer):
     train_step(backbone, optimizer, branches=[1])
     expected = optimizer.compute_update(BASE).clone()
-    optimizer.start_turn(BASE, BETAS, weight_decay=0)
+    optimizer.start_turn(BASE, BETAS, weight_decay=0, step_row_count=16_000)
     train_step(backbone, optimizer, branches=range(8))
     optimizer.add_gradients([torch.ones_like(item) for item in optimizer.shared_parameters])
 
-    optimizer.start_turn(BASE, BETAS, weight_decay=0)
+    optimizer.start_turn(BASE, BETAS, weight_decay=0, step_row_count=16_000)
     train_step(backbone, optimizer, branches=[1])
 
     assert torch.equal(optimizer.compute_update(BASE), expected)
+
+
+@pytest.mark.parametrize(("step_row_count", "expected_ratio"), [(1000, 0.25), (4000, 1)])
+def test_small_batch_lowers_only_the_learning_rate_of_branches(
+    backbone, optimizer, step_row_count, expected_ratio
+):
+    def measure_update():
+        train_step(backbone, optimizer, branches=range(8))
+        layers = Backbone(CONFIG, optimizer.compute_update(BASE)).layers
+        parts = layers.shared, layers.routed
+        return [float(parameters_to_vector(part.parameters()).norm()) for part in parts]
+
+    shared_norm, branch_norm = measure_update()
+    optimizer.start_turn(BASE, BETAS, weight_decay=0, step_row_count=step_row_count)
+
+    assert measure_update() == pytest.approx([shared_norm, expected_ratio * branch_norm], rel=1e-3)

@@ -28,6 +28,9 @@ BRANCH_UPDATE_INTERVAL = 4
 BRANCH_BETAS = (0.75, BETAS[1] ** BRANCH_UPDATE_INTERVAL)
 BRANCH_LEARNING_RATE_FACTOR = 0.75
 """A branch's learning rate, relative to the sum of those of the steps that it applies."""
+FULL_BRANCH_RATE_ROW_COUNT = 4000
+"""With fewer rows in a step, that rate falls in proportion. Otherwise Adam would take a full step
+on the few rows of each branch (journal/short-turns.md)."""
 
 
 class BackboneOptimizer:
@@ -59,11 +62,15 @@ class BackboneOptimizer:
         self._gradient_views = [gradient[:length] for length in shared_lengths]
         self.has_one_bucket = len(lengths) == 1
 
-    def start_turn(self, base: Weights, betas: tuple[float, float], weight_decay: float) -> None:
+    def start_turn(
+        self, base: Weights, betas: tuple[float, float], weight_decay: float, step_row_count: int
+    ) -> None:
         """Load base and forget all earlier gradients."""
         self._working_weights.copy_(self._weights.copy_(base))
         self._adam.reset()
         self._betas, self._weight_decay = betas, weight_decay
+        row_fraction = min(1, step_row_count / FULL_BRANCH_RATE_ROW_COUNT)
+        self._branch_rate_factor = BRANCH_LEARNING_RATE_FACTOR * row_fraction
         self._factors: dict[int, list[GradientFactors]] = {i: [] for i in self._branch_indexes}
         self._learning_rates: list[float] = []
         self._sums: Sequence[Tensor] = ()
@@ -102,7 +109,7 @@ class BackboneOptimizer:
 
     def _update_branch(self, index: int) -> None:
         factors, self._factors[index] = self._factors[index], []
-        rate = BRANCH_LEARNING_RATE_FACTOR * sum(self._learning_rates[-len(factors) :])
+        rate = self._branch_rate_factor * sum(self._learning_rates[-len(factors) :])
         gradient = multiply_factors(factors).flatten().float()
         divisor = math.sqrt(BRANCH_UPDATE_INTERVAL)  # Keeps the ratio of the noise to epsilon.
         self._update_bucket(index, gradient, rate, divisor, BRANCH_BETAS)

@@ -51,7 +51,8 @@ class BackboneTrainer:
             if base.is_cpu and (is_large_batch or base.nbytes >= MIN_RECYCLED_BYTES):
                 retain_freed_memory()
             optimizer, betas = self.optimizer, STALE_BETAS if plan.pipeline_depth > 1 else BETAS
-            optimizer.start_turn(base, betas, plan.weight_decay)
+            step_row_count = plan.batch_row_count * plan.micro_batch_count
+            optimizer.start_turn(base, betas, plan.weight_decay, step_row_count)
             self._small_backbone = None
             if optimizer.has_one_bucket and supports_turn(self.config, plan, self.backbone.vector):
                 self._small_backbone = SmallBackbone(optimizer.shared_parameters)
