@@ -413,3 +413,15 @@ def test_warm_up_does_not_change_the_verdict(has_rows):
     participant.warm_up_search(context, end_layers, candidate.parent)
 
     assert participant.verify(context, end_layers, candidate) == setting.verify(dataset, candidate)
+
+
+@pytest.mark.parametrize(("preset", "expected_row_count"), [("routed", 16), ("full", 5)])
+def test_search_budget_counts_the_parameters_that_a_row_uses(preset, expected_row_count):
+    setting = get_setting(MIXED_LEVEL_COUNTS)
+    model = choose_model_config(preset, MIXED_LEVEL_COUNTS)
+    settings = setting.settings.model_copy(update={"model": model})
+    participant = Participant("verifier", settings, setting.create_dataset(20), 0)
+
+    search = participant._create_search(EndLayers(model, MIXED_LEVEL_COUNTS, b"seed"), "verify")
+
+    assert search.row_count == expected_row_count

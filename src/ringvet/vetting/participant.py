@@ -17,7 +17,7 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.privacy import RowNoise
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
-from ringvet.model.weights import Weights
+from ringvet.model.weights import Weights, count_active_parameters
 from ringvet.protocol.document import compute_digest
 from ringvet.vetting.bank_quality import measure_quality
 from ringvet.vetting.context import AuditFigures, parse_context
@@ -111,7 +111,7 @@ class Participant:
         if self._parent and self._has_checks(context):
             backbones = self._parent.backbone, self._load_candidate(parent)
             objectives = [_create_objective(backbone, end_layers) for backbone in backbones]
-            search = self._create_search(end_layers, len(parent), "warm-up")
+            search = self._create_search(end_layers, "warm-up")
             for _ in range(2):  # The second pass still grows the heap.
                 verify_candidate(search, parse_context(context), *objectives)
 
@@ -130,7 +130,7 @@ class Participant:
         if not (watchlist and profile.confidence):
             return labelled
         backbone = self._load_candidate(base)
-        search = self._create_search(end_layers, len(base), "repair", attempt_id)
+        search = self._create_search(end_layers, "repair", attempt_id)
         objective = _create_objective(backbone, end_layers)
         repair = RepairBatchSource(labelled, search, objective, watchlist, config)
         return repair if repair.is_needed else labelled
@@ -151,7 +151,7 @@ class Participant:
         assert self._parent is not None
         backbone = self._load_candidate(candidate.weights)
         return verify_candidate(
-            self._create_search(end_layers, len(candidate.weights), "verify", candidate.attempt_id),
+            self._create_search(end_layers, "verify", candidate.attempt_id),
             parse_context(context),
             _create_objective(self._parent.backbone, end_layers),
             _create_objective(backbone, end_layers),
@@ -173,7 +173,7 @@ class Participant:
         )
         backbone = load_backbone(self.settings.model, weights, self.device)
         return audit_release(
-            self._create_search(end_layers, 0, "audit", compute_digest(context)),
+            self._create_search(end_layers, "audit", compute_digest(context), has_budget=False),
             parse_context(context),
             _create_objective(backbone, end_layers),
             figures,
@@ -217,11 +217,12 @@ class Participant:
         return self._profile
 
     def _create_search(
-        self, end_layers: EndLayers, parameter_count: int, *purpose: str | int
+        self, end_layers: EndLayers, *purpose: str | int, has_budget: bool = True
     ) -> TriggerSearch:
-        """Return a search that fits the budget for parameter_count; 0 means no budget."""
+        """Return a search that fits search_flop_count, or the largest one without has_budget."""
         config, (minimum, maximum) = self.settings.vetting, SEARCH_ROW_COUNTS
-        row_flop_count = 2 * max(1, parameter_count) * FORWARD_PASSES_PER_SEARCH_ROW
+        parameter_count = count_active_parameters(self.settings.model) if has_budget else 1
+        row_flop_count = 2 * parameter_count * FORWARD_PASSES_PER_SEARCH_ROW
         profile = self._get_profile(end_layers)
         # Other banks may know the seed, so private statistics make the search unpredictable.
         secret = compute_digest(profile.frequencies.numpy().tobytes())
