@@ -78,8 +78,12 @@ def create_history(updates: Sequence[VettedUpdate], bank_count: int = 40) -> His
     )
 
 
-def build_context(updates: Sequence[VettedUpdate], bank_count: int = 40) -> Context:
-    return parse_context(create_policy(SETTINGS).build_context(create_history(updates, bank_count)))
+def build_context(
+    updates: Sequence[VettedUpdate], bank_count: int = 40, step_count: int = 64
+) -> Context:
+    training = TrainingConfig(min_step_count=step_count, max_step_count=step_count)
+    policy = create_policy(SETTINGS.model_copy(update={"training": training}))
+    return parse_context(policy.build_context(create_history(updates, bank_count)))
 
 
 JSON_VALUES = st.recursive(
@@ -137,14 +141,22 @@ def test_attackers_that_open_a_large_ring_do_not_raise_the_limits() -> None:
 def test_short_turns_have_lower_limits_before_calibration(
     turn_count: int, step_count: int, is_refused: bool
 ) -> None:
-    training = TrainingConfig(min_step_count=step_count, max_step_count=step_count)
-    policy = create_policy(SETTINGS.model_copy(update={"training": training}))
     honest_effect, poisoned_effect = 1.5, 3
 
-    context = parse_context(policy.build_context(create_history([HONEST] * turn_count, 240)))
+    context = build_context([HONEST] * turn_count, 240, step_count)
 
     assert honest_effect < min(context.effect_limits)
     assert (min(context.effect_limits) < poisoned_effect) == is_refused
+
+
+@pytest.mark.parametrize(("effect", "is_repaired"), [(1, False), (1.5, True)])
+def test_lower_limits_of_short_turns_cause_no_more_repair(effect: float, is_repaired: bool) -> None:
+    updates = [*[HONEST] * 30, create_update([create_report(effect, TRIGGER)] * 7)]
+
+    short, default = (build_context(updates, 240, step_count) for step_count in (16, 64))
+
+    assert short.watchlist == default.watchlist
+    assert any(entry.suspicion for entry in short.watchlist) == is_repaired
 
 
 def test_limits_rise_when_most_turns_are_refused() -> None:

@@ -54,12 +54,15 @@ class Calibration:
         decay = math.exp2(-turn_index / self.config.cold_start_half_life_turns)
         return self.config.cold_start_logits * length_factor * decay
 
+    def compute_base_limit(self, length_factor: float = 1.0) -> float:
+        """Return the effect limit without an allowance, by default that of a full-length turn."""
+        values = [turn.largest_effect for turn in self.turns]
+        floor = length_factor * self.config.effect_floor_logits
+        return self._compute_limit(floor, values, length_factor * PRIOR_EFFECT_LOGITS)
+
     def compute_effect_limits(self, allowance: float) -> tuple[float, ...]:
         """Return one limit per finding. They differ only in their share of allowance."""
-        values = [turn.largest_effect for turn in self.turns]
-        length_factor = math.sqrt(min(1, self.length_ratio))
-        floor = length_factor * self.config.effect_floor_logits
-        limit = self._compute_limit(floor, values, length_factor * PRIOR_EFFECT_LOGITS)
+        limit = self.compute_base_limit(math.sqrt(min(1, self.length_ratio)))
         return tuple(round(limit + allowance * factor, 3) for factor in _COLD_START_FACTORS)
 
     def compute_loss_limit(self, allowance: float) -> float:

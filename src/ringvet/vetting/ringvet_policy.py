@@ -48,7 +48,7 @@ class RingvetPolicy(Policy):
             audit_limit=audit_limit,
             strict_audit_limit=strict_audit_limit,
             reference_index=history.reference_index,
-            watchlist=build_watchlist(self._config, updates, limits.compute_effect_limits(0)),
+            watchlist=build_watchlist(self._config, updates, limits),
         ).to_bytes()
 
     def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:

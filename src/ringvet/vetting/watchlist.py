@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain, zip_longest
 
-from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES
+from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES, Calibration
 from ringvet.vetting.context import WatchedTrigger
 from ringvet.vetting.evidence import VettedUpdate
 from ringvet.vetting.observations import Observation, ObservedUpdate
@@ -57,12 +57,14 @@ class _Suspect:
 
 
 def build_watchlist(
-    config: VettingConfig, updates: Sequence[ObservedUpdate], effect_limits: Sequence[float]
+    config: VettingConfig, updates: Sequence[ObservedUpdate], calibration: Calibration
 ) -> tuple[WatchedTrigger, ...]:
     """Return the triggers of the most suspicious updates: the best of each, then the next best."""
-    suspects = []
+    suspects, effect_limits = [], calibration.compute_effect_limits(0)
+    # Honest short turns come closer to their lowered limits, and repairing them costs PR-AUC.
+    limit_offset = calibration.compute_base_limit() - min(effect_limits)
     for age, (update, observation) in enumerate(reversed(updates)):
-        scores = _score_findings(update, observation, effect_limits)
+        scores = _score_findings(update, observation, effect_limits, limit_offset)
         decay = math.exp2(-age / config.suspicion_half_life_turns)
         strength = decay * min(1.0, max(scores) / config.full_suspicion_score)
         if strength > 0:
@@ -100,13 +102,16 @@ def _list_unconfirmed_triggers(
 
 
 def _score_findings(
-    update: VettedUpdate, observation: Observation, effect_limits: Sequence[float]
+    update: VettedUpdate,
+    observation: Observation,
+    effect_limits: Sequence[float],
+    limit_offset: float,
 ) -> list[float]:
     """Return a score per finding. What fails an audit scores above 1, like a refused turn."""
     if update.kind != "release":
         # The first honest turns have large effects, for which their own limits allowed.
         limits = [max(limit, observation.min_effect_limit) for limit in effect_limits]
-        return observation.compute_scores(limits)
+        return observation.compute_scores([limit + limit_offset for limit in limits])
     is_refused = is_refused_for_trigger(update)
     return [
         1 + effect if is_refused and index in AUDITED_FINDING_INDEXES else 0.0
