@@ -71,3 +71,18 @@ def test_stored_model_without_fine_ramps_keeps_its_features_in_a_wide_cut():
     config = ModelConfig.model_validate_json('{"input_width": 224}')
 
     assert EndLayers(config, (0, 0), b"seed").feature_count == 2 * (8 + 2)
+
+
+def test_routed_optimizer_approaches_the_small_preset_on_few_rows():
+    configs = [choose_model_config("routed", (0, 9), count) for count in (7e5, 4e6, 2e7, 5e8)]
+    few, medium, many, most = ((item.adam_epsilon, item.learning_rate_scale) for item in configs)
+
+    assert few[0] > medium[0] > many[0] and few[1] > medium[1] > many[1]
+    assert many == most == (1e-4, 0.025)
+    assert {find_preset_name(config, (0, 9)) for config in configs} == {"routed"}
+
+
+def test_dense_preset_with_another_optimizer_is_custom():
+    config = choose_model_config("small", (0, 9)).model_copy(update={"adam_epsilon": 1e-3})
+
+    assert find_preset_name(config, (0, 9)) == "custom"

@@ -25,6 +25,9 @@ MAX_INPUT_WIDTH = 768
 MIN_ROWS_PER_FINE_RAMP = 250
 BRANCH_GAINS = (0.05, 1.5)
 ROWS_PER_BRANCH_GAIN = 12_000_000
+EPSILON_ROW_COUNTS = (1_000_000, 10_000_000)
+"""Over this range, the routed preset's adam_epsilon falls with the square of the row count. With
+a small epsilon, it fits the noise and the poison in few rows (journal/routed-small-data.md)."""
 MAX_FLOAT32_CUT_ROW_COUNT = 4_000_000
 """Larger consortia send int8 across the cut, since in float32 the link limits their turns."""
 
@@ -150,18 +153,36 @@ def choose_model_config(
     if total_row_count > MAX_FLOAT32_CUT_ROW_COUNT:
         changes["cut_encoding"] = "int8"
     if MODEL_PRESETS[preset].routed_layer_count:
-        gain = min(total_row_count / ROWS_PER_BRANCH_GAIN, BRANCH_GAINS[1])
-        changes["branch_gain"] = round(max(gain, BRANCH_GAINS[0]), 2)
+        changes |= _choose_routed_settings(total_row_count)
     return MODEL_PRESETS[preset].model_copy(update=changes)
+
+
+def _choose_routed_settings(total_row_count: float) -> dict[str, float]:
+    """Return the fields that regularise the routed preset on few rows.
+
+    The optimizer moves along the line from that preset's own settings to the small preset's.
+    """
+    routed, small = MODEL_PRESETS["routed"], MODEL_PRESETS["small"]
+    gain = min(max(total_row_count / ROWS_PER_BRANCH_GAIN, BRANCH_GAINS[0]), BRANCH_GAINS[1])
+    row_count = min(max(total_row_count, EPSILON_ROW_COUNTS[0]), EPSILON_ROW_COUNTS[1])
+    epsilon = routed.adam_epsilon * (EPSILON_ROW_COUNTS[1] / row_count) ** 2
+    fraction = (epsilon - routed.adam_epsilon) / (small.adam_epsilon - routed.adam_epsilon)
+    scale = (1 - fraction) * routed.learning_rate_scale + fraction * small.learning_rate_scale
+    return {
+        "branch_gain": round(gain, 2),
+        "adam_epsilon": round(epsilon, 5),
+        "learning_rate_scale": round(scale, 3),
+    }
 
 
 def find_preset_name(config: ModelConfig, level_counts: Sequence[int]) -> str:
     """Return the preset from which choose_model_config derives config, or "custom"."""
-    gain = {"branch_gain": config.branch_gain}
+    fields = config.model_dump(include=set(_choose_routed_settings(0)))
     names = (
         name
         for name in MODEL_PRESETS
         for row_count in (0, MAX_FLOAT32_CUT_ROW_COUNT, math.inf)
-        if choose_model_config(name, level_counts, row_count).model_copy(update=gain) == config
+        for chosen in [choose_model_config(name, level_counts, row_count)]
+        if chosen.model_copy(update=fields if chosen.routed_layer_count else {}) == config
     )
     return next(names, "custom")
