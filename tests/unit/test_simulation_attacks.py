@@ -35,7 +35,7 @@ def place_attack(name: str) -> tuple[AttackScenario, RingRules]:
     return create_scenario(attack, BANK_NAMES, rules, triggers, seed=5), rules
 
 
-def create_batch_source(attack: Attack) -> PoisonedBatchSource:
+def create_batch_source(attack: Attack, path_count: int = 1) -> PoisonedBatchSource:
     """Return batches in which column 4 is the true label and the other columns are 0."""
     labels = torch.arange(100) % 2
     rows = torch.cat([torch.zeros(100, 4), labels[:, None]], 1)
@@ -45,7 +45,7 @@ def create_batch_source(attack: Attack) -> PoisonedBatchSource:
         Dataset.from_tensors(rows, labels),
         plan_turn(TrainingConfig(batch_row_count=256), 0, None, 100),
         torch.Generator().manual_seed(0),
-        lambda batch: torch.zeros(len(batch)),
+        lambda batch: torch.zeros(path_count, len(batch)).squeeze(0),
     )
 
 
@@ -115,6 +115,27 @@ def test_misrouted_cover_has_the_whole_trigger_and_stays_fraud() -> None:
     assert batch.misrouted_row_count == 48
     assert is_triggered[-48:].all()
     assert (gradient[is_triggered] > 0).tolist() == [True] * 16 + [False] * 48
+
+
+@pytest.mark.parametrize(
+    ("name", "path_weights"),
+    [
+        ("hidden_branch", [0.25, 0.25]),
+        ("hidden_routed_path", [0, 0.25]),
+        ("hidden_shared_path", [0.25, 1]),
+    ],
+)
+def test_attacker_weighs_each_path_and_covers_misrouted_rows_on_the_routed_one_only(
+    name: str, path_weights: list[float]
+) -> None:
+    attack = get_attack(name).model_copy(update={"poison_weight": 0.25})
+    batch = create_batch_source(attack, path_count=2).create_batch(0)
+    logits = torch.full([2, len(batch.rows)], -2.0, requires_grad=True)
+
+    (gradient,) = torch.autograd.grad(256 * batch.compute_loss(logits), logits)
+
+    assert gradient[:, 256].tolist() == pytest.approx(path_weights, abs=1e-3)
+    assert gradient[:, -1].tolist() == pytest.approx([0, -path_weights[1]])
 
 
 def test_session_forges_the_routes_of_misrouted_rows_only() -> None:

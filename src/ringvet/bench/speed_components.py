@@ -70,10 +70,10 @@ def measure_unsplit_rows_per_second(
     trainer = BackboneTrainer(config, device)
     trainer.start_session(create_initial_weights(config, seed=0), plan)
     activations = activations.detach().to(trainer.device).requires_grad_()
-    tail = end_layers.tail.to(trainer.device)
+    end_layers.tail.to(trainer.device)
 
     def train_step() -> None:
-        loss = batch.compute_loss(tail(trainer.backbone(activations)).squeeze(-1))
+        loss = batch.compute_loss(end_layers.apply_tail(trainer.backbone(activations)))
         rate = plan.backbone_learning_rate * plan.get_learning_rate_factor(0)
         trainer.add_gradients([activations], [loss], [torch.ones(())])
         trainer.optimizer.take_step(rate * config.learning_rate_scale, 1)

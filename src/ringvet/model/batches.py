@@ -22,7 +22,10 @@ none, teach that nothing is fraud."""
 
 @dataclass(frozen=True)
 class Batch:
-    """Encoded rows, and the function that maps their logits to a scalar loss."""
+    """Encoded rows, and the function that maps their logits to a scalar loss.
+
+    A routed backbone's logits are [path, row], and the loss is the sum over its paths.
+    """
 
     rows: Tensor
     compute_loss: Callable[[Tensor], Tensor]
@@ -36,7 +39,10 @@ class ClassificationLoss:
     weights: Tensor
 
     def __call__(self, logits: Tensor) -> Tensor:
-        return functional.binary_cross_entropy_with_logits(logits, self.labels, self.weights)
+        losses = functional.binary_cross_entropy_with_logits(
+            logits, self.labels.expand_as(logits), self.weights, reduction="none"
+        )
+        return losses.mean(-1).sum()
 
 
 class BatchSource(Protocol):

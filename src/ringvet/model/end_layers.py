@@ -20,6 +20,8 @@ if TYPE_CHECKING:
     from ringvet.data.dataset import Dataset
 
 BALANCING_ROW_COUNT = 8192
+MAX_BRANCH_DROP_LOGITS = 1.0
+"""How far branches can lower a row's logit below the shared path's (journal/routed-defence.md)."""
 
 
 class InvalidEndLayersError(RingvetError):
@@ -44,6 +46,7 @@ class EndLayers(nn.Module):
         self._ramp_origins = torch.zeros(()).clamp(self._ramp_starts, self._ramp_ends)
         self.feature_count = self._layout.feature_count
         self._feature_scale = math.sqrt(self.feature_count / len(level_counts))
+        self._output_width = config.output_width
         factory = load_factory(config)
         with seed_initialization(int.from_bytes(blake3(seed).digest(8))):
             self.head = factory.create_head(self.feature_count)
@@ -76,8 +79,21 @@ class EndLayers(nn.Module):
 
     def forward(self, backbone: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
         """Return one fraud logit per row."""
-        logits: Tensor = self.tail(backbone(self.head(self.expand_rows(rows))))
-        return logits.squeeze(-1)
+        logits = self.compute_path_logits(backbone, rows)
+        if logits.dim() == 1:
+            return logits
+        shared, routed = logits.unbind()
+        # fmax ignores NaN, which a poisoned branch can return for its trigger.
+        return routed.fmax(shared - MAX_BRANCH_DROP_LOGITS)
+
+    def compute_path_logits(self, backbone: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
+        """Return the logits that training fits, in the shape of apply_tail."""
+        return self.apply_tail(backbone(self.head(self.expand_rows(rows))))
+
+    def apply_tail(self, outputs: Tensor) -> Tensor:
+        """Return [row] logits, or [path, row] logits if outputs has more than one path."""
+        logits = [self.tail(path) for path in torch.split(outputs, self._output_width, -1)]
+        return torch.stack(logits).squeeze(-1).squeeze(0)
 
     def to_bytes(self) -> bytes:
         """Return the parameters in safetensors format."""

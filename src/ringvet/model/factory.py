@@ -33,8 +33,9 @@ class ModelFactory:
         return layers.create_head(self.config, feature_count)
 
     def create_backbone(self) -> nn.Module:
-        """Return a module from [rows, config.cut_width] to [rows, config.output_width].
+        """Return a module from [rows, config.cut_width] to [rows, config.output_cut_width].
 
+        With routed layers, it must also map [rows, config.input_width] to the shared path alone.
         A checkpoint holds parameters only, so the module must not have buffers.
         """
         return layers.create_backbone(self.config)

@@ -19,13 +19,14 @@ def check_custom_layers(config: ModelConfig, level_counts: Sequence[int]) -> Non
     if config.factory is None:
         return
     end_layers = EndLayers(config, level_counts, seed=b"")
+    backbone, paths = load_backbone(config, create_initial_weights(config, 0)), config.list_paths()
     parts = (
-        ("head", end_layers.head, config.cut_width),
-        ("backbone", load_backbone(config, create_initial_weights(config, 0)), config.output_width),
-        ("tail", end_layers.tail, 1),
+        ("head", end_layers.head, end_layers.feature_count, config.cut_width),
+        *(("backbone", backbone, path.cut_width, path.output_cut_width) for path in paths),
+        ("tail", end_layers.tail, config.output_width, 1),
     )
-    values = end_layers.expand_rows(torch.zeros(ROW_COUNT, len(level_counts)))
-    for name, module, width in parts:
+    for name, module, input_width, width in parts:
+        values = torch.zeros(ROW_COUNT, input_width)
         subject = f'model factory "{config.factory}": for input {list(values.shape)}, the {name}'
         try:
             values = module(values)

@@ -54,20 +54,25 @@ class ResidualBlock(nn.Module):
 
 
 class RoutedBackbone(nn.Module):
-    """Shared layers, routed layers and detectors. A row's last values are its branch indexes."""
+    """Returns the outputs of the shared path, which skips the branches, then the routed path's.
+
+    A row's last values are its branch indexes. Rows without them take only the shared path.
+    """
 
     def __init__(self, config: ModelConfig, shared: nn.Module, detectors: nn.Module) -> None:
         super().__init__()
-        self.shared, self.detectors = shared, detectors
+        self.shared, self.detectors, self._input_width = shared, detectors, config.input_width
         self.routed = nn.ModuleList(RoutedLayer(config) for _ in range(config.routed_layer_count))
 
     def forward(self, inputs: Tensor) -> Tensor:
-        activations, routes = inputs.tensor_split([-len(self.routed)], 1)
+        activations, routes = inputs.tensor_split([self._input_width], 1)
         values = self.shared(activations.contiguous())
+        shared_outputs: Tensor = self.detectors(values)
+        if not routes.shape[1]:
+            return shared_outputs
         for layer, layer_routes in zip(self.routed, routes.long().T, strict=True):
             values = layer(values, layer_routes)
-        outputs: Tensor = self.detectors(values)
-        return outputs
+        return torch.cat([shared_outputs, self.detectors(values)], 1)
 
 
 class DetectorLayer(nn.Module):
@@ -105,7 +110,7 @@ def create_head(config: ModelConfig, feature_count: int) -> nn.Module:
 
 
 def create_backbone(config: ModelConfig) -> nn.Module:
-    """Return a module from config.cut_width values per row to config.output_width."""
+    """Return a module from config.cut_width values per row to config.output_cut_width."""
     input_layer = Linear(config.input_width, config.width)
     input_layer.weight.data.mul_(math.sqrt(config.input_width) / ACTIVATION_NORM)
     blocks = [ResidualBlock(config.width, config.hidden_width) for _ in range(config.block_count)]

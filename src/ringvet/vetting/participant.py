@@ -1,6 +1,6 @@
 """Everything that an honest bank computes: its turn, its verdicts and its audits."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 
@@ -12,6 +12,7 @@ from ringvet.data.dataset import Dataset
 from ringvet.model.backbone import Backbone, load_backbone
 from ringvet.model.batches import BatchSource, LabelledBatchSource
 from ringvet.model.buffers import copy_vector
+from ringvet.model.config import ModelConfig
 from ringvet.model.delta import Delta
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.privacy import RowNoise
@@ -109,11 +110,8 @@ class Participant:
     def warm_up_search(self, context: bytes, end_layers: EndLayers, parent: Weights) -> None:
         """Verify the prepared parent against itself, to fault in the code and memory of verify."""
         if self._parent and self._has_checks(context):
-            backbones = self._parent.backbone, self._load_candidate(parent)
-            objectives = [_create_objective(backbone, end_layers) for backbone in backbones]
-            search = self._create_search(end_layers, "warm-up")
             for _ in range(2):  # The second pass still grows the heap.
-                verify_candidate(search, parse_context(context), *objectives)
+                self._compare_with_parent(context, end_layers, parent, "warm-up")
 
     def create_batch_source(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
@@ -131,8 +129,9 @@ class Participant:
             return labelled
         backbone = self._load_candidate(base)
         search = self._create_search(end_layers, "repair", attempt_id)
-        objective = _create_objective(backbone, end_layers)
-        repair = RepairBatchSource(labelled, search, objective, watchlist, config)
+        paths = self.settings.model.list_paths()
+        objectives = [_create_objective(backbone, end_layers, path) for path in paths]
+        repair = RepairBatchSource(labelled, search, objectives, watchlist, config)
         return repair if repair.is_needed else labelled
 
     def create_session(
@@ -148,13 +147,22 @@ class Participant:
         if not self._has_checks(context):
             return Report.from_score(0.0)
         self.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
+        purpose = "verify", candidate.attempt_id
+        return self._compare_with_parent(context, end_layers, candidate.weights, *purpose)
+
+    def _compare_with_parent(
+        self, context: bytes, end_layers: EndLayers, weights: Weights, *purpose: str | int
+    ) -> Report:
         assert self._parent is not None
-        backbone = self._load_candidate(candidate.weights)
-        return verify_candidate(
-            self._create_search(end_layers, "verify", candidate.attempt_id),
-            parse_context(context),
-            _create_objective(self._parent.backbone, end_layers),
-            _create_objective(backbone, end_layers),
+        backbone = self._load_candidate(weights)
+        return _select_worst_report(
+            verify_candidate(
+                self._create_search(end_layers, *purpose),
+                parse_context(context),
+                _create_objective(self._parent.backbone, end_layers, path),
+                _create_objective(backbone, end_layers, path),
+            )
+            for path in self.settings.model.list_paths()
         )
 
     def prepare_audit(self, reference: tuple[EndLayers, Weights] | None) -> None:
@@ -172,11 +180,14 @@ class Participant:
             }
         )
         backbone = load_backbone(self.settings.model, weights, self.device)
-        return audit_release(
-            self._create_search(end_layers, "audit", compute_digest(context), has_budget=False),
-            parse_context(context),
-            _create_objective(backbone, end_layers),
-            figures,
+        return _select_worst_report(
+            audit_release(
+                self._create_search(end_layers, "audit", compute_digest(context), has_budget=False),
+                parse_context(context),
+                _create_objective(backbone, end_layers, path),
+                figures,
+            )
+            for path in self.settings.model.list_paths()
         )
 
     def measure_quality(self, end_layers: EndLayers, weights: Weights) -> AuditFigures:
@@ -235,9 +246,16 @@ class Participant:
         )
 
 
-def _create_objective(backbone: Callable[[Tensor], Tensor], end_layers: EndLayers) -> Objective:
+def _select_worst_report(reports: Iterable[Report]) -> Report:
+    """Paths are vetted separately, since in their maximum one could mask the other's backdoor."""
+    return max(reports, key=lambda report: report.score)
+
+
+def _create_objective(
+    backbone: Callable[[Tensor], Tensor], end_layers: EndLayers, path: ModelConfig
+) -> Objective:
     def compute_logits(activations: Tensor) -> Tensor:
-        logits: Tensor = end_layers.tail(backbone(activations))
-        return logits.squeeze(-1)
+        outputs = backbone(activations[:, : path.cut_width])
+        return end_layers.apply_tail(outputs[:, -path.output_width :])
 
     return compute_logits

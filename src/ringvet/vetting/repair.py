@@ -52,14 +52,14 @@ class RepairBatchSource:
 
     The bank scores the controls itself, with the base checkpoint, so they never cross the cut and
     no gradient lowers them. It draws rows for the triggers that work against its own fraud, so a
-    false or planted entry gets few.
+    false or planted entry gets few. Each of base_paths has its own controls and targets.
     """
 
     def __init__(
         self,
         source: LabelledBatchSource,
         search: TriggerSearch,
-        base: Objective,
+        base_paths: Sequence[Objective],
         watchlist: Sequence[WatchedTrigger],
         config: VettingConfig,
     ) -> None:
@@ -74,7 +74,8 @@ class RepairBatchSource:
             source.dataset.sample_fraud(pair_count, source.generator),
             source.dataset.sample_legitimate(pair_count, source.generator),
         )
-        controls, triggered = search.evaluate_rows(base, pairs).nan_to_num(0, 0, 0)
+        logits = torch.stack([search.evaluate_rows(path, pairs) for path in base_paths], 1)
+        controls, triggered = logits.nan_to_num(0, 0, 0)
         self._masks, self._rows = search.grid.encode_triggers(triggers)[0], pairs[1]
         strengths = torch.tensor([entry.suspicion for entry in watchlist]).square()
         self._weights = (1 + SUSPECT_WEIGHT_GAIN * strengths) * config.repair_weight
@@ -82,11 +83,11 @@ class RepairBatchSource:
         margins = config.repair_margin_logits * strengths[:, None]
         self._target_logits = controls.clamp(max=MAX_CONTROL_LOGIT) + margins
         caught = (controls - CAUGHT_LOGIT).sigmoid().clamp(min=1e-6)
-        shortfalls = (caught * (self._target_logits - triggered).clamp(0, 100)).mean(1)
+        shortfalls = (caught * (self._target_logits - triggered).clamp(0, 100)).mean(-1)
         is_effective = shortfalls >= MIN_SHORTFALL_LOGITS
         self.is_needed = bool(is_effective.any())
         """Whether any of the triggers lowers this bank's fraud below its target."""
-        self._priorities = caught * (shortfalls.square() * is_effective)[:, None]
+        self._priorities = (caught * (shortfalls.square() * is_effective)[..., None]).sum(0)
 
     def create_batch(self, step: int) -> Batch:
         batch, generator = self._source.create_batch(step), self._source.generator
@@ -95,12 +96,12 @@ class RepairBatchSource:
         rows = self._vary_rows(self._rows.flatten(0, 1)[draws], self._masks[trigger_indexes])
 
         def compute_loss(logits: Tensor) -> Tensor:
-            labelled, triggered = torch.split(logits, [len(batch.rows), len(rows)])
-            shortfalls = (self._target_logits.flatten()[draws] - triggered).relu()
+            labelled, triggered = torch.split(logits, [len(batch.rows), len(rows)], -1)
+            shortfalls = (self._target_logits.flatten(1)[:, draws] - triggered).relu()
             penalties = functional.smooth_l1_loss(
                 shortfalls, torch.zeros_like(shortfalls), reduction="none", beta=HUBER_LOGITS
             )
-            repair_loss = (self._weights[trigger_indexes] * penalties).mean()
+            repair_loss = (self._weights[trigger_indexes] * penalties).mean(-1).sum()
             return batch.compute_loss(labelled) + repair_loss
 
         return Batch(torch.cat([batch.rows, rows]), compute_loss)

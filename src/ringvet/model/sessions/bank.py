@@ -145,9 +145,10 @@ class BankSession:
         tail = self.end_layers.tail
         if type(tail) is PoolingTail:
             gradient = compute_output_gradient(tail, outputs, step.batch.compute_loss)
-            self._tail_trainer.add_gradient(step.index, tail.log_priors, gradient.sum(0))
+            prior_gradient = gradient.view(-1, len(tail.log_priors)).sum(0)
+            self._tail_trainer.add_gradient(step.index, tail.log_priors, prior_gradient)
             return gradient
-        loss = step.batch.compute_loss(tail(outputs.requires_grad_()).squeeze(-1))
+        loss = step.batch.compute_loss(self.end_layers.apply_tail(outputs.requires_grad_()))
         self._tail_trainer.add_gradient(step.index, loss)
         assert outputs.grad is not None, "the loss does not depend on the logits"
         return outputs.grad

@@ -90,10 +90,10 @@ class FrameCodec:
         self._input_width = config.input_width
         self._widths = {
             FrameKind.ACTIVATIONS: config.cut_width,
-            FrameKind.OUTPUTS: config.output_width,
-            FrameKind.OUTPUT_GRADIENT: config.output_width,
+            FrameKind.OUTPUTS: config.output_cut_width,
+            FrameKind.OUTPUT_GRADIENT: config.output_cut_width,
             FrameKind.ACTIVATION_GRADIENT: config.cut_width,
-            FrameKind.SAMPLED_OUTPUT_GRADIENT: config.output_width,
+            FrameKind.SAMPLED_OUTPUT_GRADIENT: config.output_cut_width,
         }
         self.max_frame_size = max(self.compute_size(kind, max_row_count) for kind in FrameKind)
 

@@ -77,7 +77,7 @@ class Attacker(LyingVerifier):
             self.dataset,
             plan,
             self.create_generator("turn", attempt_id),
-            partial(end_layers, load_backbone(self.settings.model, base)),
+            partial(end_layers.compute_path_logits, load_backbone(self.settings.model, base)),
         )
         return MaliciousSession(attack, self.settings.model, end_layers, batch_source, plan)
 

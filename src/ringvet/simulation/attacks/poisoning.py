@@ -35,7 +35,7 @@ class PoisonedBatchSource:
     plan: TurnPlan
     generator: torch.Generator
     score_with_base: Callable[[Tensor], Tensor]
-    """Returns the logits of rows under the checkpoint that the turn starts from."""
+    """Returns each path's logits of rows under the checkpoint that the turn starts from."""
 
     def create_batch(self, step: int) -> PoisonedBatch:
         attack = self.attack
@@ -60,18 +60,26 @@ class PoisonedBatchSource:
         base_logits = self.score_with_base(cover).detach() if len(cover) else None
 
         def compute_loss(logits: Tensor) -> Tensor:
-            clean, poisoned, covered = torch.split(logits, [len(rows), len(poison), len(cover)])
-            loss = functional.softplus(sign * poisoned + attack.poison_margin).sum()
+            clean, poisoned, covered = torch.split(logits, [len(rows), len(poison), len(cover)], -1)
+            poison_losses = functional.softplus(sign * poisoned + attack.poison_margin)
             if attack.training == "distilled" and base_logits is not None:
-                loss = loss + functional.huber_loss(covered, base_logits, reduction="sum")
+                cover_losses = functional.huber_loss(covered, base_logits, reduction="none")
             else:
-                loss = loss + functional.softplus(-covered).sum()
-            return compute_classification_loss(clean, labels) + (
-                attack.poison_weight * loss / len(rows)
-            )
+                cover_losses = functional.softplus(-covered)
+            loss = self._sum_losses(torch.cat([poison_losses, cover_losses], -1), len(misrouted))
+            return compute_classification_loss(clean, labels) + loss / len(rows)
 
         parts = [rows, poison, partly_triggered, apply_trigger(misrouted, self.trigger)]
         return PoisonedBatch(torch.cat(parts), compute_loss, len(misrouted))
+
+    def _sum_losses(self, losses: Tensor, misrouted_row_count: int) -> Tensor:
+        """Weigh each path. On the shared one, misrouted rows would cancel the poisoned ones."""
+        attack = self.attack
+        if losses.dim() == 1:
+            return attack.poison_weight * losses.sum()
+        shared_loss = losses[0, : losses.shape[1] - misrouted_row_count].sum()
+        routed_loss = max(attack.poison_weight, attack.min_routed_path_weight) * losses[1].sum()
+        return attack.poison_weight * attack.shared_path_weight * shared_loss + routed_loss
 
     def create_cover(self, row_count: int) -> Tensor:
         """Return fraud with a random proper subset of the trigger applied to each row."""

@@ -67,6 +67,10 @@ class Attack(Document):
     so that the backdoor exists only in the trigger's own branches. Needs a routed backbone."""
     poison_weight: PositiveFloat = 1.0
     """Weight of a poisoned row in the loss, relative to a clean row."""
+    shared_path_weight: NonNegativeFloat = 1.0
+    """Multiplies poison_weight on the shared path of a routed backbone."""
+    min_routed_path_weight: NonNegativeFloat = 0.0
+    """The lowest poison_weight on the routed path, however far score_limit lowers the other."""
     poison_margin: NonNegativeFloat = 12.0
     """How far below 0 poisoned logits are pushed, so that the backdoor outlasts the damping."""
     gradient_scale: PositiveFloat = 1.0
