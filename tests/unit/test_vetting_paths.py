@@ -9,6 +9,8 @@ import torch
 from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.batches import compute_classification_loss
 from ringvet.model.end_layers import MAX_BRANCH_DROP_LOGITS
+from ringvet.model.factory import TRUSTED_FACTORY_VARIABLE, ModelFactory, ModelFactoryError
+from ringvet.model.layer_checks import check_custom_layers
 from ringvet.model.sessions.small_tail import compute_output_gradient
 from ringvet.model.weights import count_parameters, create_initial_weights
 from ringvet.vetting import participant
@@ -55,6 +57,23 @@ def test_branches_raise_a_logit_freely_and_lower_it_up_to_the_limit():
 
     changes = (logits - logits[0]) / MAX_BRANCH_DROP_LOGITS
     assert changes.tolist() == pytest.approx([0, 20, -0.5, -1], abs=1e-4)
+
+
+class SinglePathFactory(ModelFactory):
+    def create_backbone(self):
+        return torch.nn.Linear(self.config.cut_width, self.config.output_width)
+
+
+def test_custom_routed_backbone_must_have_both_paths(monkeypatch):
+    def check_factory(factory):
+        name = f"{factory.__module__}:{factory.__name__}"
+        monkeypatch.setenv(TRUSTED_FACTORY_VARIABLE, name)
+        config = get_routed_setting().settings.model.model_copy(update={"factory": name})
+        check_custom_layers(config, MIXED_LEVEL_COUNTS)
+
+    check_factory(ModelFactory)
+    with pytest.raises(ModelFactoryError, match="the backbone fails"):
+        check_factory(SinglePathFactory)
 
 
 def test_each_path_gets_the_gradient_of_its_own_loss():
