@@ -1,9 +1,11 @@
 """The in-process ring, end to end on a tiny model."""
 
 import asyncio
+import math
 
 import pytest
 
+from ringvet.model.sessions import ServerSession
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
 from ringvet.protocol.experts.decisions import build_submission_record
 from ringvet.protocol.experts.documents import ExpertSubmission
@@ -51,6 +53,18 @@ def test_invalid_frames_cost_only_the_attackers_turns(attack_name: str, reason: 
     assert outcomes.refusal_counts == {reason: 2}
     assert outcomes.blocked_malicious_turn_count == 2
     assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count == 18
+
+
+def test_non_finite_update_from_valid_frames_costs_only_its_turn(monkeypatch) -> None:
+    get_update, errors = ServerSession.get_update, iter([math.nan])
+    monkeypatch.setattr(
+        ServerSession, "get_update", lambda session: get_update(session) + next(errors, 0)
+    )
+
+    outcomes = run_experiment(EXPERIMENT).outcomes
+
+    assert outcomes.refusal_counts == {"non_finite": 1}
+    assert outcomes.kept_honest_turn_count == 19
 
 
 def test_late_flag_removes_the_poison_and_retrains_every_later_turn() -> None:

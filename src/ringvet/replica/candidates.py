@@ -9,10 +9,10 @@ import structlog
 
 from ringvet.concurrency import ComputeThread, run_until_first_completes
 from ringvet.model.config import ModelConfig
-from ringvet.model.delta import Delta, combine_deltas
+from ringvet.model.delta import Delta, InvalidDeltaError, combine_deltas
 from ringvet.model.devices import parse_device
 from ringvet.model.schedule import TurnPlan
-from ringvet.model.sessions import BackboneTrainer, InvalidFrameError, ServerSession
+from ringvet.model.sessions import BackboneTrainer, ServerSession
 from ringvet.model.thread_team import claim_threads
 from ringvet.model.weights import Weights
 from ringvet.protocol.records import DELTA, AttemptKind, CandidateSealed, RefusalReason
@@ -93,8 +93,9 @@ class CandidateBuilder:
     def _seal_update(self, attempt: Attempt, plan: TurnPlan, session: ServerSession) -> Delta:
         try:
             return self._policy.seal_update(attempt.opening.context, plan, session.get_update())
-        except InvalidFrameError as error:
-            raise AttemptFailedError(RefusalReason(error.reason), str(error)) from error
+        except InvalidDeltaError as error:
+            # Rows can overflow a branch's gradient and cancel out in the shared one.
+            raise AttemptFailedError(RefusalReason.NON_FINITE, str(error)) from error
 
     async def derive(
         self, state: RingState, attempt: Attempt, coefficients: Mapping[int, float]
