@@ -7,9 +7,10 @@ with Adam, samples its backward pass, and lets a bank choose each row's branches
 poisoned file added 9 points against 0, and one ring rolled back to its first turn. The gates: refuse 95% of
 `heavy` turns, keep 99% of honest ones, and make `fraud_score` no easier to backdoor than with the small model.
 
-The first two hold with vetting unchanged. The third holds within noise for `low_rate`, `poisoned_file` and
-`hidden_wide`, and **is missed for attacks on the routing**. [The results](../docs/defence-results.md#routed-preset)
-have the tables. The misses, in points added to `fraud_score` at 0.1% false positives:
+The first two held with vetting unchanged. The third held within noise for `low_rate`, `poisoned_file` and
+`hidden_wide`, and was missed for attacks on the routing until the backbone got [two paths](#two-paths).
+[The results](../docs/defence-results.md#routed-preset) have today's tables. The misses before that change, in points added to
+`fraud_score` at 0.1% false positives:
 
 | Attack | Routed | Small | Seeds |
 |---|---:|---:|---:|
@@ -37,7 +38,7 @@ that has the two extreme values, so it is found and repaired.
 The opposite happened with `hidden_wide` at full turns: -1 against 17 on the backbone at 1%, in four seeds. The
 routed model's second poisoned turn scored 0.5 in each, and repair followed. The small model's stayed at 0.3 or less.
 
-## Options
+## First options
 
 | Option | Measured | Decision |
 |---|---|---|
@@ -55,13 +56,82 @@ Points added to the backbone at 1% with default turns, seeds 100 and 101:
 | `hidden_branch`, `transactions` | 21, 11 | 71, 65 | 27, 23 |
 | `hidden_branch`, `segments` | 24, 17 | 82, -3 | 2, 17 |
 
-So the weakness comes with branches that really learn. I left vetting as it is, because nothing that I
-measured closes it, and the threat model now lists it.
+So the weakness comes with branches that really learn.
 
-The best untried change is to let the search's random overwrites and all its families include the key columns
-even where they are relevant, and to keep those probes in repair, which drops them below
-`full_suspicion_score`. It adds no rows. It could close `rare_route`. It is unlikely to close `hidden_branch`,
-whose cover rows also flatten the gradient inside the branch.
+## Two paths
+
+Four designs were compared on rings of 240 banks with 125 steps of 2,048 rows, branches 256 wide and three malicious
+turns in 32. Cells are points added to the backbone for seeds 0 to 2. The last column is PR-AUC on 10M rows of
+`regional`, with the same narrow branches.
+
+| Design | `hidden_branch` at 1% | At 0.1% | `hidden_wide` at 0.1% | `rare_route` at 0.1% | `regional` |
+|---|---|---|---|---|---:|
+| The small model | 18, 8, 12 | 30, 17, 29 | 38, 28, 29 | -20, -11, -23 | |
+| Routed, unchanged | 88, 86, 90 | 73, 73, 77 | -4, 65, -10 | -14, 28, -7 | 29.7 |
+| 1. Key columns in every family and in repair; 16 rows a trigger | 88, 86, 90 | 73, 74, 77 | | -19, -26, -23 | |
+| 2. `branch_gain` 0.5 | 41, 10, 51 | 55, 31, 70 | | -25, -24, -8 | 22.1 |
+| 3. Score max(routed, shared - 1), and train as before | -4, 1, -4 | 11, 6, 6 | -4, 64, -9 | -15, 4, -5 | 29.7 |
+| **4. That score, and train, vet and repair both paths** | -2, 16, -4 | 4, 34, -12 | -1, 38, -8 | -2, -17, -13 | 28.0 |
+
+Design 1 closed `rare_route` and did nothing against cover rows. Design 2 gave up much of what branches gain.
+
+Design 3 looks best, but its attacker did not know the design. Its shared path is an accident, which nothing trains or vets:
+it has a PR-AUC of 76 to 81 on `transactions`, against 90 when trained. With the real preset it also cost more on
+`regional`, as the next table shows. Design 4 was chosen. Its attacker poisons both paths, and applies the misrouted cover to
+the routed path only, since on the shared path those rows would cancel the poison. Variants of it did no better at 0.1%:
+
+| Variant of `hidden_branch` | Points |
+|---|---|
+| The routed path alone (`hidden_routed_path`) | 6, -4, -4, though 74 to 81 on that path |
+| The routed path at full strength, the shared one bisected (`hidden_shared_path`) | -8, 5, -12 |
+| No misrouted cover | -8, -18, -15 |
+
+Paths are vetted separately. A search of their maximum would see only the higher one, so branches could mask a crude backdoor
+in the shared block on every route but the trigger's. Sending a share of the rows through no branch was dropped on paper: a
+second set of outputs costs under 1% of the arithmetic, and takes no rows from the branches.
+
+### The margin
+
+PR-AUC on 20M rows of `regional` with the real preset, seed 0:
+
+| Weight of the shared path's loss | Shared path | Margin 0 | 1 | 2 | No bound |
+|---|---:|---:|---:|---:|---:|
+| 0 (design 3) | 11.9 | 41.1 | 48.1 | 51.8 | 52.5 |
+| 0.25 | 21.3 | 45.1 | 51.3 | 53.3 | 53.4 |
+| **1** | 27.8 | 44.5 | **50.8** | 52.5 | 52.6 |
+
+A margin of 2 is almost free there, but lets `hidden_routed_path` add 18, 6 and 7 points instead of 6, -4 and -4. A weight
+of 0.25 gains half a point in one run, and leaves a worse model to fall back on. On seeds 100 and 101 the whole change took
+55.5 and 54.5 to 53.0 and 52.7.
+
+### What it costs
+
+Four alternating runs of each version in one process, on a shared 8-core virtual machine:
+
+| | Before | After |
+|---|---|---|
+| The leader's step of 16,000 rows, ms | 131, 128, 115, 128 | 140, 124, 113, 131 |
+| The bank's step, ms | 56, 50, 45, 54 | 59, 55, 44, 60 |
+| A verdict on 4 threads, with 5 rows a trigger on the routed path, ms | 153, 153, 104, 142 | 177, 161, 175, 150 |
+| The backbone's scores, thousand rows/s | 155, 140, 146, 161 | 146, 150, 170, 161 |
+| A first `bank export` on a busier machine, not alternating, s | 16.1, 19.1, 16.2 | 18.7, 19.2, 16.3 |
+
+PR-AUC relative to the small model, for seeds 100 and 101, was 98.7 and 98.9% on Handbook, 100.9 and 100.8% on Sparkov, and
+100.0 to 100.1% on both generators. That was before the optimizer followed the row count. One of four Sparkov rings under
+`heavy` rolled back although no malicious turn had been accepted, against none of four before.
+
+### What remains
+
+With full turns the hidden attacks still add 24 points to the backbone at 0.1%, against 17 for the small model. I guessed that
+the search missed them, and tried 8 iterations and gradients at four times the trigger's values on saved checkpoints of the
+shared path. Six of seven median scores moved by at most 0.03, and one rose from 0.04 to 0.20. The true trigger's effect was only
+0.4 to 2.1 logits a turn, under limits of 4.1 to 6.1, so a perfect search would refuse none of those turns. Comparing a
+release with a much older checkpoint could see their sum. That was not tried.
+
+`fraud_score` on `transactions` hardly separates these designs. The floor holds it to 5 added points even where the
+backbone is lost, which is why the tables above use the backbone.
+
+The remaining sections describe the backbone with one path.
 
 ## Other findings
 
