@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from itertools import islice
 from typing import Any
 
@@ -29,6 +30,8 @@ logger = structlog.get_logger()
 
 RETRY_INTERVAL_SECONDS = 0.2
 IDLE_RELEASE_SECONDS = 5.0
+OUTAGE_RELEASE_SECONDS = 120.0
+"""The next leader probably needs the same banks, which would all download the tip again."""
 RECOVERABLE_ERRORS = (
     ClusterUnavailableError,
     RequestRefusedError,
@@ -116,8 +119,11 @@ class BankAgent:
         return name not in islice(iterate_successors(state, None, ()), count)
 
     async def _release_memory(self) -> None:
-        """Drop the cached checkpoints once this bank has been idle for longer than a failover."""
-        await self._view.changes.wait(IDLE_RELEASE_SECONDS)
+        """Drop the cached checkpoints, unless a leader needs this bank again soon."""
+        seconds = OUTAGE_RELEASE_SECONDS if self._view.has_lost_leader else IDLE_RELEASE_SECONDS
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self._view.changes.wait_until(lambda: self._view.leader)
         if self._view.leader is None:
             self._prepared_key = None
             await self._workspace.thread.run(self._workspace.participant.release_memory)

@@ -61,6 +61,8 @@ class RingView:
         self.state: RingState | None = None
         self.leader: str | None = None
         """The replica that is sending entries, or None while this bank is idle."""
+        self.has_lost_leader = False
+        """Whether leader became None through a failure, while the bank was still needed."""
         self.snapshot_count = 0
         self.context = b""
         self.expert_reviews: dict[str, ExpertReview] = {}
@@ -134,7 +136,7 @@ class RingView:
             if message != previous_error:
                 logger.warning("replica_disconnected", replica=replica, error=message)
             previous_error = message
-            self._set_idle(replica)
+            self._set_idle(replica, is_disconnected=True)
             await asyncio.sleep(delay)
 
     async def _raise_once_rotated(self, replica: str) -> None:
@@ -241,7 +243,7 @@ class RingView:
             self._has_new_decision.set()
         self.changes.notify()
 
-    def _set_idle(self, replica: str) -> None:
+    def _set_idle(self, replica: str, is_disconnected: bool = False) -> None:
         if self.leader == replica:
-            self.leader = None
+            self.leader, self.has_lost_leader = None, is_disconnected
             self.changes.notify()

@@ -62,6 +62,7 @@ class View(Protocol):
 
     changes: ChangeNotifier
     leader: str | None
+    has_lost_leader: bool
     snapshot_count: int
 
     @property

@@ -85,6 +85,7 @@ class MemoryView:
     log: RingLog
     changes: ChangeNotifier = field(default_factory=ChangeNotifier)
     leader: str | None = REPLICA_NAME
+    has_lost_leader: bool = False
     snapshot_count: int = 0
 
     @property
