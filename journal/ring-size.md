@@ -49,5 +49,69 @@ bank with its job server needs about 70 MB and 30 threads, so 1,000 need 70 GB a
 | Ratio of all hand-offs' medians | 1.19 | 1.13 |
 
 So the changes above did not move the ratio. Nor do the pings explain it: seed by seed, the quieter
-banks gained 5 ms and lost 5 ms, and that change was not kept. About 30 ms are unexplained. The next
-step is a merged timeline of one hand-off at each size, instead of more guesses.
+banks gained 5 ms and lost 5 ms, and that change was not kept. About 30 ms were unexplained. Two
+seeds were too few to clear the idle banks, as the timeline showed.
+
+## A merged timeline
+
+About 35 functions in every process logged their wall time, thread CPU time, run-queue wait and page
+faults, with each garbage collection and the leader's event-loop lag. The machine's speed varied by a
+factor of 2 between runs, so the useful comparisons are within a run.
+
+| Suspect | Evidence | Conclusion |
+|---|---|---|
+| A process's first verdict | It has 2,100 page faults, and later ones 3. It took 19 ms longer than those at 24 banks, and 61 to 64 ms longer at 1,000. | Confirmed |
+| Scans of all members on the leader | About 8 ms a hand-off | Confirmed |
+| Idle banks | In one run, 840 of them were stopped and resumed alternately, 7 times: 163 ms against 194 ms. Resuming synchronises their timers, which may overstate it. | Confirmed |
+| Garbage collection | 1 to 2 ms a hand-off on the leader, and no full collection | Excluded |
+| Waiting for a core | At most 0.3 ms in the median call | Excluded |
+| The list of certificate renewals, read at each change | It holds only renewals | A wrong guess |
+
+In a first lap, every committee has one bank that has never verified. The leader waits a quarter of
+the vote's time for stragglers. At 24 banks that bank was just in time. At 1,000 the whole wait, about
+20 ms, elapsed, and 8 or 9 of 12 first verdicts were still left out. Why a page fault costs three times
+as much there was not established.
+
+An idle bank woke 81 times a second, 75 of them in gRPC's 16 pool threads. After any work, such as a
+keep-alive ping, a thread polls again with a backoff that starts at 15 ms. Nobody waited for a core,
+but the same code took more CPU time, presumably through shared caches and the host.
+
+| Change | What it gains by itself, at 1,000 banks |
+|---|---|
+| A standby verifies the tip against itself, once in its process | With one pass, the first verdict had 215 faults and took 17 ms longer than later ones. With two (chosen), 25 to 41 faults and 2 to 11 ms. All 84 verdicts of 12 votes are counted. |
+| A turn's acceptance no longer recomputes which experts to keep | 2 to 4 ms on each replica |
+| Live banks are a set | 1.3 ms to 0.6 ms, twice a hand-off |
+| The panel test counts instead of listing; retraining turns are counted only if a release is due | 0.3 ms to 0.1 ms, 11 times a hand-off; 0.4 ms once |
+| The standby's snapshot goes out at the first step, not with a heartbeat | Its 5 ms on the leader fell into 0 to 4 of 12 hand-offs, and now into none. Training still pays them. |
+| A client pings after 5.5 s and times out after 19.5 s, so the server's ping at 5 s comes first | On bare gRPC streams, 59 wake-ups a second to 34 |
+| The roster shares the ring's connection | The same: 59 to 34, and 21 with both changes |
+
+A real idle bank's pool went from 75 wake-ups a second to 44, and from 4.6 to 3.1 ms of CPU time a
+second. A replica's went from 304 to 212 ms. The gap to the 21 of bare streams is unexplained.
+
+| Rejected | Why |
+|---|---|
+| Closing the connections of expert uploads after 2 s | Built. Most banks were left with 3 connections, but still woke 45 times a second. |
+| Rarer pings | A crashed machine's connection must close within 25 s, and a shorter timeout would drop paused peers. |
+| A smaller gRPC thread pool | I found no option for it. |
+
+## Result
+
+On 32 idle cores, with old and new code alternating for seeds 100 to 103. The other four ran on a
+second such machine, because the first four varied so much.
+
+| Seed | Before: 24 banks, 1,000, ratio | After |
+|---|---|---|
+| 100 | 142 ms, 165 ms, 1.16 | 131 ms, 124 ms, 0.94 |
+| 101 | 117 ms, 141 ms, 1.20 | 113 ms, 131 ms, 1.16 |
+| 102 | 118 ms, 178 ms, 1.51 | 141 ms, 140 ms, 1.00 |
+| 103 | 136 ms, 151 ms, 1.11 | 116 ms, 136 ms, 1.17 |
+| All hand-offs of these four | 130 ms, 153 ms, 1.18 | 122 ms, 134 ms, 1.10 |
+| 104 | | 138 ms, 128 ms, 0.93 |
+| 105 | | 132 ms, 162 ms, 1.22 |
+| 106 | | 141 ms, 126 ms, 0.89 |
+| 107 | | 122 ms, 113 ms, 0.93 |
+| All hand-offs of all eight | | **132 ms, 131 ms, 1.00** |
+
+The mean of the eight ratios is 1.03, with a standard error of 0.05. One round, or the benchmark's
+default of three, cannot tell 1.0 from 1.1. "After" also has unrelated changes to the training step.
