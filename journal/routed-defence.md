@@ -122,13 +122,17 @@ PR-AUC relative to the small model, for seeds 100 and 101, was 98.7 and 98.9% on
 
 ### What remains
 
-With full turns the hidden attacks still add 24 points to the backbone at 0.1%, against 17 for the small model. I guessed that
+With full turns the hidden attacks still added 24 points to the backbone at 0.1%, against 17 for the small model. I guessed that
 the search missed them, and tried 8 iterations and gradients at four times the trigger's values on saved checkpoints of the
 shared path. Six of seven median scores moved by at most 0.03, and one rose from 0.04 to 0.20. The true trigger's effect was only
 0.4 to 2.1 logits a turn, under limits of 4.1 to 6.1, so a perfect search would refuse none of those turns. Comparing a
 release with a much older checkpoint could see their sum. That was not tried.
 
-`fraud_score` on `transactions` hardly separates these designs. The floor holds it to 5 added points even where the
+The search was then budgeted by active parameters, which gives the routed path 16 rows a trigger instead of 5. On the same
+seeds `hidden_wide` added 4, 42 and 0 points, and `hidden_branch` 20, -9 and 2. Runs differ by far more than these means do, so
+three seeds do not show that the gap is closed.
+
+`fraud_score` on `transactions` hardly separates these designs. The floor holds it to about 5 added points even where the
 backbone is lost, which is why the tables above use the backbone.
 
 The remaining sections describe the backbone with one path.
