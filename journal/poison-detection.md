@@ -92,8 +92,8 @@ of twice the median refused 8-10% of honest turns of a tiny model.
   next heavy turn ends with a small drop and passes, harmlessly. Counting 40% of the margin that a turn
   undoes raised refusals of first-turn attackers from 88-94% to 100%, and left the others within noise.
 - **Short turns.** The floor is in logits, and an attack grows with the step count. With 32 steps instead
-  of 64, only 2 of 4 heavy turns were refused in a ring of 10; the release was clean all the same. Scaling
-  the floor with the turn length is untried.
+  of 64, only 2 of 4 heavy turns were refused in a ring of 10; the release was clean all the same. The floor
+  now [follows the turn length](short-turns.md).
 - **Flipped labels** are refused in 50% of turns with a loss floor of 1 and 62-67% with 0.5. The ones that
   passed the higher floor, clipped and damped, raised the ranking loss by 0.2-2.
 - **Few fraud rows.** A verifier with one fraud row took the decisive column for irrelevant and failed
