@@ -1,6 +1,7 @@
 import copy
 import struct
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -104,13 +105,15 @@ def test_split_gradients_equal_unsplit_gradients():
     batch = ProductBatchSource().create_batch(0)
     batch.compute_loss(end_layers(backbone, batch.rows)).backward()
     torch.nn.utils.clip_grad_norm_(backbone.parameters(), MAX_GRADIENT_NORM)
+    adam = server._trainer.optimizer._adam
+    adam.apply_gradients = Mock(wraps=adam.apply_gradients)
 
     train_in_process(bank, server)
 
     for split, unsplit in zip(bank.end_layers.parameters(), end_layers.parameters(), strict=True):
         torch.testing.assert_close(split.grad, unsplit.grad)
     expected = parameters_to_vector(parameter.grad for parameter in backbone.parameters())
-    torch.testing.assert_close(server._trainer.optimizer._gradient_views[0], expected)
+    torch.testing.assert_close(adam.apply_gradients.call_args.args[0], [expected])
 
 
 @pytest.mark.parametrize("device", ["cpu", pytest.param("cuda", marks=requires_cuda)])

@@ -82,12 +82,13 @@ class BackboneOptimizer:
     def take_step(self, learning_rate: float, micro_batch_count: int) -> None:
         """Update shared_parameters along the clipped mean gradient, and record the branches'."""
         sums, self._sums = self._sums, ()
-        # PyTorch parallelises the norms of rows, but not that of a whole tensor.
-        norms = torch.cat([torch.linalg.vector_norm(item, dim=-1).view(-1) for item in sums])
-        if not math.isfinite(norm := float(torch.linalg.vector_norm(norms.float()))):
+        # SmallBackbone returns one flat gradient, which needs no copy.
+        is_bucket = self.has_one_bucket and sums[0].shape == self._weights.shape
+        terms = (sums[0] if is_bucket else _compute_row_norms(sums)).float()
+        if not math.isfinite(norm := float(torch.linalg.vector_norm(terms))):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
         divisor = max(norm / MAX_GRADIENT_NORM, micro_batch_count)
-        buckets = _fill_buffers(sums, self._gradient_views)
+        buckets = [terms] if is_bucket else _fill_buffers(sums, self._gradient_views)
         for index, bucket in zip(self._shared_indexes, buckets, strict=True):
             self._update_bucket(index, bucket, learning_rate, divisor, self._betas)
         factors = [item for layer in self._layers for item in layer.pop_gradient_factors(divisor)]
@@ -127,6 +128,11 @@ class BackboneOptimizer:
         master, working = self._buckets[index]
         if working.dtype != master.dtype:
             working.copy_(master)
+
+
+def _compute_row_norms(tensors: Sequence[Tensor]) -> Tensor:
+    """PyTorch parallelises the norms of rows, but not that of a whole tensor."""
+    return torch.cat([torch.linalg.vector_norm(item, dim=-1).view(-1) for item in tensors])
 
 
 def _fill_buffers(tensors: Sequence[Tensor], buffers: Sequence[Tensor]) -> Iterator[Tensor]:
