@@ -159,4 +159,7 @@ of that.
 - **No GPU could be obtained.** The codec's PyTorch version, which CUDA uses, is bit-exact against NumPy
   on the CPU, but nothing has run on a CUDA device.
 - **NVFlare** 2.9.0 in float16 hands off in 2.17 to 2.33 s on 32 idle cores, and the routed preset in 0.56 to
-  0.90 s, alternating: a ratio of 0.29. One round on 8 busy cores gave 0.55.
+  0.90 s, alternating: a ratio of 0.29. One round on 8 busy cores gave 0.55. After the search grew to 16 rows
+  and two paths, three sets of three rounds gave 0.59, 0.48 and 0.40, each beside other work on the 32 cores. NVFlare
+  took 2.06 to 2.46 s in all of them, and ringvet 1.48, 1.36, 1.03; 1.33, 1.00, 1.06; and 1.40, 0.96, 0.95 s. The
+  effects of the search and of the load were not separated.

@@ -90,6 +90,24 @@ PR-AUC and recall at 0.1% on a plain ring of 3 laps, with seeds 100 and 101:
 Through `simulate --laps 3` and `predict`, in single runs, the first bank's `fraud_score` had
 90.1 / 80.4 on Sparkov and 74.7 / 68.6 on Handbook, against 90.1 / 80.8 and 74.9 / 68.9 at 1c49d40.
 
+## After the branches' optimizer
+
+Three more sets of alternating pairs, in rows a second, each on one 8-core virtual machine with seed 100:
+
+| Code | 1c49d40 | New | Ratio of medians |
+|---|---|---|---:|
+| e91b20d | 25,203; 28,035; 24,475 | 37,984; 35,648; 36,936 | 1.47 |
+| The same, without `OPENBLAS_CORETYPE` | 27,636; 19,243; 21,298 | 32,640; 29,783; 32,078 | 1.51 |
+| 429b3a3, with the flat gradient applied without a copy | 20,439; 27,221; 20,119 | 32,834; 29,708; 31,212 | 1.53 |
+
+The nine pairs' ratios run from 1.09 to 1.61, with a median of 1.51 and a geometric mean of 1.41. The sets differ
+by less than that noise, so the goal of 1.5 has no margin.
+
+The first guess was that the new optimizer had slowed small steps. In two pairs, 9c1591c gave 28,539 and 26,235, and
+e91b20d 29,485 and 25,288. The optimizer took 3.5% of the leader's time, and the matrix products 20%. Skipping the row
+norms and the bucket's copy cut its step from 189, 286 and 264 µs to 138, 152 and 191, with bit-identical weights.
+The second guess was that OpenBLAS's forced AVX2 kernels cost a tenth of the run. The second row does not show that.
+
 ## What remains
 
 The hand-off is a third of a turn and has hardly changed. It is a chain of short waits: four ledger
