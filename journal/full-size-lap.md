@@ -8,15 +8,17 @@ This file has what the whole ring showed.
 |---|---|---|
 | 3 banks, leader alone on a machine, 7 threads | 33 s, extrapolated from 40 steps | |
 | 240 banks, first start, stopped after 5 turns | 44 to 62 s for 1.8M rows | The default plan is one pass over the training rows, which is 1.8M. Experts were training and being published throughout. |
-| **240 banks, cached experts, 125 steps, 40 turns** | **45.0 s; 138M rows an hour** | Turns 1 to 20 took 29 to 38 s, and turns 28 to 40 took 58 to 81 s. |
+| 240 banks, cached experts, 125 steps, 40 turns | 45.0 s; 138M rows an hour | Turns 1 to 20 took 29 to 38 s, and turns 28 to 40 took 58 to 81 s. |
 | 240 banks on other machines, a tenth of them slow | 44 s for 1.8M rows at the fast banks | |
+| **The 40 turns with the branch optimizer below and two paths (20d7324)** | **30.9 s; 194M rows an hour** | Turns took 26 to 39 s. One bank machine lost half of its time to its host in a trial, and was replaced before the run. |
 
-**That version missed the rate**, by 4%. Six of the 40 turns were malicious instead of four, but the larger cause is the
+**The first 40 turns missed the rate**, by 4%. Six of the 40 turns were malicious instead of four, but the larger cause is the
 slowdown. It was not repair: slow turns had 2.0M or 2.3M forward rows, like fast ones. The backbone's thread was
 busy 92% of the time, its profile had the same shape, page faults were few, and sealing, which hardly uses OpenMP,
 took 0.12 to 0.19 s instead of 0.07. That points to other tenants of the host. It was not proved, and a cause in the
-process, such as memory that lost its huge pages, is not excluded. Timing a fixed matrix product on the leader between
-turns would tell the two apart. The same step took 121 to 202 ms in one process on 15 machines at the same moment.
+process, such as memory that lost its huge pages, is not excluded. In the last run, a separate process timed a fixed product on the
+leader's machine every 5 s. Its two-minute means were 192 to 241 GFLOP/s, and the slowest turns coincided with low ones, stolen
+time and repair rows. Later turns were fast again. The same step took 121 to 202 ms in one process on 15 machines at the same moment.
 
 ## Updating the branches in the round trip
 
@@ -90,6 +92,15 @@ Mean milliseconds a step, from 50 to 85 steps each:
 
 The passes are bound by dispatch and cold caches, not by arithmetic: bfloat16 shortens a forward pass from 3.7 to 3.5 ms, and
 fusing the ReLU by 0.2 ms.
+
+Whole turns on one machine, two alternating runs each, in seconds:
+
+| d29aa9f | With both changes | Also without glibc's raised thresholds on the leader | Also with the ReLU and the sum fused | Also with half of a batch forward before the update |
+|---|---|---|---|---|
+| 10.8, 10.3 | 9.9, 9.5 | 9.9, 9.3 | 9.2, 9.3 | 8.4, 8.4 |
+
+The last is a one-line change and the best next step. It makes half of the rows stale, and its quality was not measured.
+Against version 0.2.0 the ratio is now 1.75, 2.25 and 1.98.
 
 A bank at 50 Mbit/s takes 64 s, of which its 388 MB need 62. Only uploading before the turn can shorten that. It needs
 a frozen head, and was not built.

@@ -141,10 +141,10 @@ The leader idles for about 45 ms of each step. Neither way to fill that time was
 | `pipeline_depth = 2`, which remains a setting | 33.6 to 26.7 | 90.2 to 89.7 | Hides all of it |
 | Update the branches after the next forward pass | 31.9 to 30.7 | 91.4 to 91.3 | Would hide about 35 ms; not timed |
 
-The second is the best untried gain, about a sixth of a turn. A fused optimizer kernel would save
-15 ms of conversions. Doubling the batch would raise the rows an hour by half and the learning an hour
+The second was built later ([full-size-lap.md](full-size-lap.md)).
+Doubling the batch would raise the rows an hour by half and the learning an hour
 hardly at all, so it was not done.
 
-On CUDA an empty branch is padded to 8 rows, whose output gradient is zero. `grouped_mm` is reported
-to give an empty group a nonzero weight gradient on Blackwell GPUs
-(https://github.com/pytorch/pytorch/issues/172439). This was not reproduced, for lack of a GPU.
+`grouped_mm` is reported to give an empty group a nonzero weight gradient on Blackwell GPUs
+(https://github.com/pytorch/pytorch/issues/172439). Empty branches were padded on CUDA until weight
+gradients stopped using that function.
