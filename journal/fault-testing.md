@@ -598,3 +598,15 @@ to within 1e-17 of the old code. Resuming the finished old run gives an export w
 | Sample experts, valid or defective | 297 | 268 |
 
 In these runs, training waited for each release's audit.
+
+## Traffic after an outage
+
+One run broke P8. A third of its whole-checkpoint downloads were of restored checkpoints, and a third followed an outage,
+because a bank dropped its cache after 5 s without a leader. A bank that loses its leader's connection now waits 120 s.
+
+| Cache lifetime in an outage | Checkpoints per candidate (seed): 3 replicas | 5 replicas | 3 replicas, routed |
+|---|---|---|---|
+| 5 s | 4.02 (313, stopped early) | 3.42 (315) | 3.24 (317) |
+| 120 s | 3.14 (313) | 3.18 (325) | 3.08 (321), 3.19 (327) |
+
+Each figure is one run. Those with 5 s shared a machine whose load average reached 160, so the difference is not the lifetime's alone.
