@@ -20,6 +20,9 @@ process, such as memory that lost its huge pages, is not excluded. In the last r
 leader's machine every 5 s. Its two-minute means were 192 to 241 GFLOP/s, and the slowest turns coincided with low ones, stolen
 time and repair rows. Later turns were fast again. The same step took 121 to 202 ms in one process on 15 machines at the same moment.
 
+On the same machines, a lap of short turns then had hand-offs of 1.14 s (p99 3.69 s), against 1.07 s (6.84 s) before.
+The larger search of [short-turns.md](short-turns.md) lengthens each verdict, but 3 votes went to a panel instead of 15.
+
 ## Updating the branches in the round trip
 
 A profile of that version on a slow machine gave 264 to 293 ms a step: 87 forward, 26 to run the sampled rows again,
@@ -46,7 +49,8 @@ square root of the interval, at which a noisy gradient moves a weight as far as 
 | 16 | 0 | | 24.1, 26.3 | 24.8, 26.7 | |
 
 The delay by itself costs nothing, against the single earlier run that had lost a point. A consistent gradient moves a
-weight less in a summed step, which the higher rate restores; the old optimizer was not tried at that rate. Four is the
+weight less in a summed step, which the higher rate restores; the old optimizer was not tried at that rate. With the real preset and 20M
+rows, seeds 100 and 101, the change did cost quality: 55.5 and 54.5 against 57.2 and 57.8. Four is the
 shortest interval whose update, 25 to 40 ms, fits into the round trip. Longer ones hold more factors in memory.
 
 A leader and three banks on two machines at 1 Gbit/s and 30 ms took these seconds for turns of 60 steps, in order:
