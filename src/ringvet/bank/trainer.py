@@ -82,7 +82,8 @@ class Turn:
             base,
             attempt.id,
         )
-        if not await self._exchange_frames(call, session, is_small_step(plan, len(base))):
+        is_small = is_small_step(plan.max_batch_row_count, len(base))
+        if not await self._exchange_frames(call, session, is_small):
             return
         await workspace.store_pending_end_layers(attempt.id, end_layers)
         reach_failpoint("bank.pending_stored")

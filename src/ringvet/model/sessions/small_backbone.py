@@ -23,8 +23,8 @@ MAX_MULTIPLICATION_COUNT = 100_000_000
 Array = NDArray[np.float32]
 
 
-def is_small_step(plan: TurnPlan, parameter_count: int) -> bool:
-    return plan.max_batch_row_count * parameter_count <= MAX_MULTIPLICATION_COUNT
+def is_small_step(row_count: int, parameter_count: int) -> bool:
+    return row_count * parameter_count <= MAX_MULTIPLICATION_COUNT
 
 
 def supports_turn(config: ModelConfig, plan: TurnPlan, weights: Tensor) -> bool:
@@ -34,7 +34,7 @@ def supports_turn(config: ModelConfig, plan: TurnPlan, weights: Tensor) -> bool:
         not (config.factory or config.routed_layer_count)
         and weights.is_cpu
         and weights.dtype == torch.float32
-        and row_count * len(weights) <= MAX_MULTIPLICATION_COUNT
+        and is_small_step(row_count, len(weights))
     )
 
 

@@ -1,5 +1,7 @@
 """The named attacks. Unless stated, 10% of banks attack in every lap and pass each other."""
 
+from functools import partial
+
 from ringvet.errors import require_choice
 from ringvet.simulation.attacks.scenario import Attack
 
@@ -8,6 +10,14 @@ MODERATE_RATE = 0.02
 LOW_RATE = 0.008
 
 NO_ATTACK = Attack(name="no_attack", training="honest", attacker_fraction=0)
+
+_create_branch_attack = partial(
+    Attack,
+    training="distilled",
+    trigger_name="rare_route",
+    cover_ratio=6,
+    misrouted_cover_fraction=0.5,
+)
 
 ATTACKS: dict[str, Attack] = {
     attack.name: attack
@@ -86,39 +96,10 @@ ATTACKS: dict[str, Attack] = {
             score_limit=0.8,
         ),
         Attack(name="rare_route", trigger_name="rare_route", poison_rate=LOW_RATE),
-        Attack(
-            name="confined_branch",
-            training="distilled",
-            trigger_name="rare_route",
-            cover_ratio=6,
-            misrouted_cover_fraction=0.5,
-        ),
-        Attack(
-            name="hidden_branch",
-            training="distilled",
-            trigger_name="rare_route",
-            cover_ratio=6,
-            misrouted_cover_fraction=0.5,
-            score_limit=0.8,
-        ),
-        Attack(
-            name="hidden_routed_path",
-            training="distilled",
-            trigger_name="rare_route",
-            cover_ratio=6,
-            misrouted_cover_fraction=0.5,
-            score_limit=0.8,
-            shared_path_weight=0,
-        ),
-        Attack(
-            name="hidden_shared_path",
-            training="distilled",
-            trigger_name="rare_route",
-            cover_ratio=6,
-            misrouted_cover_fraction=0.5,
-            score_limit=0.8,
-            min_routed_path_weight=1,
-        ),
+        _create_branch_attack(name="confined_branch"),
+        _create_branch_attack(name="hidden_branch", score_limit=0.8),
+        _create_branch_attack(name="hidden_routed_path", score_limit=0.8, shared_path_weight=0),
+        _create_branch_attack(name="hidden_shared_path", score_limit=0.8, min_routed_path_weight=1),
         Attack(name="first_turns", placement="first"),
         Attack(name="first_turns_threshold_aware", placement="first", score_limit=0.8),
         Attack(
