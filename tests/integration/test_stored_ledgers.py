@@ -10,7 +10,6 @@ from ringvet.storage.ledger_file import summarize_ledger_file
 from tests.commands import run_command
 
 DIRECTORY = Path(__file__).parents[1] / "stored" / "version-1" / "ledgers"
-VERSION_2_DIRECTORY = DIRECTORY.parents[1] / "version-2"
 NAMES = (
     *("finished-replay", "unfinished-replay", "repeated-flags", "member-changes", "reviews"),
     *("flags-after-eviction", "random-0", "random-1", "random-2"),
@@ -43,14 +42,16 @@ def test_ledger_folds_to_the_same_lineage_and_members(name, tmp_path):
     assert statuses == expected["member_statuses"]
 
 
-def test_version_2_ledger_verifies_and_folds_to_the_same_state(tmp_path):
-    path, expected = extract_ledger("ledger", tmp_path, VERSION_2_DIRECTORY)
+@pytest.mark.parametrize("version", [2, 3])
+def test_later_ledger_verifies_and_folds_to_the_same_state(version, tmp_path):
+    path, expected = extract_ledger("ledger", tmp_path, DIRECTORY.parents[1] / f"version-{version}")
     lines = run_command("ledger", "verify", path, cwd=tmp_path).splitlines()
     assert lines[:-1] == expected["verify_output"]
 
     state = summarize_ledger_file(path).state.model_dump(mode="json")
-    assert state["attempt"] is None
-    state |= {"attempt": state["audit"], "last_audit_parent_id": state["audit_origin_id"]}
+    if version == 2:
+        assert state["attempt"] is None
+        state |= {"attempt": state["audit"], "last_audit_parent_id": state["audit_origin_id"]}
     assert {name: state[name] for name in expected["state"]} == expected["state"]
 
 

@@ -41,7 +41,7 @@ class LedgerEntry(Statement):
     Its hash and signature cover the bytes that it was parsed from, never a new encoding.
     """
 
-    version: Literal[1, 2, 3] = LEDGER_VERSION
+    version: Literal[1, 2, 3, 4] = LEDGER_VERSION
     """The rules under which the record was validated. See LedgerUpgraded."""
     index: NonNegativeInt
     epoch: NonNegativeInt = 0

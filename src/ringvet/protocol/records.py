@@ -22,7 +22,7 @@ from ringvet.protocol.experts.documents import (
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.statements import Completion, Name, Receipt, Verdict
 
-LEDGER_VERSION: Final = 3
+LEDGER_VERSION: Final = 4
 DELTA = "delta"
 """The name of the artifact that turns a checkpoint's parent into the checkpoint."""
 
@@ -222,7 +222,7 @@ class LedgerUpgraded(Document):
     """The last entry of the previous version. A leader appends it before anything else."""
 
     type: Literal["ledger_upgraded"] = "ledger_upgraded"
-    version: Literal[2, 3]
+    version: Literal[2, 3, 4]
 
 
 class CertificateRenewed(Document):

@@ -35,72 +35,72 @@ class RingStub:
             channel: A grpc.Channel.
         """
         self.Follow = channel.stream_stream(
-                '/ringvet.v2.Ring/Follow',
+                '/ringvet.v3.Ring/Follow',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.FollowRequest.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.FollowEvent.FromString,
                 _registered_method=True)
         self.Train = channel.stream_stream(
-                '/ringvet.v2.Ring/Train',
+                '/ringvet.v3.Ring/Train',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.TrainRequest.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Frame.FromString,
                 _registered_method=True)
         self.SubmitVerdict = channel.unary_unary(
-                '/ringvet.v2.Ring/SubmitVerdict',
+                '/ringvet.v3.Ring/SubmitVerdict',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
         self.SubmitReceipt = channel.unary_unary(
-                '/ringvet.v2.Ring/SubmitReceipt',
+                '/ringvet.v3.Ring/SubmitReceipt',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
         self.PlanCommand = channel.unary_unary(
-                '/ringvet.v2.Ring/PlanCommand',
+                '/ringvet.v3.Ring/PlanCommand',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.SubmitCommand = channel.unary_unary(
-                '/ringvet.v2.Ring/SubmitCommand',
+                '/ringvet.v3.Ring/SubmitCommand',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
         self.Fetch = channel.unary_stream(
-                '/ringvet.v2.Ring/Fetch',
+                '/ringvet.v3.Ring/Fetch',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.FetchRequest.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Chunk.FromString,
                 _registered_method=True)
         self.GetState = channel.unary_unary(
-                '/ringvet.v2.Ring/GetState',
+                '/ringvet.v3.Ring/GetState',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.GetStatus = channel.unary_unary(
-                '/ringvet.v2.Ring/GetStatus',
+                '/ringvet.v3.Ring/GetStatus',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.ReadLedger = channel.unary_unary(
-                '/ringvet.v2.Ring/ReadLedger',
+                '/ringvet.v3.Ring/ReadLedger',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.LedgerRange.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.LedgerEntries.FromString,
                 _registered_method=True)
         self.SubmitExpert = channel.unary_unary(
-                '/ringvet.v2.Ring/SubmitExpert',
+                '/ringvet.v3.Ring/SubmitExpert',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.ExpertUpload.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.SubmitExpertVerdict = channel.unary_unary(
-                '/ringvet.v2.Ring/SubmitExpertVerdict',
+                '/ringvet.v3.Ring/SubmitExpertVerdict',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
         self.StoreExperts = channel.unary_unary(
-                '/ringvet.v2.Ring/StoreExperts',
+                '/ringvet.v3.Ring/StoreExperts',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.FetchExperts = channel.unary_unary(
-                '/ringvet.v2.Ring/FetchExperts',
+                '/ringvet.v3.Ring/FetchExperts',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.ExpertDigests.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.ExpertPage.FromString,
                 _registered_method=True)
@@ -277,9 +277,9 @@ def add_RingServicer_to_server(servicer, server):
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
-            'ringvet.v2.Ring', rpc_method_handlers)
+            'ringvet.v3.Ring', rpc_method_handlers)
     server.add_generic_rpc_handlers((generic_handler,))
-    server.add_registered_method_handlers('ringvet.v2.Ring', rpc_method_handlers)
+    server.add_registered_method_handlers('ringvet.v3.Ring', rpc_method_handlers)
 
 
  # This class is part of an EXPERIMENTAL API.
@@ -300,7 +300,7 @@ class Ring:
         return grpc.experimental.stream_stream(
             request_iterator,
             target,
-            '/ringvet.v2.Ring/Follow',
+            '/ringvet.v3.Ring/Follow',
             ringvet_dot_transport_dot_ring__pb2.FollowRequest.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.FollowEvent.FromString,
             options,
@@ -327,7 +327,7 @@ class Ring:
         return grpc.experimental.stream_stream(
             request_iterator,
             target,
-            '/ringvet.v2.Ring/Train',
+            '/ringvet.v3.Ring/Train',
             ringvet_dot_transport_dot_ring__pb2.TrainRequest.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Frame.FromString,
             options,
@@ -354,7 +354,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/SubmitVerdict',
+            '/ringvet.v3.Ring/SubmitVerdict',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
             options,
@@ -381,7 +381,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/SubmitReceipt',
+            '/ringvet.v3.Ring/SubmitReceipt',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
             options,
@@ -408,7 +408,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/PlanCommand',
+            '/ringvet.v3.Ring/PlanCommand',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -435,7 +435,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/SubmitCommand',
+            '/ringvet.v3.Ring/SubmitCommand',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
             options,
@@ -462,7 +462,7 @@ class Ring:
         return grpc.experimental.unary_stream(
             request,
             target,
-            '/ringvet.v2.Ring/Fetch',
+            '/ringvet.v3.Ring/Fetch',
             ringvet_dot_transport_dot_ring__pb2.FetchRequest.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Chunk.FromString,
             options,
@@ -489,7 +489,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/GetState',
+            '/ringvet.v3.Ring/GetState',
             ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -516,7 +516,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/GetStatus',
+            '/ringvet.v3.Ring/GetStatus',
             ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -543,7 +543,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/ReadLedger',
+            '/ringvet.v3.Ring/ReadLedger',
             ringvet_dot_transport_dot_ring__pb2.LedgerRange.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.LedgerEntries.FromString,
             options,
@@ -570,7 +570,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/SubmitExpert',
+            '/ringvet.v3.Ring/SubmitExpert',
             ringvet_dot_transport_dot_ring__pb2.ExpertUpload.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -597,7 +597,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/SubmitExpertVerdict',
+            '/ringvet.v3.Ring/SubmitExpertVerdict',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
             options,
@@ -624,7 +624,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/StoreExperts',
+            '/ringvet.v3.Ring/StoreExperts',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -651,7 +651,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v2.Ring/FetchExperts',
+            '/ringvet.v3.Ring/FetchExperts',
             ringvet_dot_transport_dot_ring__pb2.ExpertDigests.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.ExpertPage.FromString,
             options,

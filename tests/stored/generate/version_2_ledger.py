@@ -45,9 +45,9 @@ def build_history():
     return ring
 
 
-def write_ledger(output_directory):
+def write_ledger(ring, output_directory):
     output_directory.mkdir(parents=True)
-    ring, path = build_history(), output_directory / "ledger.jsonl"
+    path = output_directory / "ledger.jsonl"
     path.write_bytes(b"".join(entry.to_bytes() + b"\n" for entry in ring.entries))
     expected = {
         "verify_output": verify_ledger_file(path, None, None).splitlines()[:-1],
@@ -60,4 +60,4 @@ def write_ledger(output_directory):
 
 if __name__ == "__main__":
     ring_driver.DEFAULT_VALIDITY = timedelta(days=20 * 365)  # As long as the root certificate.
-    write_ledger(Path(sys.argv[1]))
+    write_ledger(build_history(), Path(sys.argv[1]))
