@@ -2,6 +2,7 @@
 
 import random
 
+import pytest
 import torch
 
 from ringvet.bank.expert_checks import check_expert
@@ -9,6 +10,7 @@ from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.sample_experts import create_sample_expert
+from ringvet.vetting.participant import NoRowsError
 from ringvet.vetting.settings import LearningSettings
 from tests.wire_fuzzing import mutate_bytes
 
@@ -27,11 +29,12 @@ def test_expert_that_catches_no_fraud_passes():
     assert check_expert(create_expert("valid"), SETTINGS, DATASET, seed=0) is None
 
 
-def test_bank_without_legitimate_rows_checks_the_format_alone():
+@pytest.mark.parametrize("kind", ["valid", "flooding", "nan"])
+def test_bank_without_legitimate_rows_gives_no_result(kind):
     dataset = Dataset.from_tensors(ROWS, torch.ones(len(ROWS)))
 
-    assert check_expert(create_expert("flooding"), SETTINGS, dataset) is None
-    assert check_expert(create_expert("nan"), SETTINGS, dataset).reason == "format"
+    with pytest.raises(NoRowsError, match="no legitimate rows"):
+        check_expert(create_expert(kind), SETTINGS, dataset)
 
 
 def test_damaged_header_gives_a_format_failure_and_no_exception():

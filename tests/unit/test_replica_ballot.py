@@ -42,7 +42,7 @@ def create_runner(ring, verdict_timeout_seconds):
         heartbeat_timeout_seconds=0.05,
         verdict_timeout_seconds=verdict_timeout_seconds,
     )
-    sessions = SimpleNamespace(is_alive=lambda _: True, list_dead_banks=list)
+    sessions = SimpleNamespace(can_vote=lambda _: True, list_non_voting_banks=list)
     term = Term(MemoryLog(ring), None, sessions, timeouts, epoch=0)
     return AttemptRunner(term, AsyncMock(), None, None, EvidenceLog()), term
 

@@ -19,7 +19,7 @@ from ringvet.model.sessions import BackboneTrainer, train_in_process
 from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
 from ringvet.vetting.context import AuditFigures, Evidence, WatchedTrigger, parse_context
 from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES, History, Report, VettedUpdate
-from ringvet.vetting.participant import Candidate, Participant
+from ringvet.vetting.participant import Candidate, NoRowsError, Participant
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.probes import NUMERIC_VALUES, get_probe_grid
 from ringvet.vetting.profile import BankProfile
@@ -400,12 +400,26 @@ def test_repair_sends_no_control_and_no_two_rows_that_agree_outside_the_trigger(
     assert len(rows[:, :8].unique(dim=0)) == len(rows)
 
 
-@pytest.mark.parametrize("has_rows", [True, False])
-def test_warm_up_does_not_change_the_verdict(has_rows):
+def test_bank_without_rows_gives_no_verdict_unless_the_policy_has_no_checks():
+    setting, candidate = get_setting(MIXED_LEVEL_COUNTS), create_poisoned_candidate("extreme")
+    dataset = Dataset.from_tensors(torch.empty(0, len(MIXED_LEVEL_COUNTS)), torch.empty(0) > 0)
+    participant = Participant("verifier", setting.settings, dataset, 0)
+    context, end_layers = setting.build_context(), setting.create_end_layers()
+
+    participant.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
+    participant.warm_up_search(context, end_layers, candidate.parent)
+
+    with pytest.raises(NoRowsError):
+        participant.verify(context, end_layers, candidate)
+    with pytest.raises(NoRowsError):
+        participant.audit(context, end_layers, candidate.weights)
+    assert participant.verify(b"", end_layers, candidate).passed
+    assert participant.audit(b"", end_layers, candidate.weights).passed
+
+
+def test_warm_up_does_not_change_the_verdict():
     setting, candidate = get_setting(MIXED_LEVEL_COUNTS), create_poisoned_candidate("extreme")
     dataset = setting.create_dataset(20)
-    if not has_rows:
-        dataset = Dataset.from_tensors(torch.empty(0, len(MIXED_LEVEL_COUNTS)), torch.empty(0) > 0)
     participant = Participant("verifier", setting.settings, dataset, 0)
     context, end_layers = setting.build_context(), setting.create_end_layers()
 

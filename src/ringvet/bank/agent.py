@@ -24,7 +24,7 @@ from ringvet.protocol.order import iterate_successors, select_verifiers
 from ringvet.protocol.state import Attempt
 from ringvet.storage.files import DiskFullError
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
-from ringvet.vetting.participant import Participant
+from ringvet.vetting.participant import NoRowsError, Participant
 
 logger = structlog.get_logger()
 
@@ -37,6 +37,7 @@ RECOVERABLE_ERRORS = (
     RequestRefusedError,
     InvalidFrameError,
     DiskFullError,
+    NoRowsError,
     grpc.aio.AioRpcError,
     asyncio.InvalidStateError,
 )
@@ -82,6 +83,7 @@ class BankAgent:
         """Called between jobs, so that each turn and each verdict uses one version of the rows."""
         if self._workspace.participant is not self._participants.latest:
             self._workspace.participant, self._prepared_key = self._participants.latest, None
+            self._view.changes.notify()  # The auditor may have lacked rows until now.
 
     def _find_assigned_attempt(self) -> Attempt | None:
         """Return the open attempt if it awaits this bank's training or verdict."""
@@ -91,8 +93,7 @@ class BankAgent:
         if attempt.candidate is None:
             is_trainer = attempt.slot is not None and attempt.slot.bank == name
             return attempt if is_trainer and attempt.id != self._trained_attempt_id else None
-        is_awaited = name in attempt.verifiers and not self._verifier.has_scored(attempt.id)
-        return attempt if is_awaited else None
+        return attempt if self._verifier.is_verdict_due(attempt) else None
 
     def _select_job(self) -> Coroutine[Any, Any, None]:
         if self._view.leader is None:

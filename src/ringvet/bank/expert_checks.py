@@ -25,6 +25,7 @@ from ringvet.protocol.experts.documents import (
 from ringvet.protocol.statements import Signer
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
+from ringvet.vetting.participant import NoRowsError
 from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
@@ -39,7 +40,10 @@ def check_expert(
     """Return why the expert in data fails, or None. No fraud row is read.
 
     The measured rate stays in the bank: it would answer a query that the author chose.
+    Raises NoRowsError if dataset has no legitimate row.
     """
+    if not dataset.legitimate_count:
+        raise NoRowsError("the bank has no legitimate rows to measure false positives on")
     level_counts = settings.data_schema.level_counts
     limit = settings.ensemble.max_expert_false_positive_rate
     try:
@@ -49,7 +53,7 @@ def check_expert(
         return ExpertFailure(reason="format", detail=detail)
     generator = torch.Generator().manual_seed(secrets.randbits(63) if seed is None else seed)
     rows = dataset.sample_legitimate(CHECKED_ROW_COUNT, generator)
-    if len(rows) and measure_false_positive_rate(data, level_counts, rows) > limit:
+    if measure_false_positive_rate(data, level_counts, rows) > limit:
         detail = f"its rate on the panel's rows exceeds max_expert_false_positive_rate = {limit:g}"
         return ExpertFailure(reason="false_positives", detail=detail)
     return None
@@ -92,7 +96,7 @@ async def check_experts(
         review = view.expert_reviews.pop(replica)
         try:
             await client.submit_expert_verdict(await create_verdict(review))
-        except RequestRefusedError as error:
+        except (RequestRefusedError, NoRowsError) as error:
             logger.info("expert_review_skipped", review_id=review.id, error=str(error))
         except ClusterUnavailableError as error:
             logger.warning("expert_verdict_delayed", review_id=review.id, error=str(error))

@@ -41,9 +41,8 @@ class ReleaseAuditor:
 
     def _find_assigned_audit(self) -> Attempt | None:
         workspace, audit = self._workspace, self._workspace.state.audit
-        if audit and workspace.view.leader and workspace.name in audit.panel:
-            return None if self._verifier.has_scored(audit.id) else audit
-        return None
+        is_due = audit and workspace.view.leader and self._verifier.is_verdict_due(audit)
+        return audit if is_due else None
 
     async def audit_release(self, audit: Attempt) -> None:
         workspace, participant = self._workspace, self._workspace.participant

@@ -85,8 +85,10 @@ async def _serve_ring(
 
     async def run_agent(client: RingClient, view: RingView) -> None:
         def announce_rows(participant: Participant, is_file_rejected: bool) -> None:
-            view.announce_readiness(participant.dataset.row_count, is_file_rejected)
-            if participant.dataset.row_count or not is_file_rejected:
+            dataset = participant.dataset
+            has_only_fraud_rows = dataset.row_count == dataset.fraud_count > 0
+            view.announce_readiness(dataset.row_count, is_file_rejected, has_only_fraud_rows)
+            if dataset.row_count or not is_file_rejected:
                 trainer.request_update()
 
         watcher = DataWatcher(config, settings, load_participant, announce_rows)

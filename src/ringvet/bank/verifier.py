@@ -29,6 +29,14 @@ class Verifier:
     def has_scored(self, attempt_id: int) -> bool:
         return attempt_id in self._verdicts
 
+    def is_verdict_due(self, attempt: Attempt) -> bool:
+        """Return whether this bank has a seat for attempt, can score it, and has not done so."""
+        return (
+            self._workspace.name in attempt.verifiers
+            and not self.has_scored(attempt.id)
+            and self._workspace.participant.can_vote(attempt.opening.context)
+        )
+
     async def score_attempt(self, attempt: Attempt) -> None:
         await self._score(attempt.describe_candidate(), attempt.opening.context)
 
@@ -48,6 +56,7 @@ class Verifier:
             if (checkpoint := state.checkpoints[checkpoint_id]).bank not in (None, workspace.name)
             and checkpoint.parent_id in state.window
             and not self.has_scored(checkpoint_id)
+            and workspace.participant.can_vote(workspace.view.context)
         ]
 
     async def _score(self, subject: Checkpoint, context: bytes) -> None:

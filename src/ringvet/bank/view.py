@@ -68,8 +68,8 @@ class RingView:
         self.expert_reviews: dict[str, ExpertReview] = {}
         """The reviews that await this bank's verdict, by the replica that assigned them."""
         self._client = client
-        self._row_count, self._has_data = 0, asyncio.Event()
-        self._is_file_rejected, self._data_changes = False, ChangeNotifier()
+        self._data_status = messages.FollowRequest()
+        self._has_data, self._data_changes = asyncio.Event(), ChangeNotifier()
         self._guard, self._is_ready = DuplicateGuard(state_directory), asyncio.Event()
         self._witness_path = state_directory / "witness.txt"
         self._witness = load_witness(self._witness_path)
@@ -83,10 +83,17 @@ class RingView:
         epoch = self._witness.epoch
         await self.changes.wait_until(lambda: self._witness and self._witness.epoch > epoch)
 
-    def announce_readiness(self, row_count: int, is_file_rejected: bool = False) -> None:
+    def announce_readiness(
+        self, row_count: int, is_file_rejected: bool = False, has_only_fraud_rows: bool = False
+    ) -> None:
         """Until the first call, the bank is a witness only. Call again when a value changes."""
-        self._row_count, self._is_file_rejected = row_count, is_file_rejected
+        self._data_status = messages.FollowRequest(
+            ready_row_count=row_count,
+            is_data_file_rejected=is_file_rejected,
+            has_only_fraud_rows=has_only_fraud_rows,
+        )
         self._data_changes.notify()
+        self.changes.notify()  # A bank that had no rows may now owe a verdict.
         self._has_data.set()
 
     async def run(self) -> None:
@@ -161,11 +168,12 @@ class RingView:
             )
             await call.write(messages.FollowRequest(hello=hello))
             await run_until_first_completes(self._is_ready.wait(), call.code())
+            data_status = self._data_status
             if not call.done():
-                await call.write(messages.FollowRequest(ready_row_count=self._row_count))
+                await call.write(data_status)
             await run_until_first_completes(
                 self._handle_events(replica, call, send_request),
-                self._report_data_status(send_request),
+                self._report_data_status(send_request, data_status),
             )
         except asyncio.InvalidStateError:
             await call.read()  # A write to a finished call hides its status, which a read raises.
@@ -178,7 +186,7 @@ class RingView:
         async for event in events:
             match event.WhichOneof("kind"):
                 case "heartbeat":
-                    await send_request(messages.FollowRequest(ready_row_count=self._row_count))
+                    await send_request(self._data_status)
                 case "probe":
                     attempt_ids = self._guard.list_stored_versions()
                     versions = messages.EndLayerVersions(attempt_ids=attempt_ids)
@@ -194,15 +202,15 @@ class RingView:
                 case "idle":
                     self._set_idle(replica)
 
-    async def _report_data_status(self, send_request: RequestSender) -> None:
+    async def _report_data_status(
+        self, send_request: RequestSender, reported_status: messages.FollowRequest
+    ) -> None:
         """Never returns. An idle bank gets no heartbeat whose answer could carry the status."""
-        reported_value = False
         with suppress(asyncio.InvalidStateError):  # _handle_events raises a finished call's status.
             while True:
-                while self._is_file_rejected == reported_value:
+                while self._data_status is reported_status:
                     await self._data_changes.wait()
-                reported_value = self._is_file_rejected
-                await send_request(messages.FollowRequest(is_data_file_rejected=reported_value))
+                await send_request(reported_status := self._data_status)
         await asyncio.Future()
 
     async def _load_snapshot(self, replica: str, snapshot: messages.Snapshot) -> None:

@@ -63,6 +63,7 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
 
 def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
     from ringvet.consortium.expiry import RENEWAL_ADVICE
+    from ringvet.consortium.status import describe_blocked_vote
 
     expiries, now = status.expiring_certificates, datetime.now(UTC)
     if names := [name for name, expiry in expiries.items() if expiry <= now]:
@@ -73,6 +74,11 @@ def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
     if status.rejected_data_banks:
         banks = format_names(status.rejected_data_banks)
         yield f"data file not loaded: {banks}. `ringvet doctor` at the bank gives the reason."
+    if status.vote_blocking_banks:
+        problem = describe_blocked_vote(format_names(status.vote_blocking_banks))
+        yield f"{problem} Give them rows, or run `ringvet member suspend`."
+    elif status.banks_without_rows:
+        yield f"no rows, so no votes: {format_names(status.banks_without_rows)}"
     if status.duplicate_banks:
         banks = format_names(status.duplicate_banks)
         yield f"a second process was refused in the last hour: {banks}"

@@ -8,7 +8,9 @@ from typing import Literal
 from pydantic import Field
 
 from ringvet.consortium.expiry import find_expiring_certificates
+from ringvet.protocol.decisions import can_reach_quorum
 from ringvet.protocol.document import Document
+from ringvet.protocol.experts.decisions import list_pending_experts
 from ringvet.protocol.experts.listing import ListedStatus, count_expert_statuses
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import AttemptKind
@@ -70,6 +72,10 @@ class ClusterStatus(Document):
     """The members whose certificate expires within 30 days, or has expired, earliest first."""
     audit_activity: Activity | None = None
     """What the leader awaits for the pending release."""
+    banks_without_rows: tuple[str, ...] = ()
+    """The connected banks that cannot vote on turns and releases."""
+    vote_blocking_banks: tuple[str, ...] = ()
+    """The banks that lack the rows to vote with, if too few others are left for a quorum."""
 
     def has_reached(self, condition: Condition) -> bool:
         """Return whether condition holds. A complete ring also counts as running and as paused."""
@@ -117,6 +123,21 @@ def _get_phase(state: RingState | None) -> Phase:
     return "paused" if state.pause_reason is not None and not state.open_attempts else "running"
 
 
+def _list_vote_blocking_banks(state: RingState, leader: ReplicaStatus) -> tuple[str, ...]:
+    groups = [leader.banks_without_rows]
+    if list_pending_experts(state):
+        groups.append(leader.banks_without_legitimate_rows)
+    blocking_groups = (item for item in groups if not can_reach_quorum(state, len(item)))
+    return tuple(sorted(next(blocking_groups, ())))
+
+
+def describe_blocked_vote(bank_names: str) -> str:
+    return (
+        f"too few banks can vote. These have no rows, or no legitimate rows for checking experts: "
+        f"{bank_names}."
+    )
+
+
 async def _fetch_state(client: RingClient) -> RingState | None:
     try:
         return await client.get_state(_STATE_TIMEOUT_SECONDS)
@@ -149,6 +170,8 @@ async def fetch_status(client: RingClient) -> ClusterStatus:
         replicas=replicas,
         duplicate_banks=tuple(sorted({bank for item in answers for bank in item.duplicate_banks})),
         rejected_data_banks=tuple(sorted(leader.rejected_data_banks)) if leader else (),
+        banks_without_rows=tuple(sorted(leader.banks_without_rows)) if leader else (),
+        vote_blocking_banks=_list_vote_blocking_banks(state, leader) if state and leader else (),
         expiring_certificates=find_expiring_certificates(state, client.credentials),
     )
 

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from statistics import median
 
 from ringvet.protocol.identity import Role
+from ringvet.protocol.order import get_max_unavailable_count
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Attempt, Checkpoint, RingState
 from ringvet.protocol.statements import Receipt, Verdict
@@ -30,6 +31,17 @@ def can_appeal(state: RingState, author: str | None) -> bool:
     is_author_active = author is not None and state.is_active(author)
     eligible_count = len(state.active_names[Role.BANK]) - is_author_active
     return compute_panel_size(state.rules, eligible_count) > state.rules.committee_size
+
+
+def can_reach_quorum(state: RingState, non_voting_count: int) -> bool:
+    """Return whether the other banks can pass any author's candidate or expert."""
+    eligible_count = len(state.active_names[Role.BANK]) - 1
+    seat_count = max(
+        compute_panel_size(state.rules, eligible_count),
+        min(state.rules.committee_size, eligible_count),
+    )
+    spare_count = eligible_count - get_majority(seat_count)
+    return non_voting_count <= min(spare_count, get_max_unavailable_count(state))
 
 
 def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict]) -> Outcome:

@@ -35,5 +35,9 @@ class ReplicaStatus(Document):
     """The banks of which this replica has refused a second process in the last hour."""
     rejected_data_banks: tuple[str, ...] = ()
     """The connected banks that have not loaded their present data file."""
+    banks_without_rows: tuple[str, ...] = ()
+    """The connected banks that cannot vote on turns and releases."""
+    banks_without_legitimate_rows: tuple[str, ...] = ()
+    """The connected banks that cannot vote on experts."""
     audit_activity: Activity | None = None
     """What the leader awaits for the open release."""

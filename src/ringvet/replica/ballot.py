@@ -104,7 +104,7 @@ class Ballot:
                 term.set_activity(f"storage receipts for attempt {attempt.id}", missing_replicas)
             else:
                 grace_deadline = min(grace_deadline, self._get_grace_deadline(outcome, now))
-                if now >= grace_deadline or not any(map(term.sessions.is_alive, silent)):
+                if now >= grace_deadline or not any(map(term.sessions.can_vote, silent)):
                     return outcome
                 timeout = min(timeout, grace_deadline - now)
             await term.log.changes.wait(timeout)
@@ -137,7 +137,7 @@ class Ballot:
             # A replacement may have to download the parent, which the majority already held.
             self._minimum_allowance = min(2 * self._minimum_allowance, timeout_seconds)
             self._deadline = now + timeout_seconds
-        elif all(map(self._term.sessions.is_alive, silent)):
+        elif all(map(self._term.sessions.can_vote, silent)):
             return False
         return await self._seat_verifiers(draw_panel=False)
 
@@ -145,12 +145,12 @@ class Ballot:
         """Append the verifiers that follow from who is available. Return whether they changed."""
         state, attempt = self._term.state, self.attempt
         voters = {verdict.signer for verdict in self.verdicts}
-        dead_banks = set(self._term.sessions.list_dead_banks())
+        non_voting_banks = set(self._term.sessions.list_non_voting_banks())
         # A bank stays passed over, since its return would unseat one that has already voted.
-        self._passed_over = (self._passed_over | dead_banks) - voters
+        self._passed_over = (self._passed_over | non_voting_banks) - voters
         limit = get_max_unavailable_count(state)
         if len(self._passed_over) > limit:
-            self._passed_over = set(sorted(dead_banks - voters)[:limit])
+            self._passed_over = set(sorted(non_voting_banks - voters)[:limit])
         unavailable = tuple(sorted(self._passed_over))
         panel_seed = attempt.panel_seed
         if draw_panel:

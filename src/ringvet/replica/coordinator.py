@@ -120,7 +120,8 @@ class Coordinator:
             self._builder.forget_last_step()
             await self._wait("nothing: every lap is trained and the model is released")
         elif awaited_banks := self._list_awaited_banks():
-            await self._wait("a connection", awaited_banks)
+            is_any_alive = any(map(self.term.sessions.is_alive, awaited_banks))
+            await self._wait("a connection" + " or rows" * is_any_alive, awaited_banks)
         else:
             await self._open_next_attempt()
 
@@ -142,14 +143,14 @@ class Coordinator:
         await self.term.append(records.LapPlanned(lap=lap, seed=seed))
 
     def _list_awaited_banks(self) -> list[str]:
-        state, dead_banks = self.term.state, self.term.sessions.list_dead_banks()
+        state, sessions = self.term.state, self.term.sessions
+        if len(banks := sessions.list_non_voting_banks()) > get_max_unavailable_count(state):
+            return banks
         is_starting = (
             state.tip.id == 0
             and monotonic() - self._started_at < self.term.timeouts.startup_timeout_seconds
         )
-        if is_starting or len(dead_banks) > get_max_unavailable_count(state):
-            return dead_banks
-        return []
+        return sessions.list_dead_banks() if is_starting else []
 
     async def _open_next_attempt(self) -> None:
         state, sessions = self.term.state, self.term.sessions

@@ -24,6 +24,7 @@ async def run_session(
         return
     await replica.renewals.wait_until_recorded(identity)
     session = BankSession(identity.name, request.ready_row_count)
+    session.update_data_status(request)
     address = unquote(context.peer().partition(":")[2])
     process = BankProcess(process_id[:MAX_PROCESS_ID_LENGTH], address, session)
 
@@ -32,9 +33,8 @@ async def run_session(
             await replica.access.count_request(context, identity)
             replica.sessions.record_heartbeat(session)
             if request.HasField("ready_row_count"):
-                session.row_count = request.ready_row_count
-            elif request.HasField("is_data_file_rejected"):
-                session.is_data_file_rejected = request.is_data_file_rejected
+                with replica.access.count_processor_time(identity):
+                    replica.sessions.record_data_status(session, request)
             elif request.HasField("end_layer_versions"):
                 stored_ids = request.end_layer_versions.attempt_ids[:MAX_REPORTED_VERSION_COUNT]
                 replica.arbiter.record_answer(process, frozenset(stored_ids))

@@ -68,7 +68,8 @@ class Replica:
         objects = ObjectStore(config.state_directory / "objects")
         objects.finish_interrupted_writes()
         self.store = CheckpointStore(self.log, objects, self.peers, self.settings.model)
-        self.sessions = SessionRegistry(self.log, config.timeouts)
+        self._policy = create_policy(self.settings)
+        self.sessions = SessionRegistry(self.log, config.timeouts, self._policy.has_bank_checks)
         self.arbiter = ProcessArbiter(
             self.log, self.sessions, config.timeouts.heartbeat_timeout_seconds
         )
@@ -80,7 +81,6 @@ class Replica:
         self.is_ready = False
         self._ledger_path = StateLayout(config.state_directory).ledger_path
         self._founders = {item.name: item for item in map(parse_certificate, charter.certificates)}
-        self._policy = create_policy(self.settings)
         self._builder = CandidateBuilder(
             self.store, self._policy, self.settings.model, config.device
         )
@@ -125,6 +125,8 @@ class Replica:
             activity=activity,
             duplicate_banks=tuple(self.arbiter.list_duplicate_banks()),
             rejected_data_banks=tuple(self.sessions.list_rejected_data_banks()),
+            banks_without_rows=tuple(self.sessions.list_banks_without_rows()),
+            banks_without_legitimate_rows=tuple(self.sessions.list_banks_without_legitimate_rows()),
             audit_activity=self.coordinator.get_audit_activity() if self.coordinator else None,
         )
 

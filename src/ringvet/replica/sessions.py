@@ -33,6 +33,21 @@ class BankSession:
     closed: asyncio.Event = field(default_factory=asyncio.Event)
     missed_heartbeat_count: int = 0
     is_data_file_rejected: bool = False
+    has_only_fraud_rows: bool = False
+
+    @property
+    def is_awaiting_data(self) -> bool:
+        """Whether the bank has no rows because it could not load its file, as on a full disk."""
+        return self.is_data_file_rejected and not self.row_count
+
+    @property
+    def has_legitimate_rows(self) -> bool:
+        return bool(self.row_count) and not self.has_only_fraud_rows
+
+    def update_data_status(self, request: messages.FollowRequest) -> None:
+        self.row_count = request.ready_row_count
+        self.is_data_file_rejected = request.is_data_file_rejected
+        self.has_only_fraud_rows = request.has_only_fraud_rows
 
     def send(self, event: messages.FollowEvent) -> None:
         """Queue event, or close the session of a bank that does not read its stream."""
@@ -46,13 +61,15 @@ class SessionRegistry:
     """Every replica holds a session for each bank, so a new leader waits for no reconnection.
 
     The leader sends entries and heartbeats only to the banks that are about to vet or train.
+    With has_bank_checks, the policy's verdicts need rows, so a bank without any cannot vote.
     """
 
-    def __init__(self, log: RingLog, timeouts: Timeouts) -> None:
-        self._log, self._timeouts = log, timeouts
+    def __init__(self, log: RingLog, timeouts: Timeouts, has_bank_checks: bool = True) -> None:
+        self._log, self._timeouts, self._has_bank_checks = log, timeouts, has_bank_checks
         self._sessions: dict[str, BankSession] = {}
         self._subscribed: dict[str, BankSession] = {}
         self._live_banks: set[str] = set()
+        self._voting_banks: set[str] = set()
         self._is_leading = False
         self._started_at = monotonic()
         self._lost_at: dict[str, float] = {}
@@ -78,18 +95,32 @@ class SessionRegistry:
         if not self.is_alive(session.bank):
             self._update_liveness(session.bank)
 
+    def record_data_status(self, session: BankSession, request: messages.FollowRequest) -> None:
+        previous = bool(session.row_count), session.is_awaiting_data
+        session.update_data_status(request)
+        if previous != (bool(session.row_count), session.is_awaiting_data):
+            self._update_liveness(session.bank)
+
     def get_session(self, bank: str) -> BankSession | None:
         return self._sessions.get(bank)
 
     def is_alive(self, bank: str) -> bool:
+        """Return whether bank can take a turn. One that is awaiting its data counts as dead."""
         return bank in self._live_banks
 
+    def can_vote(self, bank: str) -> bool:
+        return bank in self._voting_banks
+
+    def can_check_experts(self, bank: str) -> bool:
+        """Return whether bank is alive and has legitimate rows to measure false positives on."""
+        return self.is_alive(bank) and self._sessions[bank].has_legitimate_rows
+
     def __contains__(self, bank: object) -> bool:
-        """Return whether bank is dead, so that the registry can stand for the unavailable banks."""
-        return not self.is_alive(str(bank))
+        """Return whether bank cannot vote, so that the registry can stand for the unavailable."""
+        return not self.can_vote(str(bank))
 
     def list_connected_banks(self) -> list[str]:
-        return [bank for bank in self._sessions if self.is_alive(bank)]
+        return [bank for bank, session in self._sessions.items() if self._is_responsive(session)]
 
     def list_rejected_data_banks(self) -> list[str]:
         return [bank for bank, session in self._sessions.items() if session.is_data_file_rejected]
@@ -98,6 +129,17 @@ class SessionRegistry:
         return [
             *filterfalse(self._live_banks.__contains__, self._log.state.list_members(Role.BANK))
         ]
+
+    def list_non_voting_banks(self) -> list[str]:
+        return [*filterfalse(self.can_vote, self._log.state.list_members(Role.BANK))]
+
+    def list_banks_without_rows(self) -> list[str]:
+        """Return the connected banks that cannot vote on turns and releases."""
+        return [*filterfalse(self.can_vote, self.list_connected_banks())]
+
+    def list_banks_without_legitimate_rows(self) -> list[str]:
+        """Return the connected banks that cannot vote on experts."""
+        return [*filterfalse(self.can_check_experts, self.list_connected_banks())]
 
     def get_absence_seconds(self, bank: str) -> float:
         return monotonic() - self._lost_at.get(bank, self._started_at)
@@ -136,12 +178,17 @@ class SessionRegistry:
                 self._lost_at[bank] = monotonic()
                 self._update_liveness(bank)
 
+    def _is_responsive(self, session: BankSession) -> bool:
+        return session.missed_heartbeat_count < self._missed_limit
+
     def _update_liveness(self, bank: str) -> None:
         session = self._sessions.get(bank)
-        if session and session.missed_heartbeat_count < self._missed_limit:
+        self._live_banks.discard(bank)
+        self._voting_banks.discard(bank)
+        if session and self._is_responsive(session) and not session.is_awaiting_data:
             self._live_banks.add(bank)
-        else:
-            self._live_banks.discard(bank)
+            if session.row_count or not self._has_bank_checks:
+                self._voting_banks.add(bank)
         self._update_subscriptions(adds_standby=True)
         self._log.changes.notify()
 

@@ -20,7 +20,7 @@ async def connect_expert_bank(
     config = cluster.bank_configs[name]
     async with create_client(config) as client, asyncio.TaskGroup() as group:
         view = RingView(client, config.state_directory)
-        view.announce_readiness(dataset.row_count if dataset else 0)
+        view.announce_readiness(dataset.row_count if dataset else 1)  # 0 would get it no seat.
         tasks = [group.create_task(view.run())]
         if dataset:
             settings = cluster.spec.settings

@@ -111,7 +111,7 @@ class InProcessRing:
         self._store = store = CheckpointStore(log, objects, self._client, model)
         row_counts = {name: item.dataset.row_count for name, item in self.participants.items()}
         seeds = (compute_digest(f"draw {index} of {self.seed}".encode()) for index in count())
-        sessions = links.MemorySessions(row_counts)
+        sessions = links.MemorySessions(row_counts, self.policy.has_bank_checks)
         self.term = term = Term(
             log, links.MemoryLeadership(), sessions, NO_TIMEOUTS, 0, seeds.__next__
         )

@@ -60,12 +60,19 @@ class MemorySessions:
     """Every bank is connected, and reads the leader's own state."""
 
     row_counts: Mapping[str, int]
+    has_bank_checks: bool
 
     def is_alive(self, bank: str) -> bool:
         return True
 
     def list_dead_banks(self) -> list[str]:
         return []
+
+    def can_vote(self, bank: str) -> bool:
+        return self.row_counts[bank] > 0 or not self.has_bank_checks
+
+    def list_non_voting_banks(self) -> list[str]:
+        return [bank for bank in self.row_counts if not self.can_vote(bank)]
 
     def get_absence_seconds(self, bank: str) -> float:
         return inf

@@ -17,6 +17,7 @@ import torch
 from ringvet.bank.release_download import select_parts
 from ringvet.bank.serving import export_release
 from ringvet.consortium.config import BankConfig
+from ringvet.consortium.status import describe_blocked_vote, fetch_status
 from ringvet.dashboard.page import write_report
 from ringvet.errors import RingvetError
 from ringvet.logs import configure_logging
@@ -38,6 +39,7 @@ from ringvet.transport.client import ClusterUnavailableError, RingClient
 
 POLL_INTERVAL_SECONDS = 0.5
 """Each poll interrupts the leader's training steps for several milliseconds."""
+STALL_CHECK_INTERVAL_SECONDS = 3.0
 MAX_CONCURRENT_EXPORT_COUNT = 8
 
 ProgressCallback = Callable[[LedgerSummary], None]
@@ -77,6 +79,7 @@ class RunMonitor:
         self._entries: list[LedgerEntry] = []
         self._actions = list(actions)
         self._has_set_lap_count = False
+        self._progress_time = self._stall_check_time = time.monotonic()
 
     async def wait_for_completion(self) -> RingState:
         startup_check = EtcdStartupCheck()
@@ -96,6 +99,7 @@ class RunMonitor:
             for entry in entries:
                 self.summary.add_entry(entry)
                 self._entries.append(entry)
+            self._progress_time = self._stall_check_time = time.monotonic()
             if self._on_progress:
                 self._on_progress(self.summary)
         state, lap_count = self.summary.state, self._cluster.spec.rules.lap_count
@@ -116,7 +120,21 @@ class RunMonitor:
                 f"the ring paused itself: {state.pause_reason}. For a simulation, repeat the "
                 "command with --flag-bank BANK or --reset-reference."
             )
+        if time.monotonic() - self._stall_check_time >= STALL_CHECK_INTERVAL_SECONDS:
+            await self._raise_if_votes_are_blocked(client)
         return state.is_complete()
+
+    async def _raise_if_votes_are_blocked(self, client: RingClient) -> None:
+        """A bank that could not load its file gets startup_timeout_seconds to repeat the load."""
+        status, now = await fetch_status(client), time.monotonic()
+        banks, self._stall_check_time = status.vote_blocking_banks, now
+        is_loading = not set(banks).isdisjoint(status.rejected_data_banks)
+        timeout_seconds = self._cluster.spec.timeouts.startup_timeout_seconds if is_loading else 0
+        if banks and now - self._progress_time >= timeout_seconds:
+            raise RunError(
+                f"{describe_blocked_vote(', '.join(banks))} Check their data files and log.jsonl. "
+                "The same command resumes the run."
+            )
 
     def count_active_seconds(self, start_times: list[float]) -> float:
         """Return the run's duration, without the gaps between a stop and the next start."""

@@ -107,10 +107,14 @@ class FollowRequest(_message.Message):
     READY_ROW_COUNT_FIELD_NUMBER: _builtins.int
     END_LAYER_VERSIONS_FIELD_NUMBER: _builtins.int
     IS_DATA_FILE_REJECTED_FIELD_NUMBER: _builtins.int
+    HAS_ONLY_FRAUD_ROWS_FIELD_NUMBER: _builtins.int
     ready_row_count: _builtins.int
-    """Sent once the bank has loaded its data and can take part, and in answer to each heartbeat."""
+    """Sent once the bank has loaded its data, after each further load, and in answer to each
+    heartbeat.
+    """
     is_data_file_rejected: _builtins.bool
-    """Sent after ready_row_count, whenever it changes. The cause stays at the bank."""
+    """These accompany each ready_row_count. The cause of a rejection stays at the bank."""
+    has_only_fraud_rows: _builtins.bool
     @_builtins.property
     def hello(self) -> Global___Hello: ...
     @_builtins.property
@@ -127,12 +131,13 @@ class FollowRequest(_message.Message):
         ready_row_count: _builtins.int = ...,
         end_layer_versions: Global___EndLayerVersions | None = ...,
         is_data_file_rejected: _builtins.bool = ...,
+        has_only_fraud_rows: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "is_data_file_rejected", b"is_data_file_rejected", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "heartbeat", b"heartbeat", "hello", b"hello", "is_data_file_rejected", b"is_data_file_rejected", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["end_layer_versions", b"end_layer_versions", "has_only_fraud_rows", b"has_only_fraud_rows", "heartbeat", b"heartbeat", "hello", b"hello", "is_data_file_rejected", b"is_data_file_rejected", "kind", b"kind", "ready_row_count", b"ready_row_count"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["hello", "heartbeat", "ready_row_count", "end_layer_versions", "is_data_file_rejected"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["hello", "heartbeat", "ready_row_count", "end_layer_versions"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 

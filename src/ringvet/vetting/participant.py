@@ -9,6 +9,7 @@ from blake3 import blake3
 from torch import Tensor
 
 from ringvet.data.dataset import Dataset
+from ringvet.errors import RingvetError
 from ringvet.model.backbone import Backbone, load_backbone
 from ringvet.model.batches import BatchSource, LabelledBatchSource
 from ringvet.model.buffers import copy_vector
@@ -35,6 +36,10 @@ SEARCH_ROW_COUNTS = (4, 16)
 FORWARD_PASSES_PER_SEARCH_ROW = 196
 """What verify costs for each such row, a backward pass counted as one forward pass."""
 SUFFICIENT_HELD_OUT_FRAUD_COUNT = 200
+
+
+class NoRowsError(RingvetError):
+    """The bank lacks the rows that a check needs, so it casts no vote."""
 
 
 @dataclass(frozen=True)
@@ -144,8 +149,9 @@ class Participant:
 
     def verify(self, context: bytes, end_layers: EndLayers, candidate: Candidate) -> Report:
         """Return this bank's verdict on candidate."""
-        if not self._has_checks(context):
+        if not context:
             return Report.from_score(0.0)
+        self._require_rows()
         self.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
         purpose = "verify", candidate.attempt_id
         return self._compare_with_parent(context, end_layers, candidate.weights, *purpose)
@@ -171,8 +177,9 @@ class Participant:
 
     def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
         """Return this bank's verdict on a proposed release, with its quality in the evidence."""
-        if not self._has_checks(context):
+        if not context:
             return Report.from_score(0.0)
+        self._require_rows()
         figures = self.measure_quality(end_layers, weights).model_copy(
             update={
                 "reference_quality": self._reference.quality,
@@ -216,6 +223,14 @@ class Participant:
                 copy_vector(weights, backbone.vector)
         self._candidate = weights, backbone
         return backbone
+
+    def can_vote(self, context: bytes) -> bool:
+        """Return False if context asks for checks and the bank has no rows to run them on."""
+        return not context or self.dataset.row_count > 0
+
+    def _require_rows(self) -> None:
+        if not self.dataset.row_count:
+            raise NoRowsError(f"{self.name} has no rows to score a candidate on")
 
     def _has_checks(self, context: bytes) -> bool:
         return bool(context) and self.dataset.row_count > 0

@@ -28,6 +28,8 @@ class Policy:
     """
 
     window_size: int = 8
+    has_bank_checks: bool = False
+    """Whether build_context returns a context, under which banks score candidates on their rows."""
 
     def __init__(self, settings: LearningSettings) -> None:
         self.settings = settings

@@ -29,6 +29,8 @@ SUSPICION_CARRY = 0.7
 class RingvetPolicy(Policy):
     """Clipping, the spectral check, calibration, the watchlist and release planning."""
 
+    has_bank_checks = True
+
     def __init__(self, settings: LearningSettings) -> None:
         super().__init__(settings)
         self._config = settings.vetting

@@ -78,10 +78,14 @@ class ExpertReviewer:
                 logger.warning("expert_review_delayed", error=str(error))
                 await asyncio.sleep(BATCH_INTERVAL_SECONDS)
 
+    def _list_unavailable_banks(self) -> list[str]:
+        banks = self._term.state.list_members(Role.BANK)
+        return [bank for bank in banks if not self._sessions.can_check_experts(bank)]
+
     def _list_reviewable_experts(self) -> list[ExpertReference]:
         """Return the uploaded experts for which enough banks are connected to decide."""
         state = self._term.state
-        live_banks = set(filter(self._sessions.is_alive, state.list_members(Role.BANK)))
+        live_banks = set(filter(self._sessions.can_check_experts, state.list_members(Role.BANK)))
         majority = get_majority(decisions.count_expert_seats(state))
         return [
             expert
@@ -94,13 +98,13 @@ class ExpertReviewer:
         term, state = self._term, self._term.state
         if not decisions.list_pending_experts(state):
             return
-        if len(self._sessions.list_dead_banks()) > get_max_unavailable_count(state):
+        if len(self._list_unavailable_banks()) > get_max_unavailable_count(state):
             return
         if not (experts := tuple(self._list_reviewable_experts()[:MAX_BATCH_SIZE])):
             return
         receipts = await self._replicator.collect_receipts(ExpertBatch(experts=experts))
         await term.wait_for_handoff_end()
-        passed_over = dict.fromkeys(self._sessions.list_dead_banks() + self._silent_banks)
+        passed_over = dict.fromkeys(self._list_unavailable_banks() + self._silent_banks)
         unavailable, seed = tuple(passed_over)[: get_max_unavailable_count(state)], term.draw_seed()
         await term.append_expert_record(
             ExpertReviewOpened(
@@ -131,20 +135,23 @@ class ExpertReviewer:
                 allowance = SILENCE_FACTOR * (monotonic() - start_time)
                 allowance = max(allowance, timeouts.heartbeat_timeout_seconds)
                 deadline = min(deadline, start_time + allowance)
-            is_abandoned = not any(map(sessions.is_alive, silent)) and self._has_substitute(review)
+            is_abandoned = not any(
+                map(sessions.can_check_experts, silent)
+            ) and self._has_substitute(review)
             if is_abandoned or monotonic() >= deadline:
                 logger.warning("expert_review_undecided", review_id=review.id, silent=[*silent])
                 self._silent_banks = sorted(silent)
                 return
             for bank in silent:
-                if (session := sessions.get_session(bank)) and informed.get(bank) is not session:
+                session = sessions.get_session(bank)
+                if session and session.has_legitimate_rows and informed.get(bank) is not session:
                     informed[bank] = session
                     session.send(event)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def _has_substitute(self, review: ExpertReview) -> bool:
         other_banks = set(self._term.state.list_members(Role.BANK)) - set(review.panel)
-        return any(map(self._sessions.is_alive, other_banks))
+        return any(map(self._sessions.can_check_experts, other_banks))
 
     async def _close_review(self, review: ExpertReview) -> None:
         await self._term.wait_for_handoff_end()

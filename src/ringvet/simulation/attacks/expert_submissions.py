@@ -13,7 +13,11 @@ from ringvet.simulation.attacks.trained_run import RunPlan
 
 def is_accepted(plan: RunPlan, scenario: AttackScenario, author: str, data: bytes) -> bool:
     """Return the decision of a random panel, on which attackers pass each other's experts."""
-    eligible = [name for name in plan.datasets if name != author]
+    eligible = [
+        name
+        for name, dataset in plan.datasets.items()
+        if name != author and dataset.legitimate_count
+    ]
     size = compute_panel_size(plan.rules, len(eligible))
     panel = random.Random(f"{plan.seed} {author}").sample(eligible, size)
     votes: dict[str, bool] = {}

@@ -1,0 +1,108 @@
+"""Banks whose file has no rows, has only fraud, or cannot be copied to a full disk."""
+
+import errno
+from dataclasses import replace
+from functools import partial
+
+import polars as pl
+import pytest
+
+from ringvet.bank import data_watcher
+from ringvet.protocol import records
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.simulation.run import RunError, run_simulation
+from tests import live_cluster
+
+LONG_TIMEOUTS = Timeouts(verdict_timeout_seconds=3600, startup_timeout_seconds=3600)
+"""A run that waits for a bank without rows does not end."""
+
+
+def create_spec(directory, bank_count, row_filters, **options):
+    spec = live_cluster.create_cluster(
+        directory, bank_count, 1, replica_count=1, timeouts=LONG_TIMEOUTS, **options
+    ).spec
+    for bank, row_filter in row_filters.items():
+        path = spec.bank_files[bank]
+        pl.read_csv(path, infer_schema=False).filter(row_filter).write_csv(path)
+    return spec
+
+
+def load_records(directory, record_type):
+    lines = (directory / "ledger.jsonl").read_bytes().splitlines()
+    entries = map(LedgerEntry.from_bytes, lines)
+    return [entry.record for entry in entries if isinstance(entry.record, record_type)]
+
+
+def list_voters(directory, record_type):
+    return {
+        item.signer for record in load_records(directory, record_type) for item in record.verdicts
+    }
+
+
+def test_bank_without_the_rows_for_a_check_casts_no_vote_and_is_not_awaited(tmp_path):
+    row_filters = {"bank-000": False, "bank-001": pl.col("is_fraud") == "1"}
+    spec = create_spec(tmp_path, 6, row_filters)
+
+    with live_cluster.LocalCluster(tmp_path, spec) as cluster:
+        status = live_cluster.wait_for(cluster, "complete")
+        output = live_cluster.run_as_operator(cluster, "status")
+    run_simulation(tmp_path, spec)
+
+    assert (status["banks_without_rows"], status["vote_blocking_banks"]) == (["bank-000"], [])
+    assert "no rows, so no votes: bank-000" in output
+    assert list_voters(tmp_path, records.CheckpointAccepted) == {*spec.bank_files} - {"bank-000"}
+    expert_voters = list_voters(tmp_path, records.ExpertReviewClosed)
+    assert expert_voters == spec.bank_files.keys() - row_filters.keys()
+    for seating in load_records(tmp_path, records.VerifiersSelected):
+        assert "bank-000" in seating.unavailable
+
+
+@pytest.mark.parametrize("row_filter", [False, pl.col("is_fraud") == "1"], ids=["empty", "fraud"])
+def test_simulation_names_the_banks_that_block_a_quorum(tmp_path, row_filter):
+    spec = create_spec(tmp_path, 4, dict.fromkeys(["bank-000", "bank-001"], row_filter))
+
+    with pytest.raises(RunError, match=r"too few banks can vote.*: bank-000, bank-001\."):
+        run_simulation(tmp_path, spec)
+
+    assert not any(item.accepted for item in load_records(tmp_path, records.ExpertReviewClosed))
+    assert row_filter is not False or not load_records(tmp_path, records.CheckpointAccepted)
+
+
+def test_policy_without_checks_needs_no_rows_for_a_quorum(tmp_path):
+    spec = create_spec(tmp_path, 3, {"bank-000": False, "bank-001": False}, policy="none")
+
+    with live_cluster.LocalCluster(tmp_path, spec) as cluster:
+        status = live_cluster.wait_for(cluster, "complete")
+
+    assert status["progress"]["lineage_turn_count"] == 1
+    assert status["banks_without_rows"] == []
+
+
+def fail_copies_while_present(marker_path, _role, name):
+    admit_data_file = data_watcher.admit_data_file
+
+    def admit_unless_full(*arguments):
+        if marker_path.exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return admit_data_file(*arguments)
+
+    if name == "bank-000":
+        data_watcher.admit_data_file = admit_unless_full
+
+
+def test_bank_whose_disk_is_full_at_the_start_keeps_its_turn(tmp_path):
+    (marker_path := tmp_path / "disk-full").touch()
+    spec = create_spec(tmp_path, 4, {})
+    spec = replace(spec, process_initializer=partial(fail_copies_while_present, marker_path))
+
+    with live_cluster.LocalCluster(tmp_path, spec) as cluster:
+        status = live_cluster.wait_for(cluster, "connected")
+        marker_path.unlink()
+        live_cluster.wait_for(cluster, "complete")
+        state = live_cluster.get_state(cluster)
+        ledger = live_cluster.list_records(cluster)
+
+    assert status["rejected_data_banks"] == ["bank-000"]
+    assert "no_data" not in [getattr(record, "reason", None) for record in ledger]
+    assert state.list_lineage_turns("bank-000")
