@@ -64,8 +64,8 @@ so the ledger must too. The price is that whoever holds `authority/` can replace
 operator's key. It could already issue a certificate that opened etcd.
 
 Found on the way: repeating `member rotate` with an *earlier* request reused its certificate and put
-the rotated key back. That is now refused. A ledger that already holds such a return for a replica
-locks that replica out until it is rotated once more.
+the rotated key back. That is now refused; [replaced-key-returned.md](replaced-key-returned.md) covers
+other copies of the authority, and ledgers that already hold such a return.
 
 The replicas' intermediate is certified again when a new certificate would outlast it. The root is
 not: kits, backups and auditors pin its fingerprint.

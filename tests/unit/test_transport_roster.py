@@ -45,10 +45,10 @@ def test_damaged_roster_file_is_replaced(tmp_path):
 
 @pytest.mark.parametrize("role", list(Role))
 @pytest.mark.parametrize("has_expired", [False, True])
-def test_only_a_replica_or_an_expired_member_is_renewed_without_a_command(role, has_expired):
+def test_only_replicas_operators_and_expired_members_renew_without_a_command(role, has_expired):
     old_pem = issue_certificate(role, validity_days=-0.5 if has_expired else 1)
     old, new = parse_certificate(old_pem), parse_certificate(issue_certificate(role, old_pem))
     other = parse_certificate(issue_certificate(role, old_pem, name="other"))
 
-    assert new.renews(old) == (has_expired or role is Role.REPLICA)
+    assert new.renews(old) == (has_expired or role in (Role.REPLICA, Role.OPERATOR))
     assert not (old.renews(new) or old.renews(old) or other.renews(old))

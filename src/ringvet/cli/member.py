@@ -41,18 +41,18 @@ def enrol_member(
     valid_days: int,
 ) -> None:
     from ringvet.consortium import membership
-    from ringvet.consortium.documents import SigningRequest, load_document
 
-    request, config = load_document(SigningRequest, request_path), load_member_config(config_path)
-    validity, member = timedelta(valid_days), f"{request.role} {request.name!r}"
-    enrolment = membership.enrol_member(config, authority, request, action_type, validity)
-    if enrolment.is_in_ledger:
-        print(f"The ledger holds the new certificate of {member}.")
-    else:
+    config, validity = load_member_config(config_path), timedelta(valid_days)
+    enrolment = membership.enrol_member(config, authority, request_path, action_type, validity)
+    request = enrolment.request
+    member = f"{request.role} {request.name!r}"
+    if enrolment.unsent_reason:
         print(
-            f"The old certificate of {member} has expired, and the ring did not answer. The "
-            "ledger takes the new one when the member connects with it."
+            f"The ledger takes the new certificate of {member} when the member connects with it: "
+            f"{enrolment.unsent_reason}. If the member is then refused, repeat this command."
         )
+    else:
+        print(f"The ledger holds the new keys of {member}.")
     print(f"Request fingerprint: {request.compute_fingerprint()}")
     print(f"Send {shlex.quote(str(enrolment.grant_path))} to the member.")
 

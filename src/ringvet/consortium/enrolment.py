@@ -38,20 +38,29 @@ def write_request(
 ) -> tuple[SigningRequest, Path]:
     """Generate keys in directory, unless some already await a grant, and write their request."""
     kit_directory = directory / KIT_DIRECTORY
-    if (kit_directory / IDENTITY_FILE).exists():
-        current = Credentials.load(kit_directory).identity
-        if (current.name, current.role) != (name, role):
-            raise EnrolmentError(
-                f"{kit_directory} belongs to {current.role} {current.name!r}. "
-                "Give each member its own directory."
-            )
+    current = _load_own_identity(kit_directory, name, role)
     keys_path = kit_directory / _PENDING_KEYS_FILE
     keys = PrivateKeys.load(keys_path) if keys_path.exists() else PrivateKeys()
+    if current and current.public_key == keys.public_signing_key:
+        keys = PrivateKeys()  # An interrupted install_grant left the installed keys pending.
     request = keys.create_request(name, role, address)
     keys.save(keys_path)
     path = get_document_path(directory, name, "request")
     save_document(request, path)
     return request, path
+
+
+def _load_own_identity(kit_directory: Path, name: str, role: Role) -> Identity | None:
+    """Return the installed identity, if any. Raise EnrolmentError if it is another member's."""
+    if not (kit_directory / IDENTITY_FILE).exists():
+        return None
+    current = Credentials.load(kit_directory).identity
+    if (current.name, current.role) != (name, role):
+        raise EnrolmentError(
+            f"{kit_directory} belongs to {current.role} {current.name!r}. "
+            "Give each member its own directory."
+        )
+    return current
 
 
 def install_grant(
@@ -73,7 +82,7 @@ def install_grant(
     elif data_path:
         data_path = data_path.absolute()
     config = None if config_path.exists() else _create_config(identity, grant, data_path)
-    is_rotation = (kit_directory / IDENTITY_FILE).exists()
+    is_rotation = _load_own_identity(kit_directory, identity.name, identity.role) is not None
     write_kit(kit_directory, PrivateKeys.load(keys_path), grant)
     if config:
         save_config(config, config_path)

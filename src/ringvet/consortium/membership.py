@@ -11,9 +11,9 @@ from ringvet.consortium.config import ClientConfig, ReplicaAddress, get_config_p
 from ringvet.consortium.connection import submit_command
 from ringvet.consortium.documents import (
     EnrolmentError,
-    Grant,
     SigningRequest,
     get_document_path,
+    load_document,
     save_document,
 )
 from ringvet.consortium.expiry import has_expired
@@ -32,7 +32,8 @@ from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
 from ringvet.storage.files import write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
-from ringvet.transport.credentials import ROOT_FILE
+from ringvet.transport.credentials import IDENTITY_FILE, ROOT_FILE
+from ringvet.transport.pool import PermissionDeniedError
 
 GRANT_DIRECTORY = Path("grants")
 RENEWAL_TIMEOUT_SECONDS = 1.0
@@ -50,7 +51,9 @@ def initialize_consortium(
     validity: timedelta,
 ) -> Charter:
     """Create in directory the authority, the first operator's kit and a grant for each request."""
-    for path in (directory / AUTHORITY_DIRECTORY, directory / KIT_DIRECTORY):
+    config_path = get_config_path(directory, Role.OPERATOR)
+    output_paths = [directory / name for name in (AUTHORITY_DIRECTORY, KIT_DIRECTORY, ROOT_FILE)]
+    for path in (*output_paths, config_path, *(_get_grant_path(directory, r) for r in requests)):
         if path.exists():
             raise EnrolmentError(
                 f"{path} already exists. Run `ringvet consortium init` in a new directory, or "
@@ -70,76 +73,97 @@ def initialize_consortium(
     write_atomically(directory / ROOT_FILE, charter.root_certificate.encode())
     write_kit(directory / KIT_DIRECTORY, operator_keys, operator_grant)
     config = ClientConfig(kit_directory=KIT_DIRECTORY, replicas=operator_grant.replicas)
-    save_config(config, get_config_path(directory, Role.OPERATOR))
+    save_config(config, config_path)
     for request, grant in zip(requests, grants, strict=True):
         certificate_path = _get_certificate_path(directory / AUTHORITY_DIRECTORY, request)
         write_atomically(certificate_path, grant.certificate.encode())
-        _save_grant(directory, request, grant)
+        save_document(grant, _get_grant_path(directory, request))
     return charter
 
 
 @dataclass(frozen=True)
 class Enrolment:
+    request: SigningRequest
     grant_path: Path
-    is_in_ledger: bool
-    """False if the ledger takes the certificate only when the member first connects with it."""
+    unsent_reason: str | None = None
+    """If set, the ledger takes the certificate only when the member first connects with it."""
 
 
 def enrol_member(
     config: ClientConfig,
     authority_directory: Path | None,
-    request: SigningRequest,
+    request_path: Path,
     action_type: type[AdmitMember | RotateKey],
     validity: timedelta,
 ) -> Enrolment:
-    """Put a certificate for request in the ledger, and write the grant unless that is refused.
+    """Put a certificate for the request in the ledger, and write the grant unless that is refused.
 
-    A repeated call reuses the certificate, so it is safe after a timeout or for a lost grant. An
-    expired certificate is renewed even while the ring is unavailable.
+    A repeated call is safe after a timeout or for a lost grant, with any copy of the authority. An
+    expired certificate, or an operator's lost kit, is replaced even while the ring is unavailable.
     """
+    request = load_document(SigningRequest, request_path)
     request.verify_signature()
-    directory, caller = config.kit_directory.parent, config.load_credentials().identity
+    directory = config.kit_directory.parent
+    grant_path = _get_grant_path(directory, request)
+    if grant_path.exists() and grant_path.samefile(request_path):
+        raise EnrolmentError(f"the grant would overwrite the request {request_path}. Move it.")
     authority_directory = authority_directory or directory / AUTHORITY_DIRECTORY
     authority, charter = Authority.load(authority_directory), load_charter(authority_directory)
     issued = _list_issued_identities(authority_directory, charter, request)
+    previous = _find_previous_identity(issued, request) if action_type is RotateKey else None
+    is_operator = previous is not None and previous.role is Role.OPERATOR
+    is_kit_lost = is_operator and not (config.kit_directory / IDENTITY_FILE).exists()
+    caller = None if is_kit_lost else config.load_credentials().identity
+    if is_own := is_operator and caller is not None and caller.name == request.name:
+        previous = caller  # A later certificate in issued may never have been installed.
+    is_expired = previous is not None and has_expired(previous)
+
     certificate_path = _get_certificate_path(authority_directory, request)
-    if is_new := not certificate_path.exists():
+    is_new = not certificate_path.exists()
+    stored = None if is_new else parse_certificate(certificate_path.read_text())
+    if stored and has_expired(stored):
+        raise EnrolmentError(
+            f"the certificate for this request of {request.name!r} has expired. Ask the member "
+            "for a new request, made after deleting any kit/pending-keys.pem."
+        )
+    # A certificate that was issued before the previous one expired does not renew it.
+    if not stored or (previous and is_expired and not stored.renews(previous)):
         generation = issued[-1].generation if issued else 0
         certificate = authority.issue_certificate(request, validity, generation)
         write_atomically(certificate_path, certificate.encode())
     certificate = certificate_path.read_text()
     identity = verify_certificate(certificate, charter.root_certificate)
-    if has_expired(identity):
-        raise EnrolmentError(
-            f"the certificate for this request of {request.name!r} has expired. Ask the member "
-            "to run `ringvet enrol request` again."
-        )
     grant = authority.create_grant(request, certificate, _list_replicas(config, request), charter)
-    predecessors = [item for item in issued if identity.is_newer_than(item)]
-    previous = predecessors[-1] if predecessors and action_type is RotateKey else None
-    is_renewal = previous is not None and identity.generation >= previous.expiry_unix_seconds
-    is_own = (identity.name, identity.role) == (caller.name, caller.role)
-    if previous and (is_own or identity.role is Role.REPLICA):
-        # The command may lock its sender out or stop the ring, and then only the grant helps.
-        _save_grant(directory, request, grant)
-    is_in_ledger = True
+
+    unsent_reason = f"{config.kit_directory} has no key to sign a command" if is_kit_lost else None
     try:
-        timeout_seconds = RENEWAL_TIMEOUT_SECONDS if is_renewal else None
-        submit_command(config, action_type(certificate=certificate), timeout_seconds)
-    except ClusterUnavailableError as error:
-        if not is_renewal and previous and identity.role is Role.REPLICA:
+        if not is_kit_lost:
+            timeout_seconds = RENEWAL_TIMEOUT_SECONDS if is_expired else None
+            submit_command(config, action_type(certificate=certificate), timeout_seconds)
+    except (ClusterUnavailableError, RequestRefusedError) as error:
+        is_unavailable = isinstance(error, ClusterUnavailableError)
+        if not (is_unavailable or (is_own and isinstance(error, PermissionDeniedError))):
+            if is_new:
+                certificate_path.unlink()  # It must not count as one that a member holds.
+            raise
+        if not (previous and identity.renews(previous)):
+            raise
+        if not (is_expired and is_unavailable):
+            save_document(grant, grant_path)
             raise type(error)(
                 f"{error}\nThe grant is in {GRANT_DIRECTORY}/ all the same. The old key stops "
-                "working at the latest when the replica starts with the new one."
+                f"working at the latest when the {request.role} connects with the new one."
             ) from error
-        if not is_renewal:
-            raise
-        is_in_ledger = False
-    except RequestRefusedError:
-        if is_new and not previous:
-            certificate_path.unlink()  # It must not count as a member's, which could be renewed.
-        raise
-    return Enrolment(_save_grant(directory, request, grant), is_in_ledger)
+        unsent_reason = "the old certificate has expired, and the ring did not answer"
+    save_document(grant, grant_path)
+    return Enrolment(request, grant_path, unsent_reason)
+
+
+def _find_previous_identity(issued: Sequence[Identity], request: SigningRequest) -> Identity | None:
+    """Return the certificate that request replaces, or None if a later request has replaced it."""
+    others = [item for item in issued if item.public_key != request.signing_key]
+    is_replaced = len(others) < len(issued) and issued[-1] in others
+    return others[-1] if others and not is_replaced else None
 
 
 def _list_issued_identities(
@@ -167,7 +191,5 @@ def _get_certificate_path(authority_directory: Path, request: SigningRequest) ->
     return authority_directory / _ISSUED_DIRECTORY / f"{request.compute_fingerprint()}.pem"
 
 
-def _save_grant(directory: Path, request: SigningRequest, grant: Grant) -> Path:
-    path = get_document_path(directory / GRANT_DIRECTORY, request.name, "grant")
-    save_document(grant, path)
-    return path
+def _get_grant_path(directory: Path, request: SigningRequest) -> Path:
+    return get_document_path(directory / GRANT_DIRECTORY, request.name, "grant")

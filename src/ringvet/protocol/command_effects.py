@@ -11,7 +11,7 @@ from pydantic import Field
 from ringvet.protocol import commands
 from ringvet.protocol.document import Document, compute_digest
 from ringvet.protocol.state import RingState
-from ringvet.protocol.validation import require, validate_certificate
+from ringvet.protocol.validation import get_current_role, validate_certificate, validate_new_key
 
 _ACTION_DIGEST_LENGTH = 24
 
@@ -29,18 +29,16 @@ class CommandPlan(Document):
 
 
 def plan_command(state: RingState, action: commands.Action) -> CommandPlan:
-    """Raise InvalidRecordError if action would bring a rotated key back."""
+    """Raise InvalidRecordError if action would bring a replaced key or removed member back."""
     prefix = f"{compute_digest(action.to_bytes())[:_ACTION_DIGEST_LENGTH]}-"
     applied_count = sum(command_id.startswith(prefix) for command_id in state.command_ids)
     if isinstance(action, commands.AdmitMember | commands.RotateKey):
         identity = validate_certificate(action.certificate, state.root_certificate)
         member = state.members.get(identity.name)
-        require(
-            not (member and member.identity.is_newer_than(identity)),
-            f"the keys of this request were replaced by newer ones of {identity.name!r}. "
-            "Ask the member for a new request.",
-        )
-        is_applied = member is not None and member.identity == identity
+        if member:
+            get_current_role(state, identity.name)  # Raises for a removed member.
+        if not (is_applied := member is not None and member.identity.has_same_key(identity)):
+            validate_new_key(state, identity)
     else:
         is_applied = applied_count > 0 and is_in_effect(state, action)
     return CommandPlan(

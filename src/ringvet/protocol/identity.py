@@ -72,14 +72,19 @@ class Identity(Document):
         is_same_member = (self.name, self.role) == (other.name, other.role)
         return is_same_member and self.generation > other.generation
 
+    def has_same_key(self, other: "Identity") -> bool:
+        """Each copy of the authority issues its own certificate for one request."""
+        return (self.name, self.role, self.public_key) == (other.name, other.role, other.public_key)
+
     def renews(self, other: "Identity") -> bool:
         """Return whether this certificate replaces other without an operator's command.
 
         A command needs a running ring and a valid operator. Neither exists once the certificates
-        have expired, and the ring cannot run once a majority of the replicas have lost their keys.
+        have expired, or once the operators or a majority of the replicas lack the ledger's keys.
         """
         is_issued_after_expiry = self.generation >= other.expiry_unix_seconds
-        return self.is_newer_than(other) and (self.role is Role.REPLICA or is_issued_after_expiry)
+        is_required_for_commands = self.role in (Role.REPLICA, Role.OPERATOR)
+        return self.is_newer_than(other) and (is_required_for_commands or is_issued_after_expiry)
 
 
 def validate_name(name: str, role: Role) -> None:

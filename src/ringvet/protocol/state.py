@@ -143,6 +143,8 @@ class RingState(MutableState):
     rollback_count: int = 0
     extra_turn_count: int = 0
     command_ids: list[str] = []
+    replaced_keys: list[str] = []
+    """The public keys that a rotation or renewal replaced. From version 4 on, none can return."""
     experts: dict[str, BankExpert] = {}
     expert_review: ExpertReview | None = None
     replaced_experts: dict[int, dict[str, str | None]] = {}
@@ -192,13 +194,20 @@ class RingState(MutableState):
         return name in self.members and self.members[name].status == "active"
 
     def is_member(self, identity: Identity) -> bool:
-        """Return whether identity is the current certificate of an active member."""
-        return self.is_active(identity.name) and self.members[identity.name].identity == identity
+        """Return whether identity has the current key of an active member."""
+        name = identity.name
+        return self.is_active(name) and identity.has_same_key(self.members[name].identity)
 
     def is_renewal(self, identity: Identity) -> bool:
         """Return whether identity replaces the certificate of an active member."""
-        name = identity.name
-        return self.is_active(name) and identity.renews(self.members[name].identity)
+        if not self.is_active(identity.name):
+            return False
+        current = self.members[identity.name].identity
+        if not identity.renews(current):
+            return False
+        if self.version >= 4:
+            return identity.public_key not in self.replaced_keys
+        return identity.role is Role.REPLICA or identity.generation >= current.expiry_unix_seconds
 
     def is_scheduled(self, slot: Slot) -> bool:
         """Return whether slot belongs to one of the laps that the run trains."""

@@ -197,7 +197,11 @@ def apply_action(state: RingState, action: commands.Action) -> None:
             set_member_status(state, identity.name, "active")
         case commands.RotateKey():
             identity = parse_certificate(action.certificate)
-            state.members[identity.name].identity = identity
+            member = state.members[identity.name]
+            # Before version 4 a replaced key could return. The key that it displaced stays usable.
+            if identity.public_key not in (member.identity.public_key, *state.replaced_keys):
+                state.replaced_keys.append(member.identity.public_key)
+            member.identity = identity
         case commands.SetMemberStatus():
             set_member_status(state, action.name, action.status)
         case commands.PauseRing():

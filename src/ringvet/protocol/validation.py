@@ -314,6 +314,23 @@ def validate_certificate(certificate: str, root_certificate: str) -> Identity:
         raise InvalidRecordError(str(error)) from error
 
 
+def validate_new_key(state: RingState, identity: Identity) -> None:
+    """Raise InvalidRecordError if identity has a replaced key, or predates the member's current."""
+    member = state.members.get(identity.name)
+    is_outdated = member is not None and member.identity.is_newer_than(identity)
+    require(
+        not is_outdated and identity.public_key not in state.replaced_keys,
+        describe_replaced_key(identity),
+    )
+
+
+def describe_replaced_key(identity: Identity) -> str:
+    return (
+        f"the keys of this request were replaced by newer ones of {identity.name!r}. Ask the "
+        "member for a new request, made after deleting any kit/pending-keys.pem."
+    )
+
+
 def validate_command(state: RingState, command: commands.Command) -> None:
     validate_signature(state, command, Role.OPERATOR)
     require(command.command_id not in state.command_ids, "the command is already applied")
@@ -322,10 +339,14 @@ def validate_command(state: RingState, command: commands.Command) -> None:
             identity = validate_certificate(action.certificate, state.root_certificate)
             require(identity.name not in state.members, f"the name {identity.name!r} is taken")
             require(identity.role is not Role.REPLICA, "the charter fixes the set of replicas")
+            if state.version >= 4:
+                validate_new_key(state, identity)
         case commands.RotateKey():
             identity = validate_certificate(action.certificate, state.root_certificate)
             role = get_current_role(state, identity.name)
             require(identity.role is role, f"{identity.name!r} has the role {role}")
+            if state.version >= 4:
+                validate_new_key(state, identity)
         case commands.SetMemberStatus():
             role = get_current_role(state, action.name)
             require(role is not Role.REPLICA, "the charter fixes the set of replicas")

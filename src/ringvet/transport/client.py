@@ -11,10 +11,12 @@ import structlog
 
 from ringvet.protocol.command_effects import ActionRequest, CommandPlan
 from ringvet.protocol.commands import Action, Command, RotateKey
+from ringvet.protocol.identity import parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, parse_snapshot
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Attestation, Verdict
 from ringvet.protocol.status import ReplicaStatus
+from ringvet.protocol.validation import describe_replaced_key
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.download import Download
@@ -109,9 +111,12 @@ class RingClient(ExpertClient):
         However often this is repeated, the ledger gets action once, unless it was undone since.
         The result is False if action was in the ledger before this call.
         """
-        known_certificates = self.credentials.roster.certificates.values()
-        if isinstance(action, RotateKey) and action.certificate in known_certificates:
-            return False  # The ring may be unable to confirm it until that replica has its new key.
+        if isinstance(action, RotateKey):
+            roster, identity = self.credentials.roster, parse_certificate(action.certificate)
+            if roster.is_superseded(identity):
+                raise RequestRefusedError(describe_replaced_key(identity))
+            if any(map(identity.has_same_key, roster.identities.values())):
+                return False  # The ring may be unable to confirm it until that replica has the key.
         try:
             plan = await self._plan_command(action, timeout_seconds)
         except ClusterUnavailableError as error:

@@ -34,6 +34,10 @@ class RequestRefusedError(RingvetError):
     """A replica understood the request and refused it."""
 
 
+class PermissionDeniedError(RequestRefusedError):
+    """The caller has another role than the request needs, or is not an active member."""
+
+
 class ReplicaPool:
     """Use it as a context manager, which also keeps the replicas' certificates current."""
 
@@ -85,6 +89,8 @@ class ReplicaPool:
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
     def _handle_error(self, replica: str, error: grpc.aio.AioRpcError) -> str:
+        if error.code() is grpc.StatusCode.PERMISSION_DENIED:
+            raise PermissionDeniedError(error.details()) from error
         if error.code() in REFUSAL_CODES:
             raise RequestRefusedError(error.details()) from error
         if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:

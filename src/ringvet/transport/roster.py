@@ -1,7 +1,7 @@
-"""The newest certificate of each replica that a member knows. TLS accepts no other one.
+"""The certificates of the replicas that a member knows. TLS accepts only each one's newest key.
 
-The authority signs and orders the certificates, so they can be taken from anyone, and a member
-that has seen a newer one never returns to an older one. See journal/key-rotation.md.
+The authority signs and orders the certificates, so they can be taken from anyone. A key is as old
+as its first certificate, so a later one cannot bring it back. See journal/key-rotation.md.
 """
 
 from collections.abc import Iterable
@@ -29,7 +29,7 @@ logger = structlog.get_logger()
 
 
 class CertificateList(Document):
-    certificates: Annotated[Items[Certificate], Field(max_length=64)]
+    certificates: Annotated[Items[Certificate], Field(max_length=1024)]
 
 
 class ReplicaRoster:
@@ -39,12 +39,14 @@ class ReplicaRoster:
         self.changes = ChangeNotifier()
         self.identities: dict[str, Identity] = {}
         self.certificates: dict[str, str] = {}
+        """For each replica, the newest certificate of its newest key."""
+        self._known_pems: dict[Identity, str] = {}
         self._leaf_pems: dict[str, str] = {}
         self._path, self._root_pem = path, root_pem
         self._merge([*self._read_file(), own_certificate_pem])
 
     def add_certificates(self, certificates: Iterable[str]) -> None:
-        """Keep those of certificates that are a replica's, genuine and newer than the known one."""
+        """Keep those of certificates that are a replica's and genuine."""
         if not self._merge(certificates):
             return
         self.changes.notify()
@@ -56,10 +58,17 @@ class ReplicaRoster:
 
     def is_superseded(self, identity: Identity) -> bool:
         newest = self.identities.get(identity.name)
-        return newest is not None and newest.is_newer_than(identity)
+        if newest is None or identity.role is not Role.REPLICA:
+            return False
+        return self._get_key_generation(identity) < self._get_key_generation(newest)
+
+    def _get_key_generation(self, identity: Identity) -> int:
+        """Return the generation of the first known certificate with the key of identity."""
+        certified = filter(identity.has_same_key, (identity, *self._known_pems))
+        return min(item.generation for item in certified)
 
     def get_trust_anchor(self, replica: str | None) -> str:
-        """Return the certificate of replica without its issuer, or the root if none is known."""
+        """Return the certificates of replica's newest key without their issuer, else the root."""
         return self._leaf_pems.get(replica or "", self._root_pem)
 
     def get_trusted_pem(self) -> bytes:
@@ -67,7 +76,7 @@ class ReplicaRoster:
         return "".join(pem for _, pem in sorted(self._leaf_pems.items())).encode()
 
     def to_bytes(self) -> bytes:
-        return CertificateList(certificates=tuple(self.certificates.values())).to_bytes()
+        return CertificateList(certificates=tuple(self._known_pems.values())).to_bytes()
 
     def _read_file(self) -> tuple[str, ...]:
         try:
@@ -80,20 +89,25 @@ class ReplicaRoster:
 
     def _merge(self, certificates: Iterable[str]) -> bool:
         """Return whether the roster changed."""
-        has_changed = False
+        known_count = len(self._known_pems)
         for pem in certificates:
             try:
                 identity = parse_certificate(pem)
-                known = self.identities.get(identity.name)
-                if identity.role is not Role.REPLICA or (
-                    known and not identity.is_newer_than(known)
-                ):
+                if identity.role is not Role.REPLICA or identity in self._known_pems:
                     continue
                 verify_certificate(pem, self._root_pem)
             except InvalidCertificateError as error:
                 logger.warning("certificate_ignored", error=str(error))
                 continue
-            name, leaf, has_changed = identity.name, load_certificates(pem)[0], True
-            self.identities[name], self.certificates[name] = identity, pem
-            self._leaf_pems[name] = leaf.public_bytes(Encoding.PEM).decode()
-        return has_changed
+            self._known_pems[identity] = pem
+            self._select_newest_key(identity.name)
+        return len(self._known_pems) > known_count
+
+    def _select_newest_key(self, name: str) -> None:
+        identities = [item for item in self._known_pems if item.name == name]
+        newest = max(identities, key=self._get_key_generation)
+        current = sorted(filter(newest.has_same_key, identities), key=lambda item: item.generation)
+        pems = [self._known_pems[item] for item in current]
+        self.identities[name], self.certificates[name] = current[-1], pems[-1]
+        leaves = (load_certificates(pem)[0].public_bytes(Encoding.PEM) for pem in pems)
+        self._leaf_pems[name] = b"".join(leaves).decode()

@@ -1,0 +1,99 @@
+"""Enrolment commands keep the files that they did not create, and renew after a failed attempt."""
+
+import shutil
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+
+from ringvet.consortium import authority, connection, expiry, issuer
+from ringvet.consortium.documents import EnrolmentError, Grant, SigningRequest, load_document
+from ringvet.protocol.identity import parse_certificate
+from ringvet.simulation.cluster import find_free_address
+from ringvet.transport.client import ClusterUnavailableError
+from ringvet.transport.credentials import Credentials
+from tests.unit.test_consortium_enrolment import (
+    BANK_NAMES,
+    initialize_consortium,
+    install_bank,
+    make_requests,  # noqa: F401  (an autouse fixture)
+    run_command,
+)
+
+BANK_REQUEST_PATH = Path("bank-0") / f"{BANK_NAMES[0]}.request.json"
+
+
+@pytest.fixture(autouse=True)
+def use_closed_port(make_requests, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(connection, "COMMAND_TIMEOUT_SECONDS", 0.1)
+    address = find_free_address()
+    run_command("enrol", "request", "replica", "r1", "--address", address, "-C", "replica")
+
+
+def rotate_member(request_path):
+    return run_command("member", "rotate", request_path, "-c", "operator/operator.toml")
+
+
+@pytest.mark.parametrize("name", ["root.pem", "operator.toml", "grants/r1.grant.json"])
+def test_init_overwrites_no_file(name):
+    (path := Path("operator", name)).parent.mkdir(parents=True)
+    path.write_text("[rules]\n")
+    with pytest.raises(EnrolmentError, match=f"{name} already exists"):
+        initialize_consortium("--settings", name)
+    assert [item for item in Path("operator").rglob("*") if item.is_file()] == [path]
+    assert path.read_text() == "[rules]\n"
+
+
+def test_grant_never_overwrites_its_request():
+    initialize_consortium()
+    address = find_free_address()
+    run_command("enrol", "request", "replica", "r1", "--address", address, "-C", "moved")
+    path = Path(shutil.copy("moved/r1.request.json", "operator/grants/r1.grant.json"))
+    with pytest.raises(EnrolmentError, match="would overwrite the request"):
+        rotate_member(path)
+    assert load_document(SigningRequest, path).address == address
+
+
+def test_install_never_overwrites_the_kit_of_another_member():
+    initialize_consortium()
+    install_bank(0)
+    shutil.copy("bank-1/kit/pending-keys.pem", "bank-0/kit")
+    grant_path = f"operator/grants/{BANK_NAMES[1]}.grant.json"
+    with pytest.raises(EnrolmentError, match="belongs to bank"):
+        run_command("enrol", "install", grant_path, "-C", "bank-0")
+    assert Credentials.load(Path("bank-0/kit")).identity.name == BANK_NAMES[0]
+
+
+def test_request_after_an_interrupted_install_has_new_keys():
+    initialize_consortium()
+    shutil.copy("bank-0/kit/pending-keys.pem", ".")
+    install_bank(0)
+    shutil.copy("pending-keys.pem", "bank-0/kit")
+    run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")
+    installed_key = Credentials.load(Path("bank-0/kit")).identity.public_key
+    assert load_document(SigningRequest, BANK_REQUEST_PATH).signing_key != installed_key
+
+
+@pytest.mark.parametrize(
+    ("role", "name", "directory"),
+    [("operator", "operator", "operator"), ("bank", BANK_NAMES[0], "bank-0")],
+)
+def test_renewal_that_failed_before_expiry_succeeds_after_it(monkeypatch, role, name, directory):
+    initialize_consortium("--valid-days", 1)
+    install_bank(0)
+    founder = Credentials.load(Path(directory, "kit")).identity
+    run_command("enrol", "request", role, name, "-C", directory)
+    with pytest.raises(ClusterUnavailableError, match="the command was not sent"):
+        rotate_member(Path(directory, f"{name}.request.json"))
+
+    class LaterDatetime(datetime):
+        @classmethod
+        def now(cls, tz=UTC):
+            return datetime.now(tz) + timedelta(days=2)
+
+    for module in (authority, expiry, issuer):
+        monkeypatch.setattr(module, "datetime", LaterDatetime)
+    run_command("enrol", "request", role, name, "-C", directory)
+    assert "has expired" in rotate_member(Path(directory, f"{name}.request.json"))
+    grant = load_document(Grant, Path(f"operator/grants/{name}.grant.json"))
+    assert parse_certificate(grant.certificate).renews(founder)

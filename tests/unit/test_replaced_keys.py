@@ -1,0 +1,121 @@
+"""A replaced key stays invalid, although any copy of the authority can certify it again."""
+
+from datetime import timedelta
+from itertools import permutations
+
+import pytest
+
+from ringvet.consortium.kits import PrivateKeys
+from ringvet.protocol import records
+from ringvet.protocol.command_effects import plan_command
+from ringvet.protocol.commands import AdmitMember, RotateKey, SetMemberStatus
+from ringvet.protocol.identity import Role, parse_certificate
+from ringvet.protocol.ledger import fold_ledger
+from ringvet.protocol.validation import InvalidRecordError
+from ringvet.transport.roster import ReplicaRoster
+from tests.ring_driver import AUTHORITY, REPLICAS, RingDriver, get_member
+
+
+def issue_certificates(name, *key_numbers):
+    """Return certificates with rising generations, all issued after the founder's expired."""
+    founder = get_member(name)
+    keys = {0: founder.keys} | {number: PrivateKeys() for number in key_numbers if number}
+    role, first_generation = founder.identity.role, founder.identity.expiry_unix_seconds
+    address = "localhost:1" if role is Role.REPLICA else None
+    return [
+        AUTHORITY.issue_certificate(
+            keys[number].create_request(name, role, address), timedelta(1), generation
+        )
+        for generation, number in enumerate(key_numbers, first_generation)
+    ]
+
+
+def rotate_keys(ring, *certificates):
+    for certificate in certificates:
+        ring.append(ring.build_command(RotateKey(certificate=certificate)))
+
+
+def create_roster(path):
+    return ReplicaRoster(path, AUTHORITY.root.certificate_pem, get_member("operator").certificate)
+
+
+@pytest.mark.parametrize("name", ["bank-00", REPLICAS[2]])
+@pytest.mark.parametrize("replaced_key_number", [0, 1])
+def test_replaced_key_returns_neither_by_command_nor_by_renewal(name, replaced_key_number):
+    ring = RingDriver(4)
+    *rotations, certificate = issue_certificates(name, 1, 2, replaced_key_number)
+    rotate_keys(ring, *rotations)
+
+    with pytest.raises(InvalidRecordError, match="replaced by newer ones"):
+        plan_command(ring.state, RotateKey(certificate=certificate))
+    with pytest.raises(InvalidRecordError, match="replaced by newer ones"):
+        rotate_keys(ring, certificate)
+    with pytest.raises(InvalidRecordError, match="does not renew"):
+        ring.append(records.CertificateRenewed(certificate=certificate))
+    assert not ring.state.is_member(parse_certificate(certificate))
+
+
+def test_delayed_rotation_cannot_replace_a_later_one():
+    ring = RingDriver(4)
+    delayed, later = issue_certificates("bank-00", 1, 2)
+    rotate_keys(ring, later)
+    with pytest.raises(InvalidRecordError, match="replaced by newer ones"):
+        rotate_keys(ring, delayed)
+
+
+@pytest.mark.parametrize("ledger_index", [0, 1])
+@pytest.mark.parametrize("action_type", [AdmitMember, RotateKey])
+def test_every_certificate_of_the_current_key_is_applied_and_valid(action_type, ledger_index):
+    ring, certificates = RingDriver(4), issue_certificates("bank-00", 1, 1)
+    rotate_keys(ring, certificates[ledger_index])
+    for certificate in certificates:
+        assert plan_command(ring.state, action_type(certificate=certificate)).is_applied
+        assert ring.state.is_member(parse_certificate(certificate))
+
+
+@pytest.mark.parametrize("action_type", [AdmitMember, RotateKey])
+def test_request_of_a_removed_member_is_refused(action_type):
+    ring = RingDriver(4)
+    ring.append(ring.build_command(SetMemberStatus(name="bank-00", status="removed")))
+    with pytest.raises(InvalidRecordError, match="'bank-00' was removed for good"):
+        plan_command(ring.state, action_type(certificate=get_member("bank-00").certificate))
+
+
+def test_version_3_ledger_with_a_returned_key_verifies_and_takes_the_newest_key(tmp_path):
+    ring, (replaced, newest) = RingDriver(4, version=3), issue_certificates(REPLICAS[2], 1, 2)
+    rotate_keys(ring, replaced, newest, replaced)
+    ring.append(records.LedgerUpgraded(version=4))
+    roster = create_roster(tmp_path / "roster.json")
+    roster.add_certificates([replaced, newest, replaced])
+
+    assert roster.is_superseded(parse_certificate(replaced))
+    ring.append(records.CertificateRenewed(certificate=roster.certificates[REPLICAS[2]]))
+    state = fold_ledger(ring.entries)
+    assert state.is_member(parse_certificate(newest))
+    with pytest.raises(InvalidRecordError, match="replaced by newer ones"):
+        plan_command(state, RotateKey(certificate=replaced))
+
+
+def test_operator_renews_without_a_command_from_version_4_on():
+    ring, founder = RingDriver(4, version=3), get_member("operator").identity
+    request = PrivateKeys().create_request("operator", Role.OPERATOR)
+    certificate = AUTHORITY.issue_certificate(request, timedelta(1), founder.generation)
+    with pytest.raises(InvalidRecordError, match="does not renew"):
+        ring.append(records.CertificateRenewed(certificate=certificate))
+    ring.append(records.LedgerUpgraded(version=4))
+    ring.append(records.CertificateRenewed(certificate=certificate))
+    assert not (ring.state.is_member(founder) or ring.state.is_renewal(founder))
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))))
+def test_roster_keeps_the_newest_key_in_any_order_and_passes_it_on(tmp_path, order):
+    name = REPLICAS[0]
+    _, newest, returned = certificates = issue_certificates(name, 1, 2, 1)
+    for index in order:
+        create_roster(tmp_path / "roster.json").add_certificates([certificates[index]])
+    (tmp_path / "peer.json").write_bytes(create_roster(tmp_path / "roster.json").to_bytes())
+
+    roster = create_roster(tmp_path / "peer.json")
+    assert roster.certificates == {name: newest}
+    assert roster.is_superseded(parse_certificate(returned))
+    assert roster.get_trust_anchor(name) in newest
