@@ -15,6 +15,8 @@ MAX_STATEMENT_BYTES = 64 << 10
 """Checked before parsing, which allocates an error for every unknown key."""
 
 Name = Annotated[str, StringConstraints(min_length=1, max_length=256)]
+CHECKSUM_LENGTH = 32
+Checksum = Annotated[str, StringConstraints(pattern=f"^[0-9a-f]{{{CHECKSUM_LENGTH}}}$")]
 
 
 class Signer(Protocol):
@@ -110,3 +112,5 @@ class Completion(Statement):
     attempt_id: NonNegativeInt
     end_layer_attempt_id: NonNegativeInt | None
     """The attempt whose end layers the bank started from. None is the consortium's seed."""
+    end_layer_checksum: Checksum | None = None
+    """Of the stored end layers, from ledger version 4 on. A forced recovery reuses attempt ids."""
