@@ -7,7 +7,6 @@ import pytest
 
 from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.replica.recovery.operations import (
-    BackupError,
     create_backup,
     discard_replica_state,
     request_recovery,
@@ -115,8 +114,7 @@ def test_ring_continues_from_a_backup_after_every_disk_is_lost(tmp_path, replica
         manifest = await asyncio.to_thread(create_backup, config, backup)
         await observer.wait_for_turns(3)
         stop_processes(session, names)
-        with pytest.raises(BackupError, match="already holds a ledger"):
-            restore_backup(config, backup)
+        assert restore_backup(config, backup).ledger_length > manifest.ledger_length
         for name in names:
             discard_replica_state(cluster.replica_configs[name])
 

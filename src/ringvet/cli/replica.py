@@ -1,5 +1,6 @@
 """`ringvet replica`: run a replica, and back up, restore or replace its state."""
 
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -45,13 +46,17 @@ def back_up_replica(
     """Copy the ledger and the checkpoints. The replica may be running."""
     from ringvet.replica.recovery.operations import create_backup
 
-    manifest = create_backup(load_config(config), output_directory)
+    manifest = create_backup(
+        load_config(config),
+        output_directory,
+        lambda text: print(f"warning: {text}", file=sys.stderr),
+    )
     print(f"{output_directory} holds {describe_backup(manifest)}.")
 
 
 @app.command("restore")
 def restore_replica(backup_directory: Path, config: ConfigOption = None) -> None:
-    """Verify a backup and copy it into the empty state directory of a stopped replica."""
+    """Verify a backup, and add what it holds to the state directory of a stopped replica."""
     from ringvet.replica.recovery.operations import restore_backup
 
     manifest = restore_backup(load_config(config), backup_directory)

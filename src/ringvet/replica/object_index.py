@@ -1,5 +1,7 @@
 """The deltas and keyframes that the ledger makes a replica keep or delete."""
 
+from collections.abc import Iterable
+
 from ringvet.protocol.records import CheckpointAccepted, Record, RunStarted, list_objects
 from ringvet.protocol.state import Attempt, RingState
 
@@ -12,8 +14,9 @@ class ObjectIndex:
     def __init__(self) -> None:
         self.derivations: dict[str, tuple[str, str] | None] = {}
         """By checkpoint digest, those of its parent and delta. The initial weights are first."""
-        self.required: dict[str, None] = {}
-        """Digests of the objects that belong on this disk for ever, in ledger order."""
+        self.required: dict[str, int] = {}
+        """Digests of the objects that belong on this disk for ever, in ledger order, each with
+        the id of the newest checkpoint that requires it."""
         self.newly_required: list[str] = []
         """Those that the last record required."""
         self.open_objects: set[str] = set()
@@ -41,4 +44,10 @@ class ObjectIndex:
                 self.newly_required.append(candidate.digest)
         else:
             self.garbage |= closed_objects
-        self.required |= dict.fromkeys(self.newly_required)
+        self.required |= dict.fromkeys(self.newly_required, attempt.id if attempt else 0)
+
+    def list_unflagged_checkpoints(self, state: RingState, digests: Iterable[str]) -> list[int]:
+        """Return the ids of the unflagged checkpoints that have one of digests as an artifact."""
+        artifacts = (digest for digest in digests if digest not in self.derivations)
+        checkpoint_ids = {self.required[digest] for digest in artifacts if digest in self.required}
+        return sorted(item for item in checkpoint_ids if not state.get_checkpoint(item).flagged)

@@ -5,6 +5,7 @@ import gc
 from contextlib import suppress
 from typing import Any
 
+import grpc
 import structlog
 
 from ringvet.consortium.config import ReplicaConfig
@@ -25,6 +26,7 @@ from ringvet.replica.metrics import export_metrics
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
 from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError
+from ringvet.storage.objects import ObjectUnavailableError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
@@ -129,7 +131,10 @@ class RingService(ExpertService):
         async with self._serve(context, Role.BANK, Role.REPLICA) as identity:
             if identity.role is Role.REPLICA:
                 read_object = self._replica.store.read_local_object
-                await self._sender.send_object(request, context, read_object, {})
+                try:
+                    await self._sender.send_object(request, context, read_object, {})
+                except ObjectUnavailableError as error:
+                    await context.abort(grpc.StatusCode.NOT_FOUND, str(error))
                 return
             await self._catch_up()
             await start_reply_stream(context)

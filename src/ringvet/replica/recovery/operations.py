@@ -1,49 +1,75 @@
 """What an operator does to a replica's state directory: back up, restore, recover and replace."""
 
+import asyncio
+import fcntl
 import itertools
-from collections.abc import Iterator
-from contextlib import closing
+import sqlite3
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import Literal
+from typing import BinaryIO, Literal
 
+import structlog
 from pydantic import ValidationError
 
 from ringvet.consortium.config import ReplicaConfig
+from ringvet.consortium.connection import call_ring, create_client
 from ringvet.consortium.kits import load_charter
 from ringvet.errors import RingvetError
-from ringvet.protocol.document import Digest, Document
-from ringvet.protocol.experts.decisions import list_durable_experts
-from ringvet.protocol.ledger import LedgerEntry, fold_ledger
-from ringvet.protocol.records import CandidateSealed, CheckpointAccepted, RunStarted, list_objects
+from ringvet.protocol.document import Digest, Document, compute_digest
+from ringvet.protocol.ledger import LedgerEntry, validate_entry
+from ringvet.protocol.validation import InvalidRecordError
+from ringvet.replica.fold import ReplicaFold
+from ringvet.replica.recovery.backup_objects import ObjectCopy
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.storage.entry_log import (
     connect_database,
     get_incomplete_marker_path,
     insert_entries,
     iterate_entries,
+    select_entries,
 )
 from ringvet.storage.files import (
+    TEMPORARY_SUFFIX,
     choose_archive_path,
     create_directory,
+    open_atomically,
     sync_directory,
     write_atomically,
 )
-from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
+from ringvet.storage.ledger import CorruptEntryError
+from ringvet.storage.objects import ObjectStore
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
 
 MANIFEST_FILE = "backup.json"
 LEDGER_FILE = "ledger.jsonl"
-STATE_FILE_PREFIXES = (
-    "ledger.sqlite",
+LOCK_FILE = "backup.lock"
+STATE_FILE_PATTERNS = (
+    "ledger.sqlite*",
     "objects",
     "fold",
     "etcd",
+    "etcd.*",
+    "etcd-trusted.pem",
     "epoch.json",
     "recovery-requested",
 )
+PAGE_ENTRY_COUNT = 4096
+CATCH_UP_TIMEOUT_SECONDS = 15.0
+POLL_INTERVAL_SECONDS = 0.1
+
+MessageHandler = Callable[[str], object]
+
+logger = structlog.get_logger()
 
 
 class BackupError(RingvetError):
     """A backup cannot be created or restored."""
+
+
+class IncompleteBackupError(BackupError):
+    """Everything that was available has been copied, but something is or may be missing."""
 
 
 class BackupManifest(Document):
@@ -56,66 +82,152 @@ class BackupManifest(Document):
     object_digests: tuple[Digest, ...]
 
 
-def _copy_objects(source: ObjectStore, target: ObjectStore, digests: list[str]) -> None:
-    for digest in digests:
+def _iterate_lines(file: BinaryIO) -> Iterator[bytes]:
+    file.seek(0)
+    return (line.rstrip(b"\n") for line in file)
+
+
+def _iterate_growing_ledger(path: Path) -> Iterator[bytes]:
+    """Read in pages, since a long transaction would keep the replica's SQLite journal growing."""
+    start = 0
+    while page := list(iterate_entries(path, start, PAGE_ENTRY_COUNT)):
+        yield from page
+        if len(page) < PAGE_ENTRY_COUNT:
+            return
+        start += len(page)
+
+
+def _fold_entries(fold: ReplicaFold, entries: Iterable[bytes]) -> None:
+    for entry in map(LedgerEntry.from_bytes, entries):
+        fold.apply_entry(validate_entry(fold.state, entry), entry)
+
+
+def _contains_entry(entries: Iterable[bytes], entry_hash: str) -> bool:
+    return entry_hash in map(compute_digest, entries)
+
+
+def _create_manifest(fold: ReplicaFold, copy: ObjectCopy) -> BackupManifest:
+    assert fold.state is not None
+    return BackupManifest(
+        run_id=fold.state.run_id,
+        ledger_length=fold.length,
+        head_hash=fold.state.head_hash,
+        object_digests=tuple(sorted(copy.stored)),
+    )
+
+
+@contextmanager
+def _lock_backup(output_directory: Path, warn: MessageHandler) -> Iterator[None]:
+    create_directory(output_directory)
+    with (output_directory / LOCK_FILE).open("a") as lock_file:
         try:
-            target.get(digest)
-        except ObjectUnavailableError:
-            target.put(source.get(digest), digest)
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            warn(f"waiting for another backup into {output_directory} to end")
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        for path in output_directory.glob(f".{LEDGER_FILE}.*{TEMPORARY_SUFFIX}"):
+            path.unlink()
+        yield
 
 
-def _list_accepted_objects(entries: list[bytes], source: ObjectStore) -> set[str]:
-    """Return every accepted artifact, and the keyframes that source has."""
-    artifacts, checkpoints, candidate = set(), set(), None
-    for data in entries:
-        match record := LedgerEntry.from_bytes(data).record:
-            case RunStarted():
-                checkpoints.add(record.initial_digest)
-            case CandidateSealed():
-                candidate = record
-            case CheckpointAccepted() if candidate and (digests := list_objects(candidate)):
-                artifacts.update(digests)
-                checkpoints.add(candidate.digest)
-    return artifacts.union(filter(source.contains, checkpoints))
+def _is_running(layout: StateLayout) -> bool:
+    try:
+        with layout.lock():
+            return False
+    except RingvetError:
+        return True
 
 
-def _iterate_lines(path: Path) -> Iterator[bytes]:
-    with path.open("rb") as file:
-        yield from (line.rstrip(b"\n") for line in file)
-
-
-def create_backup(config: ReplicaConfig, output_directory: Path) -> BackupManifest:
-    """Copy the ledger, the checkpoints and the experts of a running or stopped replica.
-
-    A backup into the directory of an earlier one copies only the new checkpoints.
-    """
+def _find_stale_reason(config: ReplicaConfig, warn: MessageHandler) -> str | None:
+    """Return why the replica's ledger may lack an entry that the ring acknowledged before now."""
+    if len(config.replicas) == 1:
+        return None
     layout = StateLayout(config.state_directory)
-    entries = list(iterate_entries(layout.ledger_path))
-    state = fold_ledger(map(LedgerEntry.from_bytes, entries))
+    is_running = _is_running(layout)
+    timeout_seconds = CATCH_UP_TIMEOUT_SECONDS if is_running else 0.0
+    try:
+        state = call_ring(config, lambda client: client.get_state(timeout_seconds))
+    except (ClusterUnavailableError, RequestRefusedError) as error:
+        if is_running or isinstance(error, RequestRefusedError):
+            return f"no quorum confirmed that this replica's ledger is current: {error}"
+        warn("this replica is stopped and no quorum answers, so another may hold later entries")
+        return None
+    deadline, head_index = time.monotonic() + timeout_seconds, state.length - 1
+    while not _contains_entry(iterate_entries(layout.ledger_path, head_index, 1), state.head_hash):
+        if time.monotonic() >= deadline:
+            return f"this replica lacks entry {head_index:,} of the ring's ledger"
+        time.sleep(POLL_INTERVAL_SECONDS)
+    return None
+
+
+def _require_extension(ledger_path: Path, output_directory: Path) -> None:
+    """Raise BackupError unless the ledger has every entry that output_directory holds."""
     if (output_directory / MANIFEST_FILE).exists():
         earlier = load_manifest(output_directory)
-        shared = map(LedgerEntry.from_bytes, entries[earlier.ledger_length - 1 :][:1])
-        if [entry.compute_hash() for entry in shared] != [earlier.head_hash]:
+        head = iterate_entries(ledger_path, earlier.ledger_length - 1, 1)
+        if not _contains_entry(head, earlier.head_hash):
             raise BackupError(
                 f"{output_directory} holds a backup that this replica's ledger does not extend. "
                 "Choose another directory."
             )
-    source = ObjectStore(layout.objects_directory)
-    digests = sorted(_list_accepted_objects(entries, source) | list_durable_experts(state))
-    try:
-        _copy_objects(source, ObjectStore(output_directory / "objects"), digests)
-    except ObjectUnavailableError as error:
-        raise BackupError(
-            f"{error}. A running replica fetches it from its peers: try again, or back up another."
-        ) from error
-    manifest = BackupManifest(
-        run_id=state.run_id,
-        ledger_length=state.length,
-        head_hash=state.head_hash,
-        object_digests=tuple(digests),
-    )
-    write_atomically(output_directory / LEDGER_FILE, b"\n".join([*entries, b""]))
-    write_atomically(output_directory / MANIFEST_FILE, manifest.to_bytes())
+    elif (path := output_directory / LEDGER_FILE).exists():
+        with path.open("rb") as file:
+            entries = itertools.chain(_iterate_growing_ledger(ledger_path), [None])
+            if any(
+                line != entry for line, entry in zip(_iterate_lines(file), entries, strict=False)
+            ):
+                raise BackupError(
+                    f"{path} is not a prefix of this replica's ledger. Choose another directory."
+                )
+
+
+async def _fetch_from_peers(config: ReplicaConfig, copy: ObjectCopy) -> None:
+    async with create_client(config) as peers:
+        await copy.fetch_objects(peers)
+
+
+def create_backup(
+    config: ReplicaConfig, output_directory: Path, warn: MessageHandler = logger.warning
+) -> BackupManifest:
+    """Copy the ledger, the checkpoints and the experts of a running or stopped replica.
+
+    A backup into the directory of an earlier one copies only the objects that it lacks. Raises
+    IncompleteBackupError, after writing the backup, if an operator must act to complete it.
+    """
+    layout, fold = StateLayout(config.state_directory), ReplicaFold()
+    if not list(iterate_entries(layout.ledger_path, limit=1)):
+        raise BackupError(f"{layout.ledger_path} holds no entries. Back up another replica.")
+    if StateLayout(output_directory).ledger_path.exists():
+        raise BackupError(f"{output_directory} is a state directory. Choose another directory.")
+    with _lock_backup(output_directory, warn):
+        stale_reason = _find_stale_reason(config, warn)
+        _require_extension(layout.ledger_path, output_directory)
+        target = ObjectStore(output_directory / "objects")
+        target.finish_interrupted_writes()
+        with open_atomically(output_directory / LEDGER_FILE) as file:
+            for data in _iterate_growing_ledger(layout.ledger_path):
+                _fold_entries(fold, [data])
+                file.write(data + b"\n")
+            copy = ObjectCopy(fold, target)
+            copy.copy_objects([ObjectStore(layout.objects_directory)])
+            if copy.list_absent_objects() and not stale_reason:
+                asyncio.run(_fetch_from_peers(config, copy))
+        manifest = _create_manifest(fold, copy)
+        write_atomically(output_directory / MANIFEST_FILE, manifest.to_bytes())
+    if stale_reason:
+        raise IncompleteBackupError(
+            f"{output_directory} holds {fold.length:,} ledger entries and may be stale, because "
+            f"{stale_reason}\nBack up a replica that `ringvet status` shows as ready."
+        )
+    if missing := copy.describe_missing_objects():
+        message = f"{output_directory} holds {fold.length:,} ledger entries, but lacks {missing}."
+        if copy.may_peers_hold_more():
+            raise IncompleteBackupError(f"{message} Repeat the backup when every replica is up.")
+        if advice := copy.describe_required_flags():
+            raise IncompleteBackupError(f"{message} {advice}")
+        warn(
+            f"{message} No replica has them, and the tip and the served releases do not need them."
+        )
     return manifest
 
 
@@ -127,30 +239,89 @@ def load_manifest(backup_directory: Path) -> BackupManifest:
         raise BackupError(f"{path} is missing or malformed, so this is not a backup") from error
 
 
+def _fold_backup(file: BinaryIO, manifest: BackupManifest) -> ReplicaFold:
+    """Fold every line. An interrupted backup can leave more or fewer than manifest counts."""
+    fold, lines = ReplicaFold(), _iterate_lines(file)
+    try:
+        _fold_entries(fold, itertools.islice(lines, manifest.ledger_length))
+        state = fold.state
+        is_whole = fold.length == manifest.ledger_length
+        if (
+            not state
+            or state.run_id != manifest.run_id
+            or (is_whole and state.head_hash != manifest.head_hash)
+        ):
+            raise BackupError(f"{file.name} does not match {MANIFEST_FILE}")
+        _fold_entries(fold, lines)
+    except InvalidRecordError as error:
+        raise BackupError(f"{file.name}, line {fold.length + 1}: {error}") from error
+    return fold
+
+
+def _count_shared_entries(connection: sqlite3.Connection, file: BinaryIO) -> int | None:
+    """Return the length of the shorter ledger, or None if it is no prefix of the longer one."""
+    shared_count = 0
+    for line, entry in zip(_iterate_lines(file), select_entries(connection, 0), strict=False):
+        if line != entry:
+            return None
+        shared_count += 1
+    return shared_count
+
+
+def _restore_state(layout: StateLayout, file: BinaryIO, fold: ReplicaFold) -> ObjectCopy:
+    """Add to the state directory what it lacks of the backup whose ledger file and fold hold."""
+    with closing(connect_database(layout.ledger_path)) as connection:
+        if (shared_count := _count_shared_entries(connection, file)) is None:
+            raise BackupError(
+                f"{layout.directory} already holds a ledger, which differs from the backup's. "
+                "Run `ringvet replica replace` to archive it, then restore again."
+            )
+        is_behind = shared_count < fold.length
+        _fold_entries(fold, select_entries(connection, fold.length))
+        copy = ObjectCopy(fold, ObjectStore(layout.objects_directory))
+        archives = layout.directory.glob("archive.replaced-*/objects")
+        directories = [Path(file.name).with_name("objects"), *archives]
+        copy.copy_objects([ObjectStore(item) for item in directories if item.is_dir()])
+        if is_behind:
+            write_atomically(get_incomplete_marker_path(layout.ledger_path), b"")
+            lines = itertools.islice(_iterate_lines(file), shared_count, None)
+            insert_entries(connection, shared_count, lines)
+    return copy
+
+
 def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManifest:
-    """Verify a backup and copy it into the empty state directory of a stopped replica."""
+    """Verify a backup, and add what it holds to the state directory of a stopped replica.
+
+    Return what the replica then holds. Raises IncompleteBackupError, after restoring the rest,
+    if the backup lacks entries or objects.
+    """
     manifest, layout = load_manifest(backup_directory), StateLayout(config.state_directory)
     if manifest.run_id != (run_id := load_charter(config.kit_directory).run_id):
         raise BackupError(f"{backup_directory} is a backup of run {manifest.run_id}, not {run_id}")
-    lines = _iterate_lines(backup_directory / LEDGER_FILE)
-    entries = list(itertools.islice(lines, manifest.ledger_length))
-    if fold_ledger(map(LedgerEntry.from_bytes, entries)).head_hash != manifest.head_hash:
-        raise BackupError(f"{backup_directory / LEDGER_FILE} does not match {MANIFEST_FILE}")
-    with layout.lock():
-        if layout.ledger_path.exists() and next(iterate_entries(layout.ledger_path), None):
+    with layout.lock(), (backup_directory / LEDGER_FILE).open("rb") as file:
+        fold = _fold_backup(file, manifest)
+        try:
+            copy = _restore_state(layout, file, fold)
+        except (sqlite3.Error, CorruptEntryError) as error:
             raise BackupError(
-                f"{layout.directory} already holds a ledger. Run `ringvet replica replace` to "
-                "archive it, then restore again."
-            )
-        source, target = (
-            ObjectStore(backup_directory / "objects"),
-            ObjectStore(layout.objects_directory),
+                f"cannot restore into {layout.ledger_path}: {error}. Free space if the disk is "
+                "full, or run `ringvet replica replace` if the file is corrupt. Then restore again."
+            ) from error
+    problems = []
+    if fold.length < manifest.ledger_length:
+        problems.append(f"{MANIFEST_FILE} counts {manifest.ledger_length:,} ledger entries.")
+    if missing := copy.describe_missing_objects():
+        problems.append(f"It lacks {missing}.")
+        problems.append(
+            copy.describe_required_flags() or "The tip and the served releases are intact."
         )
-        _copy_objects(source, target, list(manifest.object_digests))
-        write_atomically(get_incomplete_marker_path(layout.ledger_path), b"")
-        with closing(connect_database(layout.ledger_path)) as connection:
-            insert_entries(connection, 0, entries)
-    return manifest
+    if problems:
+        raise IncompleteBackupError(
+            f"restored {fold.length:,} ledger entries and {len(copy.stored):,} objects, but "
+            f"{backup_directory} is incomplete. {' '.join(problems)}\nRestore any other backup "
+            "that you have, which adds what it holds. Then continue with `ringvet replica run`."
+        )
+    return _create_manifest(fold, copy)
 
 
 def request_recovery(config: ReplicaConfig) -> None:
@@ -168,7 +339,7 @@ def discard_replica_state(config: ReplicaConfig) -> Path:
     with layout.lock():
         # The archive is a subdirectory, because the state directory may be a mount point.
         archive_directory = choose_archive_path(layout.directory / "archive", "replaced")
-        paths = [p for p in layout.directory.iterdir() if p.name.startswith(STATE_FILE_PREFIXES)]
+        paths = [path for pattern in STATE_FILE_PATTERNS for path in layout.directory.glob(pattern)]
         create_directory(archive_directory)
         for path in paths:
             path.rename(archive_directory / path.name)

@@ -1,0 +1,289 @@
+"""`replica backup` and `replica restore` on hand-built ledgers of a stopped, single replica."""
+
+import resource
+import shutil
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
+
+import pytest
+
+from ringvet.consortium.config import ReplicaAddress, ReplicaConfig, save_config
+from ringvet.consortium.documents import save_document
+from ringvet.consortium.kits import CHARTER_FILE
+from ringvet.consortium.local import provision_local_consortium
+from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.protocol.records import CandidateSealed, RefusalReason
+from ringvet.protocol.rules import RingRules
+from ringvet.replica.recovery.layout import StateLayout
+from ringvet.replica.recovery.operations import (
+    BackupError,
+    IncompleteBackupError,
+    create_backup,
+    discard_replica_state,
+    load_manifest,
+    restore_backup,
+)
+from ringvet.storage.entry_log import (
+    connect_database,
+    get_incomplete_marker_path,
+    insert_entries,
+    iterate_entries,
+)
+from ringvet.storage.objects import ObjectStore
+from tests.commands import RINGVET
+from tests.ring_driver import RingDriver, create_digest
+
+TIMEOUT_SECONDS = 120
+
+
+class StoppedReplica:
+    def __init__(self, directory):
+        self.ring, self.backup = RingDriver(bank_count=4), directory / "backup"
+        rules = RingRules()
+        kits = provision_local_consortium(directory, ["a", "b"], ["replica-0"], rules, rules, 0)
+        kit = kits.replicas["replica-0"]
+        save_document(self.ring.entries[0].record.charter, kit / CHARTER_FILE)
+        self.config = ReplicaConfig(
+            kit_directory=kit,
+            state_directory=kit.with_name("state"),
+            replicas=(ReplicaAddress(name="replica-0", address="127.0.0.1:1"),),
+            bind_address="127.0.0.1:1",
+        )
+        self.layout = StateLayout(self.config.state_directory)
+
+    def store_ring(self):
+        """Store the new entries, and the deltas of the checkpoints that they accept."""
+        objects = ObjectStore(self.layout.objects_directory)
+        with closing(connect_database(self.layout.ledger_path)) as connection:
+            (start,) = connection.execute("SELECT count(*) FROM entries").fetchone()
+            insert_entries(connection, start, self.list_ring_entries()[start:])
+        for entry in self.ring.entries[start:]:
+            record = entry.record
+            if isinstance(record, CandidateSealed) and record.attempt_id in self.list_ids():
+                objects.put(repr(("delta", record.attempt_id)).encode())
+
+    def list_ids(self):
+        return [item.id for item in self.ring.state.checkpoints.values() if item.delta_digest]
+
+    def list_ring_entries(self):
+        return [entry.to_bytes() for entry in self.ring.entries]
+
+    def list_stored_entries(self):
+        return list(iterate_entries(self.layout.ledger_path))
+
+    def accept_turns(self, count):
+        turn_ids = self.ring.accept_attempts(count)
+        self.store_ring()
+        return turn_ids
+
+    def erase_disk(self):
+        shutil.rmtree(self.layout.directory)
+
+
+@pytest.fixture
+def replica(tmp_path):
+    replica = StoppedReplica(tmp_path)
+    replica.accept_turns(4)
+    return replica
+
+
+def get_delta_path(directory, checkpoint_id):
+    return directory / "objects" / create_digest("delta", checkpoint_id)
+
+
+def list_stored_ids(replica, directory):
+    return [item for item in replica.list_ids() if get_delta_path(directory, item).exists()]
+
+
+@pytest.mark.parametrize("is_release_sealed_last", [False, True])
+@pytest.mark.parametrize("is_last_candidate_refused", [False, True])
+def test_backup_holds_every_accepted_delta_of_overlapping_attempts(
+    replica, is_release_sealed_last, is_last_candidate_refused
+):
+    ring = replica.ring
+    ring.append(ring.build_opening(release=True))
+    ring.append(ring.build_opening())
+    for is_audit in (not is_release_sealed_last, is_release_sealed_last):
+        with ring.select_audit(is_audit):
+            ring.append(ring.build_sealing())
+            ring.append(ring.build_seating())
+    with ring.select_audit(not is_release_sealed_last):
+        ring.append(ring.build_acceptance())
+    if is_last_candidate_refused:
+        ring.append(ring.build_refusal(RefusalReason.CANDIDATE_LOST))
+    else:
+        ring.append(ring.build_acceptance())
+    replica.store_ring()
+
+    manifest = create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    restore_backup(replica.config, replica.backup)
+
+    assert len(manifest.object_digests) == len(replica.list_ids()) == 6 - is_last_candidate_refused
+    assert list_stored_ids(replica, replica.layout.directory) == replica.list_ids()
+    assert replica.list_stored_entries() == replica.list_ring_entries()
+
+
+def test_lost_delta_is_named_until_its_checkpoint_is_flagged(replica):
+    _, lost_id, *_ = checkpoint_ids = replica.list_ids()
+    get_delta_path(replica.layout.directory, lost_id).unlink()
+
+    with pytest.raises(IncompleteBackupError, match=f"checkpoints {lost_id}[.].*of: {lost_id}[.]"):
+        create_backup(replica.config, replica.backup)
+    assert load_manifest(replica.backup).ledger_length == len(replica.ring.entries)
+
+    replica.ring.append(replica.ring.build_command(FlagCheckpoint(checkpoint_id=lost_id)))
+    replica.store_ring()
+    warnings = []
+    create_backup(replica.config, replica.backup, warnings.append)
+    replica.erase_disk()
+    restore_backup(replica.config, replica.backup)
+
+    assert warnings == []
+    checkpoint_ids.remove(lost_id)
+    assert list_stored_ids(replica, replica.layout.directory) == checkpoint_ids
+
+
+def test_lost_delta_of_a_release_that_is_no_longer_served_gives_a_warning(replica):
+    release_ids = []
+    for _ in range(3):
+        release_ids += replica.ring.accept_attempts(release=True)
+        replica.accept_turns(1)
+    get_delta_path(replica.layout.directory, release_ids[0]).unlink()
+    warnings = []
+
+    create_backup(replica.config, replica.backup, warnings.append)
+
+    assert f"lacks the deltas of checkpoints {release_ids[0]}." in warnings[0]
+    get_delta_path(replica.backup, release_ids[2]).write_bytes(b"corrupt")
+    replica.erase_disk()
+    expected = f"of: {release_ids[0]}, {release_ids[2]}[.]"  # A flag serves the first one again.
+    with pytest.raises(IncompleteBackupError, match=expected):
+        restore_backup(replica.config, replica.backup)
+
+
+def test_second_backup_waits_for_the_first_and_ends_with_the_newer_ledger(replica, monkeypatch):
+    is_copying, may_continue, put = threading.Event(), threading.Event(), ObjectStore.put
+
+    def put_slowly(store, *arguments):
+        if not is_copying.is_set():
+            is_copying.set()
+            assert may_continue.wait(TIMEOUT_SECONDS)
+        return put(store, *arguments)
+
+    monkeypatch.setattr(ObjectStore, "put", put_slowly)
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(create_backup, replica.config, replica.backup)
+        assert is_copying.wait(TIMEOUT_SECONDS)
+        replica.accept_turns(2)
+        try:
+            second = create_backup(replica.config, replica.backup, lambda _: may_continue.set())
+        finally:
+            may_continue.set()
+
+    assert first.result().ledger_length < second.ledger_length == len(replica.ring.entries)
+    assert load_manifest(replica.backup) == second
+
+
+@pytest.mark.parametrize("older_name", ["backup.json", "ledger.jsonl"])
+def test_restore_recovers_every_entry_of_a_backup_whose_files_disagree(replica, older_name):
+    create_backup(replica.config, replica.backup)
+    older_data = (replica.backup / older_name).read_bytes()
+    replica.accept_turns(2)
+    create_backup(replica.config, replica.backup)
+    (replica.backup / older_name).write_bytes(older_data)
+    replica.erase_disk()
+
+    if older_name == "ledger.jsonl":
+        with pytest.raises(IncompleteBackupError, match=f"counts {len(replica.ring.entries)} "):
+            restore_backup(replica.config, replica.backup)
+    else:
+        restore_backup(replica.config, replica.backup)
+
+    expected = (replica.backup / "ledger.jsonl").read_bytes().splitlines()
+    assert replica.list_stored_entries() == expected
+
+
+def test_restore_adds_to_a_ledger_and_never_shortens_it(replica, tmp_path):
+    create_backup(replica.config, tmp_path / "older")
+    replica.accept_turns(2)
+    create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    marker_path = get_incomplete_marker_path(replica.layout.ledger_path)
+
+    restore_backup(replica.config, tmp_path / "older")
+    marker_path.unlink()
+    restore_backup(replica.config, replica.backup)
+    marker_path.unlink()
+    get_delta_path(replica.layout.directory, replica.list_ids()[0]).unlink()
+    restore_backup(replica.config, tmp_path / "older")
+
+    assert not marker_path.exists()
+    assert replica.list_stored_entries() == replica.list_ring_entries()
+    assert list_stored_ids(replica, replica.layout.directory) == replica.list_ids()
+
+
+def test_restore_refuses_another_history_and_reads_the_objects_that_replace_archived(replica):
+    create_backup(replica.config, replica.backup)
+    get_delta_path(replica.backup, replica.list_ids()[0]).unlink()
+    expected = replica.list_stored_entries()
+    with closing(connect_database(replica.layout.ledger_path)) as connection:
+        connection.execute("DELETE FROM entries WHERE entry_index = ?", (len(expected) - 1,))
+        insert_entries(connection, len(expected) - 1, [b"{}"])
+    user_paths = [
+        replica.layout.directory / name for name in ("folder", "etcd-v3.5", "objects.txt")
+    ]
+    for path in user_paths:
+        path.touch()
+
+    with pytest.raises(BackupError, match="differs from the backup's"):
+        restore_backup(replica.config, replica.backup)
+    discard_replica_state(replica.config)
+    restore_backup(replica.config, replica.backup)
+
+    assert replica.list_stored_entries() == expected
+    assert list_stored_ids(replica, replica.layout.directory) == replica.list_ids()
+    assert all(path.exists() for path in user_paths)
+
+
+def test_backup_replaces_only_a_prefix_of_its_own_ledger(replica):
+    replica.backup.mkdir()
+    path = replica.backup / "ledger.jsonl"
+    entries = replica.list_ring_entries()
+    for lines in ([b"another ledger"], [*entries, b"a later entry"]):
+        path.write_bytes(b"\n".join(lines))
+        with pytest.raises(BackupError, match="is not a prefix"):
+            create_backup(replica.config, replica.backup)
+        assert path.read_bytes().splitlines() == lines
+    with pytest.raises(BackupError, match="is a state directory"):
+        create_backup(replica.config, replica.layout.directory)
+
+    path.write_bytes(b"\n".join(entries[:5]))
+    create_backup(replica.config, replica.backup)
+
+    assert path.read_bytes().splitlines() == entries
+
+
+@pytest.mark.parametrize("max_file_bytes", [1024, 40_000])
+def test_restore_that_cannot_write_the_ledger_names_the_cause_and_can_be_repeated(
+    replica, tmp_path, max_file_bytes
+):
+    replica.accept_turns(20)
+    create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    save_config(replica.config, tmp_path / "replica.toml")
+
+    result = subprocess.run(
+        [RINGVET, "replica", "restore", replica.backup],
+        cwd=tmp_path,
+        capture_output=True,
+        text=True,
+        preexec_fn=partial(resource.setrlimit, resource.RLIMIT_FSIZE, (max_file_bytes,) * 2),
+    )
+    restore_backup(replica.config, replica.backup)
+
+    assert result.stderr.startswith("error: cannot restore into")
+    assert replica.list_stored_entries() == replica.list_ring_entries()
