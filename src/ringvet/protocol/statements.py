@@ -112,5 +112,5 @@ class Completion(Statement):
     attempt_id: NonNegativeInt
     end_layer_attempt_id: NonNegativeInt | None
     """The attempt whose end layers the bank started from. None is the consortium's seed."""
-    end_layer_checksum: Checksum | None = None
+    end_layer_checksum: Checksum | None = Field(default=None, exclude_if=lambda item: item is None)
     """Of the stored end layers, from ledger version 4 on. A forced recovery reuses attempt ids."""
