@@ -20,7 +20,7 @@ from tests.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_clu
 async def recover_replicas(cluster, names):
     """Start the stopped replicas names, and request the recovery on the first."""
     cluster.witnesses.clear()
-    request_recovery(cluster.configs[names[0]])
+    request_recovery(cluster.configs[names[0]], tuple(set(cluster.names) - set(names)))
     await cluster.start(names)
 
 

@@ -279,11 +279,12 @@ async def test_one_bank_exposes_the_loss_of_every_disk(tmp_path, replica_count, 
             await assert_waiting(cluster, cluster.names, "a majority of the banks")
             cluster.witnesses = witnesses
         await assert_waiting(cluster, cluster.names, "a restored backup: bank-2 has seen 5")
-        request_recovery(cluster.configs["a"])
+        request_recovery(cluster.configs["a"], is_empty_ledger_allowed=disk == "empty")
 
         del cluster.entries[2 if disk == "old" else 0 :]
         await cluster.check_entries(cluster.names)
-        assert {ledger.epoch for ledger in cluster.ledgers.values()} == {1}
+        (epoch,) = {ledger.epoch for ledger in cluster.ledgers.values()}
+        assert epoch > 0
 
 
 @run_in_event_loop
@@ -298,7 +299,7 @@ async def test_single_replica_with_a_corrupt_ledger_waits_for_the_operator(tmp_p
             await cluster.start("a")
             await assert_waiting(cluster, "a", "an operator:")
             await cluster.kill("a")
-        request_recovery(cluster.configs["a"])
+        request_recovery(cluster.configs["a"], is_empty_ledger_allowed=True)
         cluster.entries.clear()
         for _ in range(2):
             await cluster.start("a")
@@ -312,11 +313,11 @@ async def test_forced_recovery_continues_and_the_absent_replica_follows(tmp_path
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         await leave_entries_on_minority(cluster, "empty")
         await cluster.start("bc")
-        await cluster.wait_for_reason("b", "ringvet replica recover")
+        await cluster.wait_for_reason("b", "ringvet replica recover --without a")
 
-        request_recovery(cluster.configs["b"])
+        request_recovery(cluster.configs["b"], ("a",))
         del cluster.entries[5:]
-        await cluster.wait_until(lambda: cluster.ledgers["c"].epoch == 1)
+        await cluster.wait_until(lambda: cluster.ledgers["c"].epoch)
         await cluster.append("c", 3)
         await cluster.start("a")
         with pytest.raises(LedgerRewoundError, match=r"ledger\.sqlite\.abandoned-1"):
@@ -332,8 +333,9 @@ async def test_forced_recovery_overrides_no_later_wait(tmp_path):
         await cluster.append("a", 5)
         await cluster.check_entries(cluster.names)
         await cluster.kill("c")
-        request_recovery(cluster.configs["a"])
-        await cluster.wait_until(lambda: cluster.ledgers["b"].epoch == 1)
+        request_recovery(cluster.configs["a"], ("c",))
+        await cluster.wait_until(lambda: cluster.ledgers["b"].epoch)
+        epoch = cluster.ledgers["b"].epoch
         cluster.witnesses.clear()
         await cluster.append("a", 3)
         await cluster.kill("ab")
@@ -342,11 +344,11 @@ async def test_forced_recovery_overrides_no_later_wait(tmp_path):
         directory = cluster.configs["c"].state_directory
         shutil.rmtree(directory / "etcd")
         (directory / "etcd.discarded").touch()
-        (directory / "epoch.json").write_text('{"is_forced":true,"number":1,"version":1}')
+        (directory / "epoch.json").write_text(f'{{"is_forced":true,"number":{epoch},"version":1}}')
 
         await cluster.start("bc")
         await assert_waiting(cluster, "bc", "a:")
-        assert cluster.ledgers["b"].epoch == 1
+        assert cluster.ledgers["b"].epoch == epoch
         await cluster.start("a")
 
         await cluster.check_entries(cluster.names)

@@ -130,7 +130,8 @@ def test_ring_continues_from_a_backup_after_every_disk_is_lost(tmp_path, replica
         async with cluster.create_operator_client() as client:
             entries = await client.read_entries(manifest.ledger_length - 1, 2)
         assert entries[0].compute_hash() == manifest.head_hash
-        assert (entries[1].record.type, entries[1].epoch) == ("ledger_recovered", 1)
+        assert entries[1].record.type == "ledger_recovered"
+        assert entries[1].epoch > entries[0].epoch
         assert {
             item.bank for item in observer.state.checkpoints.values() if item.id > entries[1].index
         } >= set(cluster.bank_configs)

@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from enum import Enum, auto
 
 from ringvet.protocol.document import Document
+from ringvet.replica.recovery.layout import RecoveryRequest
 from ringvet.replica.recovery.witnesses import Sighting, WitnessSummary
 from ringvet.storage.etcd_client import Term
 from ringvet.storage.etcd_wal import LogPosition
@@ -21,6 +22,10 @@ MAX_LISTED_NAME_COUNT = 5
 FOUNDING_TERM = 1
 """The Raft term of the entries that every member writes by itself, before any election."""
 RECOVERY_HINT = "`ringvet replica recover`"
+EMPTY_LEDGER_REASON = (
+    "a restored backup: the requested recovery found no ledger entry. To start the run again "
+    "from the initial weights, repeat `ringvet replica recover` with `--allow-empty`"
+)
 
 
 class PeerStatus(Document):
@@ -34,6 +39,9 @@ class PeerStatus(Document):
     """The processes that were present when an operator forced this epoch."""
     requested_epoch: int | None = None
     """The epoch that an operator has asked this replica to force."""
+    recovery_request: RecoveryRequest | None = None
+    is_ledger_restored: bool = False
+    """The local log comes from a backup or a repair, and has not been opened since."""
     last_entry_epoch: int | None = None
     """Of the local log. Set only while the member stays stopped for a forced recovery."""
     ledger_length: int = 0
@@ -73,6 +81,17 @@ def format_names(names: Sequence[str]) -> str:
     return ", ".join(names[:MAX_LISTED_NAME_COUNT]) + suffix
 
 
+def format_recovery_command(absent_replicas: Sequence[str]) -> str:
+    return f"`ringvet replica recover{''.join(f' --without {name}' for name in absent_replicas)}`"
+
+
+def describe_fork(cause: str) -> str:
+    return (
+        f"an operator: {cause}. Stop each replica whose ledger you give up, run `ringvet replica "
+        f"replace` there and start it again. If the ring still waits, run {RECOVERY_HINT}"
+    )
+
+
 def describe_missing_entries(
     length: int, required_length: int, holder: str, absent_replicas: Sequence[str]
 ) -> str:
@@ -101,8 +120,9 @@ def describe_lost_data(cause: str, length: int) -> str:
 
 def describe_absence(absent: Sequence[str], replica_count: int) -> str:
     present_count = replica_count - len(absent)
+    command = format_recovery_command(absent)
     advice = (
-        f". If a replica cannot return, {RECOVERY_HINT} abandons what only it holds"
+        f". If a replica cannot return, {command} abandons what only it holds"
         if present_count >= compute_quorum(replica_count)
         else ""
     )

@@ -4,6 +4,7 @@ import asyncio
 
 from ringvet.protocol.identity import Identity
 from ringvet.replica.recovery.admission import (
+    EMPTY_LEDGER_REASON,
     describe_lost_data,
     describe_missing_entries,
     find_pending_reports,
@@ -15,7 +16,7 @@ from ringvet.replica.recovery.ledger import (
     ReplicaLedger,
 )
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.entry_log import EntryLog, get_incomplete_marker_path
+from ringvet.storage.entry_log import EntryLog
 from ringvet.storage.sqlite_ledger import SqliteLedger
 
 
@@ -34,11 +35,15 @@ class EmbeddedLedger(ReplicaLedger):
     async def _supervise_backend(self) -> None:
         is_admitted = False
         while True:
-            if epoch := self._find_requested_epoch():
-                self._close("the recovery that an operator requested")
-                await self._enter_epoch(epoch)
-                is_admitted = True
-            reason = await self._find_conflict() or self._find_missing_entries()
+            reason = None
+            if request := self._layout.load_recovery_request():
+                if not (self._log.length or request.is_empty_ledger_allowed):
+                    reason = EMPTY_LEDGER_REASON
+                elif epoch := self._find_requested_epoch():
+                    self._close("the recovery that an operator requested")
+                    await self._enter_epoch(epoch)
+                    is_admitted = True
+            reason = reason or await self._find_conflict() or self._find_missing_entries()
             if not (reason or is_admitted):
                 reason = self._find_start_obstacle()
                 is_admitted = reason is None
@@ -56,6 +61,6 @@ class EmbeddedLedger(ReplicaLedger):
 
     def _find_start_obstacle(self) -> str | None:
         log = self._log
-        if get_incomplete_marker_path(log.path).exists():
+        if self._is_ledger_restored():
             return describe_lost_data(f"{log.path} was restored or found corrupt", log.length)
         return find_pending_reports(self._witnesses.summarize(self.epoch), not log.length)

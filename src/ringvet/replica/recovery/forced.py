@@ -3,6 +3,9 @@
 Every replica that is up stops its member and copies the entries that it has applied. One with the
 best Raft log then copies the newest local log, replays its Raft log, and founds the next epoch. The
 others copy from it, since their Raft logs may end with entries that a later Raft leader overwrote.
+
+Nothing depends on which replica answers first: only those that the request names may be absent, and
+between two ledgers of which neither has abandoned the other, the operator chooses.
 """
 
 import asyncio
@@ -14,8 +17,16 @@ from typing import NamedTuple
 
 import structlog
 
-from ringvet.protocol.ledger import LedgerEntry
-from ringvet.replica.recovery.admission import PeerStatus, format_names
+from ringvet.replica.recovery.admission import (
+    EMPTY_LEDGER_REASON,
+    PeerStatus,
+    compute_quorum,
+    describe_fork,
+    format_names,
+    format_recovery_command,
+)
+from ringvet.replica.recovery.layout import RecoveryRequest
+from ringvet.replica.recovery.lineage import find_last_epoch_start, read_last_epoch
 from ringvet.replica.recovery.peers import Peers
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.etcd_ledger import BATCH_ENTRY_COUNT, LedgerDivergedError
@@ -38,11 +49,12 @@ class ForcedRecovery:
         log: EntryLog,
         peers: Peers,
         data_directory: Path,
-        quorum: int,
+        replica_names: Sequence[str],
         get_status: Callable[[], PeerStatus],
     ) -> None:
         self._log, self._peers, self._data_directory = log, peers, data_directory
-        self._quorum, self._get_status = quorum, get_status
+        self._replica_names, self._get_status = replica_names, get_status
+        self._quorum = compute_quorum(len(replica_names))
         self._creation_time = time.monotonic()
         self.last_entry_epoch: int | None = None
 
@@ -50,10 +62,35 @@ class ForcedRecovery:
         """Return whether a peer has a later epoch, or a quorum can found a requested one."""
         own, peers = self._get_status(), self._peers.list_statuses()
         return any(peer.epoch > own.epoch for peer in peers) or (
-            any(item.requested_epoch for item in (own, *peers) if item.epoch == own.epoch)
+            bool(self._list_requests())
             and len(peers) + 1 >= self._quorum
+            and not self._list_awaited_names()
             and not self._peers.is_poll_pending(self._creation_time)
         )
+
+    def find_awaited_replicas(self) -> str | None:
+        """Return the wait reason if only the permission to abandon replicas delays a recovery."""
+        absent = self._list_absent_names()
+        has_quorum = len(self._replica_names) - len(absent) >= self._quorum
+        if not (has_quorum and self._list_requests() and (awaited := self._list_awaited_names())):
+            return None
+        return (
+            f"{format_names(awaited)}: the requested recovery needs every replica. If a replica "
+            f"cannot return, {format_recovery_command(absent)} abandons what only it holds"
+        )
+
+    def _list_requests(self) -> list[RecoveryRequest]:
+        own = self._get_status()
+        statuses = [own, *self._peers.list_statuses(epoch=own.epoch)]
+        return [item.recovery_request for item in statuses if item.recovery_request]
+
+    def _list_absent_names(self) -> list[str]:
+        present = {item.name for item in (self._get_status(), *self._peers.list_statuses())}
+        return [name for name in self._replica_names if name not in present]
+
+    def _list_awaited_names(self) -> list[str]:
+        abandoned = {name for item in self._list_requests() for name in item.abandoned_replicas}
+        return [name for name in self._list_absent_names() if name not in abandoned]
 
     async def try_completion(self) -> NextEpoch | str:
         """Return the epoch to enter once the Raft log may be discarded, or what is awaited."""
@@ -61,7 +98,7 @@ class ForcedRecovery:
             if self.last_entry_epoch is None:
                 await self._copy_applied_entries()
             if not self.is_pending():
-                return "a majority of the replicas, to continue the recovery"
+                return "the other replicas, to continue the recovery"
             own, peers = self._get_status(), self._peers.list_statuses()
             if later := [peer for peer in peers if peer.epoch > own.epoch]:
                 return await self._adopt_epoch(own, later)
@@ -75,17 +112,58 @@ class ForcedRecovery:
         await self._log.flush()
         entries, _ = await asyncio.to_thread(read_database, self._data_directory, self._log.length)
         await self._copy_from_member(entries)
-        last_entries = await self._log.read(max(0, self._log.length - 1), 1)
-        self.last_entry_epoch = LedgerEntry.from_bytes(last_entries[0]).epoch if last_entries else 0
+        self.last_entry_epoch = await read_last_epoch(self._log)
 
-    async def _adopt_epoch(self, own: PeerStatus, later: Sequence[PeerStatus]) -> NextEpoch:
+    async def _adopt_epoch(self, own: PeerStatus, later: Sequence[PeerStatus]) -> NextEpoch | str:
         def is_founder(peer: PeerStatus) -> bool:
             return {own.process_nonce, peer.process_nonce} <= set(peer.founder_nonces)
 
         source = max(later, key=lambda peer: (peer.epoch, is_founder(peer), peer.ledger_length))
         if is_founder(source):  # The local log of any other replica may hold abandoned entries.
             await self._copy_from_peer(source)
+        elif not await self._is_superseded([item for item in later if item.epoch == source.epoch]):
+            return describe_fork(
+                f"the ledgers of {own.name} (epoch {own.epoch}) and {source.name} "
+                f"(epoch {source.epoch}) do not descend from each other"
+            )
         return NextEpoch(source.epoch, source.founder_nonces)
+
+    async def _is_superseded(self, peers: Sequence[PeerStatus]) -> bool:
+        """Return whether the epoch of peers began after that of the local log's last entry.
+
+        Its higher number comes from a clock, and is no proof of that.
+        """
+        if not self._log.length or len(peers) >= self._quorum:
+            return True
+        index = await find_last_epoch_start(self._log)
+        for peer in peers:
+            if index < peer.ledger_length and await self._is_shared(
+                index, self._get_status(), peer
+            ):
+                return True
+        return False
+
+    async def _is_shared(self, index: int, *holders: PeerStatus) -> bool:
+        """Return whether the local logs of holders have the same entry at index."""
+        own_name, entries = self._get_status().name, set[bytes]()
+        for holder in holders:
+            if holder.name == own_name:
+                entries.update(await self._log.read(index, 1))
+            else:
+                entries.update((await self._peers.read_page(holder.name, index, index + 1)).entries)
+        return len(entries) == 1
+
+    async def _find_fork(self, source: PeerStatus, present: Sequence[PeerStatus]) -> str | None:
+        """Describe the ledgers that differ from that of source, and that no recovery abandoned."""
+        names = [
+            item.name
+            for item in present
+            if (item.is_ledger_restored or item.last_entry_epoch == source.last_entry_epoch)
+            and (length := min(item.ledger_length, source.ledger_length))
+            and not await self._is_shared(length - 1, item, source)
+        ]
+        cause = f"the ledger of {source.name} differs from that of {format_names(sorted(names))}"
+        return describe_fork(cause) if names else None
 
     async def _found_epoch(self, own: PeerStatus, peers: Sequence[PeerStatus]) -> NextEpoch | str:
         present = [own, *peers]
@@ -96,13 +174,18 @@ class ForcedRecovery:
         }
         if running := [item.name for item in present if item.name not in ends]:
             return f"{format_names(running)} to stop its etcd member for the recovery"
+        source = max(present, key=lambda item: (item.last_entry_epoch, item.ledger_length))
+        if fork := await self._find_fork(source, present):
+            return fork
         if ends[own.name] < max(ends.values()):
             return f"{max(ends, key=ends.__getitem__)} to copy the entries in its etcd log"
-        source = max(present, key=lambda item: (item.last_entry_epoch, item.ledger_length))
         if source is not own:
             await self._copy_from_peer(source)
         entries = await asyncio.to_thread(replay_raft_log, self._data_directory, self._log.length)
         await self._copy_from_member(entries)
+        is_empty_allowed = any(item.is_empty_ledger_allowed for item in self._list_requests())
+        if not (self._log.length or is_empty_allowed):
+            return EMPTY_LEDGER_REASON
         number = max(item.requested_epoch or 0 for item in present)
         return NextEpoch(number, tuple(item.process_nonce for item in present))
 

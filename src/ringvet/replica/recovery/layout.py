@@ -1,7 +1,7 @@
 """The files in a replica's state directory, and the lock that guards them."""
 
 import fcntl
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,13 +18,33 @@ logger = structlog.get_logger()
 
 
 class Epoch(Document):
-    """The number of recoveries that an operator has forced. Each epoch has its own etcd cluster."""
+    """Identifies the last recovery that an operator forced. Each epoch has its own etcd cluster."""
 
     # Version 1 files may also have is_forced, which must not override admission after a restart.
     model_config = ConfigDict(extra="ignore")
 
     version: Literal[1] = 1
     number: NonNegativeInt
+
+
+class RecoveryRequest(Document):
+    """What an operator permits a forced recovery to give up."""
+
+    abandoned_replicas: tuple[str, ...] = ()
+    """The replicas that the recovery does not wait for."""
+    is_empty_ledger_allowed: bool = False
+
+    def validate_names(self, replica_names: Sequence[str]) -> None:
+        names = set(self.abandoned_replicas)
+        if unknown_names := sorted(names.difference(replica_names)):
+            raise RingvetError(
+                f"--without {unknown_names[0]}: the replicas are {', '.join(replica_names)}"
+            )
+        if 2 * len(names) >= len(replica_names):
+            raise RingvetError(
+                f"--without names {len(names)} of {len(replica_names)} replicas, but a recovery "
+                "needs a majority. Start an empty replacement for a lost replica."
+            )
 
 
 @dataclass(frozen=True)
@@ -67,6 +87,15 @@ class StateLayout:
 
     def save_epoch(self, epoch: int) -> None:
         write_atomically(self.epoch_path, Epoch(number=epoch).to_bytes())
+
+    def load_recovery_request(self) -> RecoveryRequest | None:
+        """An empty or corrupt file is a request that gives up nothing."""
+        try:
+            return RecoveryRequest.model_validate_json(self.recovery_request_path.read_bytes())
+        except FileNotFoundError:
+            return None
+        except ValidationError:
+            return RecoveryRequest()
 
     @contextmanager
     def lock(self) -> Iterator[None]:

@@ -1,6 +1,8 @@
 """The ledger that a replica uses: closed until the replica has proved that it lacks no entry."""
 
 import asyncio
+import secrets
+import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator
 
@@ -11,6 +13,7 @@ from ringvet.protocol.identity import Identity
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.replica.recovery.admission import describe_conflict
 from ringvet.replica.recovery.layout import StateLayout
+from ringvet.replica.recovery.lineage import read_last_epoch
 from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.entry_log import EntryLog, EntryLogError, get_incomplete_marker_path
 from ringvet.storage.files import sync_directory
@@ -18,8 +21,21 @@ from ringvet.storage.ledger import Leadership, Ledger, LedgerUnavailableError
 
 CHECK_INTERVAL_SECONDS = 0.2
 START_CHECK_INTERVAL_SECONDS = 0.05
+MAX_EPOCH_INCREMENT = 1 << 20
 
 logger = structlog.get_logger()
+
+
+def choose_next_epoch(known_epoch: int) -> int:
+    """Return a number above known_epoch that no other recovery has used.
+
+    A backup knows nothing of later recoveries, so counting would repeat their numbers. The Unix
+    time in milliseconds also exceeds those numbers, which lets banks and replicas follow.
+    """
+    unix_milliseconds = time.time_ns() // 1_000_000
+    if unix_milliseconds > known_epoch:
+        return unix_milliseconds
+    return known_epoch + 1 + secrets.randbelow(MAX_EPOCH_INCREMENT)
 
 
 class ReplicaLedger(ABC):
@@ -34,7 +50,8 @@ class ReplicaLedger(ABC):
         self.initial_length = log.length
         """The number of entries that this replica's disk held when it started."""
         self.epoch = layout.load_epoch()
-        """The number of recoveries that an operator has forced. New entries carry it."""
+        """0, or the number of the last recovery that an operator forced. New entries carry it."""
+        self._requested_epoch = 0
         self._wait_reason: str | None = "this replica to start"
         self._changes = ChangeNotifier()
 
@@ -75,8 +92,7 @@ class ReplicaLedger(ABC):
 
     async def supervise(self) -> None:
         """Open and close the ledger as the evidence changes. Runs until cancelled."""
-        for data in await self._log.read(max(0, self._log.length - 1), 1):
-            self.epoch = max(self.epoch, LedgerEntry.from_bytes(data).epoch)
+        self.epoch = max(self.epoch, await read_last_epoch(self._log))
         await run_until_first_completes(self._supervise_backend(), self._detect_corruption())
 
     async def _detect_corruption(self) -> None:
@@ -106,12 +122,17 @@ class ReplicaLedger(ABC):
         if not self._layout.recovery_request_path.exists():
             return None
         newest = self._witnesses.get_newest(self.epoch)
-        return (newest.epoch if newest else self.epoch) + 1
+        if self._requested_epoch <= (known_epoch := newest.epoch if newest else self.epoch):
+            self._requested_epoch = choose_next_epoch(known_epoch)
+        return self._requested_epoch
+
+    def _is_ledger_restored(self) -> bool:
+        return get_incomplete_marker_path(self._log.path).exists()
 
     async def _enter_epoch(self, epoch: int) -> None:
         logger.warning("epoch_changed", epoch=epoch, ledger_length=self._log.length)
         await asyncio.to_thread(self._layout.save_epoch, epoch)
-        self.epoch = epoch
+        self.epoch, self._requested_epoch = epoch, 0
         self._layout.recovery_request_path.unlink(missing_ok=True)
         # A request that came back after a power loss would force a second recovery.
         await asyncio.to_thread(sync_directory, self._layout.directory)

@@ -22,7 +22,7 @@ from ringvet.protocol.ledger import LedgerEntry, validate_entry
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.fold import ReplicaFold
 from ringvet.replica.recovery.backup_objects import ObjectCopy
-from ringvet.replica.recovery.layout import StateLayout
+from ringvet.replica.recovery.layout import RecoveryRequest, StateLayout
 from ringvet.storage.entry_log import (
     connect_database,
     get_incomplete_marker_path,
@@ -324,13 +324,21 @@ def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManif
     return _create_manifest(fold, copy)
 
 
-def request_recovery(config: ReplicaConfig) -> None:
-    """Make the replicas that are up continue from the longest ledger that any of them holds.
+def request_recovery(
+    config: ReplicaConfig,
+    abandoned_replicas: tuple[str, ...] = (),
+    is_empty_ledger_allowed: bool = False,
+) -> None:
+    """Make the replicas continue from the longest ledger that any of them holds.
 
     Entries that only absent replicas or banks hold are abandoned. The replica acts on the
-    request as soon as it is running and reaches a quorum of the replicas.
+    request as soon as it is running and reaches every replica except abandoned_replicas.
     """
-    write_atomically(StateLayout(config.state_directory).recovery_request_path, b"")
+    request = RecoveryRequest(
+        abandoned_replicas=abandoned_replicas, is_empty_ledger_allowed=is_empty_ledger_allowed
+    )
+    request.validate_names([replica.name for replica in config.replicas])
+    write_atomically(StateLayout(config.state_directory).recovery_request_path, request.to_bytes())
 
 
 def discard_replica_state(config: ReplicaConfig) -> Path:

@@ -13,6 +13,7 @@ from ringvet.replica.recovery.admission import (
     PeerStatus,
     Start,
     compute_quorum,
+    describe_fork,
     describe_missing_entries,
     format_names,
 )
@@ -23,6 +24,7 @@ from ringvet.replica.recovery.ledger import (
     START_CHECK_INTERVAL_SECONDS,
     ReplicaLedger,
 )
+from ringvet.replica.recovery.lineage import read_last_epoch
 from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.peers import Peers
 from ringvet.replica.recovery.startup import MemberStartup
@@ -30,7 +32,7 @@ from ringvet.replica.recovery.watchdog import MemberWatchdog
 from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.etcd_client import EtcdClient, Term
-from ringvet.storage.etcd_ledger import EtcdLedger
+from ringvet.storage.etcd_ledger import EtcdLedger, LedgerDivergedError
 from ringvet.storage.etcd_process import DISK_FULL_MESSAGE, is_disk_full
 from ringvet.storage.etcd_quota import QuotaGuard
 from ringvet.storage.etcd_settings import EtcdSettings
@@ -73,32 +75,37 @@ class ReplicatedLedger(ReplicaLedger):
         )
         self._quorum = compute_quorum(len(self._replica_names))
         self._recovery = ForcedRecovery(
-            log, self.peers, settings.data_directory, self._quorum, self._get_status
+            log, self.peers, settings.data_directory, self._replica_names, self._get_status
         )
         self._watchdog = MemberWatchdog()
         self._quota_guard = QuotaGuard(client, settings.quota_bytes, self._get_copied_length)
         self._has_quorum = False
+        self._fork_reason: str | None = None
+        """Set while the local log contradicts the peers', and only an operator may give it up."""
 
     def get_wait_reason(self) -> str | None:
         reason = super().get_wait_reason()
+        reason = reason and (self._recovery.find_awaited_replicas() or reason)
         if reason and not reason.startswith("an operator") and is_disk_full(self._member.settings):
             return f"an operator: {self._layout.directory}: {DISK_FULL_MESSAGE}; then {reason}"
         return reason
 
     def _get_status(self) -> PeerStatus:
-        leadership = self._backend.leadership
+        leadership, request = self._backend.leadership, self._layout.load_recovery_request()
         return PeerStatus(
             name=self._identity.name,
             public_key=self._identity.public_key,
             process_nonce=self._startup.process_nonce,
             epoch=self.epoch,
             founder_nonces=self._startup.founder_nonces,
-            requested_epoch=self._find_requested_epoch(),
+            requested_epoch=self._find_requested_epoch() if request else None,
+            recovery_request=request,
+            is_ledger_restored=self._is_ledger_restored(),
             last_entry_epoch=self._recovery.last_entry_epoch,
             ledger_length=self._log.length,
             witnessed_length=self._get_witnessed_length(),
             is_member_running=self._member.is_running or self._startup.is_announced,
-            is_member_failing=self._member.failure is not None,
+            is_member_failing=bool(self._member.failure or self._fork_reason),
             has_quorum=self._has_quorum,
             position=self._startup.get_position(),
             position_age_seconds=self._startup.get_position_age_seconds(),
@@ -150,10 +157,22 @@ class ReplicatedLedger(ReplicaLedger):
                         await self._run_member(Start.RESUME)
                 except (OSError, DiskFullError) as error:
                     self._member.failure = str(error)
+                except LedgerDivergedError as error:
+                    await self._handle_divergence(error)
                 self._startup.is_announced = False
                 if self._member.failure:
                     self._close(f"an operator: {self._member.failure}")
                     await asyncio.sleep(FAILURE_RETRY_SECONDS)
+
+    async def _handle_divergence(self, error: LedgerDivergedError) -> None:
+        """Raise error, which archives the local log, only if a recovery has abandoned that log."""
+        if not self._is_ledger_restored() and await read_last_epoch(self._log) < self.epoch:
+            raise error
+        self._fork_reason = describe_fork(f"the peers have another ledger ({error})")
+        self._close(self._fork_reason)
+        logger.error("ledger_forked", error=str(error))
+        await self._member.remove_data("diverged")  # It holds the other ledger's entries.
+        await asyncio.sleep(FAILURE_RETRY_SECONDS)
 
     async def _wait_for_admission(self) -> Start:
         await self._startup.record_stop()
@@ -162,7 +181,7 @@ class ReplicatedLedger(ReplicaLedger):
                 decision = await self._try_recovery()
             else:
                 self._recovery.last_entry_epoch = None
-                decision = await self._startup.try_admission()
+                decision = self._fork_reason or await self._startup.try_admission()
             if isinstance(decision, Start):
                 return decision
             if decision:
@@ -194,6 +213,7 @@ class ReplicatedLedger(ReplicaLedger):
         self._recovery.last_entry_epoch = None  # No peer may compare its log with a discarded one.
         await self._startup.leave_epoch(outcome)
         await self._enter_epoch(outcome.number)
+        self._fork_reason = None
         return Start.BOOTSTRAP if self._startup.is_announced else None
 
     async def _run_member(self, start: Start) -> None:

@@ -1,0 +1,223 @@
+"""No order or timing of restore, start and recover loses a ledger that a reachable disk holds."""
+
+import asyncio
+import time
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from ringvet.errors import RingvetError
+from ringvet.replica.recovery import ledger as replica_ledger
+from ringvet.replica.recovery.layout import StateLayout
+from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
+from ringvet.storage.entry_log import connect_database, get_incomplete_marker_path, insert_entries
+from ringvet.storage.ledger import LedgerRewoundError
+from tests.ledger_cluster import LedgerCluster, run_in_event_loop, run_ledger_cluster
+
+FORK_TEXT = "Stop each replica whose ledger you give up"
+
+
+def restore_entries(cluster, name, entries):
+    """Leave the stopped replica's ledger as `replica restore` does."""
+    discard_replica_state(cluster.configs[name])
+    path = StateLayout(cluster.configs[name].state_directory).ledger_path
+    get_incomplete_marker_path(path).touch()
+    with closing(connect_database(path)) as connection:
+        insert_entries(connection, 0, entries)
+
+
+async def replace_replicas(cluster, names):
+    await cluster.kill(names)
+    for name in names:
+        discard_replica_state(cluster.configs[name])
+
+
+async def force_recovery(cluster, name, abandoned_replicas=()):
+    epoch = max(ledger.epoch for ledger in cluster.ledgers.values())
+    request_recovery(cluster.configs[name], tuple(abandoned_replicas))
+    await cluster.wait_until(lambda: all(item.epoch > epoch for item in cluster.ledgers.values()))
+    await cluster.check_entries(cluster.ledgers)
+
+
+async def wait_for_reasons(cluster, names, text):
+    for name in names:
+        await cluster.wait_for_reason(name, text)
+
+
+def list_abandoned_ledgers(cluster):
+    directories = (config.state_directory for config in cluster.configs.values())
+    return [path for item in directories for path in item.glob("ledger.sqlite.abandoned*")]
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+@run_in_event_loop
+async def test_recovery_waits_for_the_restored_replica_that_starts_last(tmp_path, disk):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 2)
+        await cluster.check_entries(cluster.names)
+        await cluster.kill("a")
+        cluster.copy_disk("a")
+        await cluster.append("b", 3)
+        await replace_replicas(cluster, "bc")
+        cluster.replace_disk("a", disk)
+        restore_entries(cluster, "c", cluster.entries)
+
+        request_recovery(cluster.configs["a"])
+        await cluster.start("ab")
+        await wait_for_reasons(cluster, "ab", "c: the requested recovery needs every replica")
+        await cluster.start("c")
+
+        await cluster.check_entries(cluster.names)
+        assert list_abandoned_ledgers(cluster) == []
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@run_in_event_loop
+async def test_recovery_that_precedes_the_restore_starts_no_empty_ledger(tmp_path, replica_count):
+    async with run_ledger_cluster(tmp_path, replica_count) as cluster:
+        await cluster.append("a", 5)
+        await replace_replicas(cluster, cluster.names)
+        await cluster.start(cluster.names)
+
+        request_recovery(cluster.configs["a"])
+        await wait_for_reasons(cluster, cluster.names, "with `--allow-empty`")
+        await cluster.kill("a")
+        restore_entries(cluster, "a", cluster.entries)
+        request_recovery(cluster.configs["a"])
+        await cluster.start("a")
+
+        await cluster.check_entries(cluster.names)
+
+
+async def create_fork(cluster, has_later_epoch):
+    """Leave a running cluster on a second history, and return the entries of the first."""
+    cluster.witnesses.clear()
+    await cluster.append("a", 3)
+    await cluster.check_entries(cluster.names)
+    await cluster.kill(cluster.names)
+    for name in cluster.names:
+        cluster.copy_disk(name)
+    await cluster.start(cluster.names)
+    await cluster.append("a", 2)
+    first_entries, cluster.entries = cluster.entries, cluster.entries[:3]
+    await cluster.kill(cluster.names)
+    for name in cluster.names:
+        cluster.replace_disk(name, "old")
+    await cluster.start(cluster.names)
+    if has_later_epoch:
+        await force_recovery(cluster, "a")
+    await cluster.append("a", 4)
+    await cluster.check_entries(cluster.names)
+    return first_entries
+
+
+@pytest.mark.parametrize("has_later_epoch", [False, True])
+@pytest.mark.parametrize("replaced_names", ["a", "bc"])
+@run_in_event_loop
+async def test_operator_chooses_between_a_restored_ledger_and_the_peers(
+    tmp_path, has_later_epoch, replaced_names
+):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        restored_entries = await create_fork(cluster, has_later_epoch)
+        await cluster.kill("a")
+        restore_entries(cluster, "a", restored_entries)
+
+        await cluster.start("a")
+        await cluster.wait_for_reason("a", FORK_TEXT)
+        await cluster.append("b")
+        request_recovery(cluster.configs["a"])
+        await wait_for_reasons(cluster, cluster.names, "differs from that of a")
+        await replace_replicas(cluster, replaced_names)
+        await cluster.start(replaced_names)
+
+        if replaced_names == "bc":
+            cluster.entries = restored_entries
+        await cluster.check_entries(cluster.names)
+        assert list_abandoned_ledgers(cluster) == []
+
+
+@run_in_event_loop
+async def test_ledger_that_no_recovery_abandoned_is_not_archived(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        first_entries = await create_fork(cluster, has_later_epoch=False)
+        await cluster.kill("a")
+        restore_entries(cluster, "a", first_entries)
+        (cluster.configs["a"].state_directory / "ledger.sqlite.incomplete").unlink()
+
+        await cluster.start("a")
+
+        await cluster.wait_for_reason("a", FORK_TEXT)
+        assert await cluster.ledgers["a"].read(0, 100) == first_entries
+
+
+async def recover_from_an_earlier_backup(cluster, monkeypatch, clock_error_seconds):
+    """Leave a stopped after two recoveries, and b and c in a third that knows of neither."""
+    cluster.witnesses.clear()
+    await cluster.append("a", 3)
+    for _ in range(2):
+        await force_recovery(cluster, "a")
+        await cluster.append("a", 2)
+    await cluster.check_entries(cluster.names)
+    await cluster.kill("a")
+    await replace_replicas(cluster, "bc")
+    del cluster.entries[3:]
+    restore_entries(cluster, "b", cluster.entries)
+    clock = SimpleNamespace(time_ns=lambda: time.time_ns() + clock_error_seconds * 10**9)
+    monkeypatch.setattr(replica_ledger, "time", clock, raising=False)
+    await cluster.start("bc")
+    await force_recovery(cluster, "b", "a")
+    await cluster.append("b", 2)
+    await cluster.check_entries("bc")
+
+
+@pytest.mark.parametrize("restarted_names", ["", "bc"])
+@run_in_event_loop
+async def test_returning_replica_adopts_a_recovery_from_an_earlier_backup(
+    tmp_path, monkeypatch, restarted_names
+):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await recover_from_an_earlier_backup(cluster, monkeypatch, clock_error_seconds=0)
+        await cluster.kill(restarted_names)
+
+        await cluster.start(restarted_names + "a")
+        with pytest.raises(LedgerRewoundError, match="abandoned"):
+            await asyncio.wait_for(cluster.tasks["a"], 60)
+        await cluster.start("a")
+
+        await cluster.check_entries(cluster.names)
+
+
+@run_in_event_loop
+async def test_higher_epoch_number_alone_abandons_no_ledger(tmp_path, monkeypatch):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await recover_from_an_earlier_backup(cluster, monkeypatch, clock_error_seconds=-86400)
+
+        await cluster.start("a")
+        await wait_for_reasons(cluster, "bc", "do not descend from each other")
+        await replace_replicas(cluster, "a")
+        await cluster.start("a")
+
+        await cluster.check_entries(cluster.names)
+        assert list_abandoned_ledgers(cluster) == []
+
+
+def test_next_epoch_exceeds_one_from_a_clock_that_was_ahead():
+    known_epoch = 2 * time.time_ns() // 10**6
+
+    epochs = {replica_ledger.choose_next_epoch(known_epoch) for _ in range(8)}
+
+    assert len(epochs) > 1
+    assert min(epochs) > known_epoch
+
+
+@pytest.mark.parametrize(
+    ("names", "message"), [(("x",), "the replicas are a, b, c"), (("b", "c"), "needs a majority")]
+)
+def test_request_that_names_the_wrong_replicas_is_refused(tmp_path, names, message):
+    config = LedgerCluster(tmp_path, 3).configs["a"]
+
+    with pytest.raises(RingvetError, match=message):
+        request_recovery(config, names)
+
+    assert StateLayout(config.state_directory).load_recovery_request() is None
