@@ -16,6 +16,7 @@ from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.simulation.history.ledger_checks import check_ledger
 from ringvet.simulation.history.rollback_checks import check_rollbacks
+from tests.requeueing_driver import RequeueingDriver
 from tests.ring_driver import REPLICAS, RUN_ID, RingDriver, get_member
 
 BANK_COUNT = 4
@@ -71,7 +72,7 @@ STEPS = st.lists(st.tuples(st.sampled_from(STEP_NAMES), st.integers(0, 200)), ma
 @settings(max_examples=25, derandomize=True, deadline=None)
 @given(STEPS)
 def test_fold_and_checker_agree_after_any_flags(steps):
-    ring = RingDriver(BANK_COUNT, rollback_horizon=32, max_retraining_laps=4)
+    ring = RequeueingDriver(BANK_COUNT, rollback_horizon=32, max_retraining_laps=4)
     ring.accept_attempts(36)
     for step, number in steps:
         try:

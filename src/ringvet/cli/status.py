@@ -47,6 +47,9 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
     yield "Tip", f"checkpoint {progress.tip_id}, {progress.lineage_turn_count:,} turns"
     if count := progress.retraining_turn_count:
         yield "Rollback", f"retraining {count:,} rolled-back turns before the next release"
+    if progress.owed_laps:
+        counts_by_bank = [f"{bank} ({len(laps)})" for bank, laps in progress.owed_laps.items()]
+        yield "Owed", f"rolled-back turns that wait for their bank: {format_names(counts_by_bank)}"
     release = f"checkpoint {progress.release_id}" if progress.release_id else "none"
     if progress.pending_release_id:
         release += f"; release {progress.pending_release_id} is in its audit"

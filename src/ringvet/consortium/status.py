@@ -8,11 +8,12 @@ from typing import Literal
 from pydantic import Field
 
 from ringvet.consortium.expiry import find_expiring_certificates
-from ringvet.protocol.decisions import can_reach_quorum
+from ringvet.protocol.decisions import can_reach_quorum, is_run_complete
 from ringvet.protocol.document import Document
 from ringvet.protocol.experts.decisions import list_pending_experts
 from ringvet.protocol.experts.listing import ListedStatus, count_expert_statuses
 from ringvet.protocol.identity import Role
+from ringvet.protocol.owed_turns import find_unqueued_laps
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
 from ringvet.protocol.status import Activity, ReplicaStatus
@@ -45,6 +46,8 @@ class RingProgress(Document):
     active_banks: tuple[str, ...]
     retraining_turn_count: int
     """Rolled-back turns that the next release waits for."""
+    owed_laps: dict[str, list[int]] = Field(default_factory=dict)
+    """By bank, the laps of rolled-back turns that are trained when it returns."""
     failed_audit_count: int
     expert_counts: dict[ListedStatus, int]
     """Banks by the status of their latest expert."""
@@ -110,15 +113,20 @@ def summarize_progress(state: RingState) -> RingProgress:
         pause_reason=state.pause_reason,
         active_banks=tuple(state.list_members(Role.BANK)),
         retraining_turn_count=state.count_retraining_turns(),
+        owed_laps=find_unqueued_laps(state),
         failed_audit_count=state.failed_audit_count,
         expert_counts=count_expert_statuses(state),
     )
 
 
-def _get_phase(state: RingState | None) -> Phase:
+def _get_phase(state: RingState | None, leader: ReplicaStatus | None) -> Phase:
     if state is None:
         return "unavailable"
-    if state.is_complete():
+    # A bank that is shown as connected must not be missing from a run that is shown as complete.
+    may_requeue = find_unqueued_laps(state) and (
+        leader is None or leader.is_requeue_due or leader.ledger_length != state.length
+    )
+    if is_run_complete(state) and not may_requeue:
         return "complete"
     return "paused" if state.pause_reason is not None and not state.open_attempts else "running"
 
@@ -160,7 +168,7 @@ async def fetch_status(client: RingClient) -> ClusterStatus:
         set(progress.active_banks) - set(leader.connected_banks) if progress and leader else set()
     )
     return ClusterStatus(
-        phase=_get_phase(state if any(status.is_ready for status in answers) else None),
+        phase=_get_phase(state if any(status.is_ready for status in answers) else None, leader),
         progress=progress,
         leader=leader.name if leader else None,
         activity=activity,

@@ -144,6 +144,17 @@ def find_required_attempt(state: RingState) -> tuple[AttemptKind, Checkpoint | N
     return None
 
 
+def find_objected_ancestor(state: RingState, release: Attempt) -> Checkpoint | None:
+    """Return a checkpoint in release whose review is due or open."""
+    objected = find_objected_checkpoint(state)
+    return objected if objected and objected.id < release.id else None
+
+
+def is_run_complete(state: RingState) -> bool:
+    """Return whether every lap is trained, the tip is released and no review is due."""
+    return state.is_complete() and find_objected_checkpoint(state) is None
+
+
 def find_release_failure(state: RingState) -> str | None:
     """Return why the ring must pause, if it has trained long enough without a release passing."""
     rules = state.rules

@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from ringvet.protocol.owed_turns import find_unqueued_laps
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Checkpoint, RingState
 
@@ -23,6 +24,9 @@ def get_checkpoint_statuses(state: RingState) -> dict[int, CheckpointStatus]:
     checkpoints = dict(sorted((state.archive | state.checkpoints).items()))
     kept_turns = {item.slot.turn for item in checkpoints.values() if item.slot and not item.flagged}
     pending_turns = {slot.turn for slot in state.list_pending_slots()}
+    pending_turns |= {
+        (lap, bank) for bank, laps in find_unqueued_laps(state).items() for lap in laps
+    }
 
     def get_status(checkpoint: Checkpoint) -> CheckpointStatus:
         if checkpoint.id in state.releases:

@@ -112,6 +112,14 @@ class TurnSkipped(Document):
     bank: Name
 
 
+class TurnRequeued(Document):
+    """A bank has returned, and a rolled-back turn that it missed is queued again."""
+
+    type: Literal["turn_requeued"] = "turn_requeued"
+    bank: Name
+    lap: PositiveInt
+
+
 class AttemptOpened(Document):
     type: Literal["attempt_opened"] = "attempt_opened"
     kind: AttemptKind
@@ -272,6 +280,7 @@ Record = (
     RunStarted
     | LapPlanned
     | TurnSkipped
+    | TurnRequeued
     | AttemptOpened
     | CandidateSealed
     | VerifiersSelected

@@ -5,6 +5,7 @@ A turn is a (lap, bank) pair, so a flag follows it through every checkpoint that
 
 from collections.abc import Collection, Iterable, Sequence
 
+from ringvet.protocol.owed_turns import add_owed_turns, remove_owed_turn
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.retention import (
     archive_old_checkpoints,
@@ -29,6 +30,8 @@ def flag_checkpoints(state: RingState, checkpoint_ids: Collection[int]) -> None:
     targets = [find_flag_target(state, state.checkpoints[item]) for item in checkpoint_ids]
     turns = {target.slot.turn for target in targets if target.slot}
     state.removed_turns += sorted(turns - set(state.removed_turns))
+    for turn in turns:
+        remove_owed_turn(state, turn)
     targets += [
         item for item in state.checkpoints.values() if item.slot and item.slot.turn in turns
     ]
@@ -39,6 +42,7 @@ def flag_banks(state: RingState, names: Collection[str]) -> None:
     """Remove every turn of the banks in names, none of which may be active."""
     load_archive(state)
     targets = [item for item in state.checkpoints.values() if item.bank in names]
+    state.owed_laps = {bank: laps for bank, laps in state.owed_laps.items() if bank not in names}
     schedule_retraining(state, remove_checkpoints(state, targets))
 
 
@@ -74,17 +78,20 @@ def schedule_retraining(state: RingState, rolled_back: Sequence[Checkpoint]) -> 
             update={"deferral_count": min(1, item.slot.deferral_count), "is_retraining": True}
         )
         for item in rolled_back
-        if item.slot and state.is_scheduled(item.slot) and not item.is_removed
+        if item.slot and not item.is_removed
     ]
+    last_owed_lap = queued_lap + state.rules.max_retraining_laps
+    add_owed_turns(state, (slot.turn for slot in slots if slot.lap <= last_owed_lap))
+    if state.version < 4:
+        slots = list(filter(state.is_scheduled, slots))
     slots += state.slots
     last_lap = max((slot.lap for slot in slots if slot.is_retraining), default=0)
     if last_lap > queued_lap:
         slots = [slot for slot in slots if slot.lap <= queued_lap]
         state.planned_lap = queued_lap
-        state.retraining_lap = min(
-            max(last_lap, state.retraining_lap), queued_lap + state.rules.max_retraining_laps
-        )
+        state.retraining_lap = min(max(last_lap, state.retraining_lap), last_owed_lap)
     state.add_slots(slots, replace=True)
+    state.move_unscheduled_slots_last()
     if rolled_back:
         state.extra_turn_count = state.failed_audit_count = 0
     archive_old_checkpoints(state)

@@ -115,6 +115,8 @@ class RingState(MutableState):
     """The last lap that is planned again after a rollback, and that a release waits for."""
     removed_turns: list[tuple[int, str]] = []
     """The lap and bank of each turn that was flagged by itself. None is trained again."""
+    owed_laps: dict[str, list[int]] = {}
+    """By bank, the laps of its rolled-back turns that have not been trained and vetted again."""
     slots: list[Slot] = []
     attempt: Attempt | None = None
     """The open attempt that may change the lineage: any kind but a release."""
@@ -230,6 +232,11 @@ class RingState(MutableState):
             slot for slot in slots if self.is_active(slot.bank) and slot.turn not in removed_turns
         ]
 
+    def move_unscheduled_slots_last(self) -> None:
+        """The run ends at the first slot beyond lap_count, so no scheduled slot may follow one."""
+        if self.version >= 4:
+            self.slots.sort(key=lambda slot: not self.is_scheduled(slot))
+
     def find_attempt(self, record: Record) -> Attempt | None:
         """Return the open attempt that record seals, seats or decides."""
         return self.open_attempts.get(getattr(record, "attempt_id", -1))
@@ -289,7 +296,7 @@ class RingState(MutableState):
         return [item.describe_candidate() for item in self.open_attempts.values() if item.candidate]
 
     def is_complete(self) -> bool:
-        """Return whether every lap is trained and the tip is released."""
+        """Return whether every lap is trained and the tip is released. See is_run_complete."""
         return (
             not self.open_attempts
             and not self.replay_queue

@@ -39,5 +39,7 @@ class ReplicaStatus(Document):
     """The connected banks that cannot vote on turns and releases."""
     banks_without_legitimate_rows: tuple[str, ...] = ()
     """The connected banks that cannot vote on experts."""
+    is_requeue_due: bool = False
+    """Whether the leader is about to queue an owed turn of a bank that has returned."""
     audit_activity: Activity | None = None
     """What the leader awaits for the open release."""

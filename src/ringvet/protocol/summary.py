@@ -88,7 +88,8 @@ class LedgerSummary:
         attempt = self.state.find_attempt(record) if self.state else None
         self.state = fold_entry(self.state, entry)
         if isinstance(record, records.AttemptOpened):
-            self.context = record.context
+            if record.kind is not records.AttemptKind.REVIEW:
+                self.context = record.context
             self.attempts[entry.index] = AttemptSummary(
                 entry.index, record.kind, record.parent_id, record.bank, record.lap
             )

@@ -7,6 +7,7 @@ from ringvet.protocol.decisions import can_appeal, get_votes
 from ringvet.protocol.experts import transitions as experts
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.order import shuffle_banks
+from ringvet.protocol.owed_turns import get_requeued_deferral_count, remove_owed_turn
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.retention import (
     archive_old_checkpoints,
@@ -28,6 +29,8 @@ def apply_record(state: RingState, record: records.Record) -> None:
             apply_lap(state, record)
         case records.TurnSkipped():
             defer_slot(state, state.slots.pop(0))
+        case records.TurnRequeued():
+            apply_requeueing(state, record)
         case records.AttemptOpened(kind=AttemptKind.RELEASE):
             state.audit = Attempt(id=state.length, opening=record)
         case records.AttemptOpened():
@@ -89,11 +92,20 @@ def defer_slot(state: RingState, slot: Slot) -> None:
     if slot.deferral_count >= state.rules.max_deferral_count or not state.is_active(slot.bank):
         return
     distance = (state.rules.committee_size + 1) << slot.deferral_count
-    index = min(distance, sum(map(state.is_scheduled, state.slots[:distance])))
     if state.is_scheduled(slot):
-        state.slots.insert(
-            index, slot.model_copy(update={"deferral_count": slot.deferral_count + 1})
-        )
+        deferred_slot = slot.model_copy(update={"deferral_count": slot.deferral_count + 1})
+        insert_slot(state, deferred_slot, distance)
+
+
+def insert_slot(state: RingState, slot: Slot, distance: int) -> None:
+    """Queue slot behind distance others, or at the end of the run if that comes first."""
+    state.slots.insert(sum(map(state.is_scheduled, state.slots[:distance])), slot)
+
+
+def apply_requeueing(state: RingState, record: records.TurnRequeued) -> None:
+    deferral_count = get_requeued_deferral_count(state)
+    slot = Slot(lap=record.lap, bank=record.bank, deferral_count=deferral_count, is_retraining=True)
+    insert_slot(state, slot, state.rules.committee_size + 1)
 
 
 def close_attempt(state: RingState, attempt: Attempt) -> None:
@@ -123,6 +135,8 @@ def apply_acceptance(state: RingState, record: records.CheckpointAccepted) -> No
     state.checkpoints[attempt.id] = checkpoint = attempt.describe_candidate()
     if opening.kind is AttemptKind.TRAIN:
         checkpoint.trained_attempt_id = attempt.id
+        assert attempt.slot is not None
+        remove_owed_turn(state, attempt.slot.turn)
     elif opening.source_id is not None:
         source = state.checkpoints[opening.source_id]
         checkpoint.trained_attempt_id, checkpoint.slot = source.trained_attempt_id, source.slot
@@ -170,6 +184,8 @@ def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
         )  # The turns beside the audit repaired no finding of it.
     if attempt.slot and (is_undecided or record.reason in records.DEFERRED_REASONS):
         defer_slot(state, attempt.slot)
+    elif attempt.slot and record.reason is not records.RefusalReason.MEMBER_INACTIVE:
+        remove_owed_turn(state, attempt.slot.turn)
     close_attempt(state, attempt)
 
 
@@ -180,6 +196,7 @@ def apply_review(state: RingState, record: records.ReviewConcluded) -> None:
     update_standing(state, attempt, record.verdicts, passed=not record.confirmed)
     close_attempt(state, attempt)
     if record.confirmed:
+        state.rollback_count += state.version >= 4
         flag_checkpoints(state, [checkpoint.id])
         return
     # An objector that failed the review too is already penalised. One that passed it is not.
@@ -212,6 +229,7 @@ def apply_action(state: RingState, action: commands.Action) -> None:
             reset_reference(state)
         case commands.SetLapCount():
             state.lap_count, state.extra_turn_count = action.lap_count, 0
+            state.move_unscheduled_slots_last()
         case commands.FlagCheckpoint():
             flag_checkpoints(state, [action.checkpoint_id])
         case commands.FlagBanks():
@@ -240,6 +258,8 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
     member = state.members[name]
     was_active = member.status == "active"
     state.set_status(name, status)
+    if status == "removed":
+        state.owed_laps.pop(name, None)
     if status != "active":
         state.slots = [slot for slot in state.slots if slot.bank != name]
     elif not was_active and member.identity.role is Role.BANK:

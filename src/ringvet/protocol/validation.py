@@ -6,6 +6,7 @@ from ringvet.errors import RingvetError
 from ringvet.protocol import commands, decisions, records
 from ringvet.protocol.identity import Identity, InvalidCertificateError, Role, verify_certificate
 from ringvet.protocol.order import derive_lap_seed, get_max_unavailable_count, select_verifiers
+from ringvet.protocol.owed_turns import find_unqueued_laps
 from ringvet.protocol.records import AttemptKind, RefusalReason
 from ringvet.protocol.rollback import find_flag_target
 from ringvet.protocol.state import Attempt, RingState
@@ -34,6 +35,8 @@ def validate_record(state: RingState, record: records.Record) -> None:
         case records.TurnSkipped():
             require_idle(state)
             require_next_bank(state, record.bank)
+        case records.TurnRequeued():
+            validate_requeueing(state, record)
         case records.AttemptOpened():
             validate_opening(state, record)
         case records.CandidateSealed():
@@ -94,6 +97,13 @@ def validate_lap(state: RingState, record: records.LapPlanned) -> None:
     if state.rules.order_seed is not None:
         expected = derive_lap_seed(state.rules.order_seed, record.lap)
         require(record.seed == expected, f"lap {record.lap}: seed does not follow order_seed")
+
+
+def validate_requeueing(state: RingState, record: records.TurnRequeued) -> None:
+    require(state.version >= 4, f"the ledger has version {state.version}")
+    require_idle(state)
+    is_owed = record.lap in find_unqueued_laps(state).get(record.bank, ())
+    require(is_owed, f"{record.bank!r} owes no unqueued turn of lap {record.lap}")
 
 
 def validate_opening(state: RingState, record: records.AttemptOpened) -> None:
@@ -205,6 +215,9 @@ def validate_acceptance(state: RingState, record: records.CheckpointAccepted) ->
     require(opening.kind is not AttemptKind.REVIEW, f"{subject} is a review")
     if attempt.slot:
         require(state.is_active(attempt.slot.bank), f"{subject}: the author is not active")
+    if attempt is state.audit and state.version >= 4:
+        is_objected = decisions.find_objected_ancestor(state, attempt)
+        require(not is_objected, f"{subject} contains a checkpoint that awaits its review")
     validate_attestations(state, attempt, record.verdicts, record.receipts)
     require(
         len(record.receipts) >= state.replica_quorum,

@@ -10,7 +10,7 @@ import structlog
 from ringvet.concurrency import run_until_first_completes
 from ringvet.model.weights import Weights
 from ringvet.protocol import records
-from ringvet.protocol.decisions import compute_anomaly, rank_window
+from ringvet.protocol.decisions import compute_anomaly, find_objected_ancestor, rank_window
 from ringvet.protocol.records import AttemptKind, RefusalReason
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.statements import Verdict
@@ -135,6 +135,9 @@ class AttemptRunner:
         )
         if problem:
             await self._refuse(attempt, RefusalReason.RELEASE_CHECK_FAILED, problem, ballot)
+        elif objected := find_objected_ancestor(state, attempt):
+            detail = f"checkpoint {objected.id} must be reviewed first"
+            await self._refuse(attempt, RefusalReason.INTERRUPTED, detail)
         else:
             await self._accept(ballot, verdicts)
 

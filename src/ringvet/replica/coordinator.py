@@ -9,7 +9,7 @@ import structlog
 
 from ringvet.concurrency import run_until_first_completes
 from ringvet.protocol import records
-from ringvet.protocol.decisions import find_required_attempt, is_release_due
+from ringvet.protocol.decisions import find_required_attempt, is_release_due, is_run_complete
 from ringvet.protocol.order import derive_lap_seed, get_max_unavailable_count
 from ringvet.protocol.state import Slot
 from ringvet.protocol.statements import Receipt, Verdict
@@ -20,6 +20,7 @@ from ringvet.replica.ballot import Ballot
 from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.history import EvidenceLog
 from ringvet.replica.next_record import choose_next_record, consult_policy
+from ringvet.replica.requeueing import Requeuer
 from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
 from ringvet.replica.term import Term
 from ringvet.storage.ledger import LeadershipLostError
@@ -50,6 +51,7 @@ class Coordinator:
         self._release_coefficients: Mapping[int, float] | None = None
         self._settings, self._policy, self._evidence = settings, policy, evidence
         self._store, self._builder = store, builder
+        self.requeuer = Requeuer(term)
         self._started_at = monotonic()
 
     async def run(self) -> None:
@@ -116,7 +118,10 @@ class Coordinator:
             await self._wait(f"an operator to resume the ring ({state.pause_reason})")
         elif state.audit and state.is_audit_awaited():
             await self._wait(f"the audit of release {state.audit.id}")
-        elif state.is_complete():
+        elif owed_turn := self.requeuer.find_due_turn():
+            logger.info("turn_requeued", bank=owed_turn.bank, lap=owed_turn.lap)
+            await self.requeuer.requeue_turn(owed_turn)
+        elif is_run_complete(state):
             self._builder.forget_last_step()
             await self._wait("nothing: every lap is trained and the model is released")
         elif awaited_banks := self._list_awaited_banks():

@@ -90,7 +90,8 @@ class EvidenceLog:
 
     def observe(self, state: RingState, record: Record, attempt: Attempt | None) -> None:
         """Call after record is applied to state, with the attempt that record names."""
-        if isinstance(record, AttemptOpened):
+        # A review repeats the context of an earlier turn.
+        if isinstance(record, AttemptOpened) and record.kind is not AttemptKind.REVIEW:
             self._context = record.context
         if state.last_flag_index == state.length - 1 and state.tip.id != self._tip_id:
             self._rewind_updates(state.tip.id)

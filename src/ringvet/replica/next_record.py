@@ -47,13 +47,19 @@ def choose_next_record(
         context=advice.context,
         timeout_seconds=timeouts.verdict_timeout_seconds,
     )
+    if state.rollback_count > state.rules.max_automatic_rollbacks_per_lap:
+        # A review's flag is applied whatever the count, so the circuit breaker opens after it.
+        return records.RingPaused(reason=f"{state.rollback_count} automatic rollbacks in one lap")
     if required := find_required_attempt(state):
         kind, source = required
         if source is None:
             return build_opening(kind=kind)
         assert source.parent_id is not None
+        # Later limits are calibrated on the reviewed turn, and lack its cold-start allowance.
+        contexts = {update.attempt_id: update.context for update in advice.history.updates}
         return build_opening(
             kind=kind,
+            context=contexts.get(source.id, advice.context),
             parent_id=source.parent_id,
             bank=source.bank,
             source_id=source.id,

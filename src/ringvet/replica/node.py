@@ -127,6 +127,7 @@ class Replica:
             rejected_data_banks=tuple(self.sessions.list_rejected_data_banks()),
             banks_without_rows=tuple(self.sessions.list_banks_without_rows()),
             banks_without_legitimate_rows=tuple(self.sessions.list_banks_without_legitimate_rows()),
+            is_requeue_due=bool(self.coordinator and self.coordinator.requeuer.find_due_turn()),
             audit_activity=self.coordinator.get_audit_activity() if self.coordinator else None,
         )
 

@@ -26,6 +26,7 @@ from ringvet.model.delta import Delta
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
 from ringvet.protocol.commands import Action, Command
+from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
@@ -179,7 +180,7 @@ class InProcessRing:
 
     def run_step(self) -> bool:
         """Plan a lap, open a release or decide an attempt. Return False if the run is over."""
-        if self.state.is_complete() or self.state.pause_reason is not None:
+        if is_run_complete(self.state) or self.state.pause_reason is not None:
             return False
         if (audit := self.state.audit) and self._is_decision_due(audit):
             leader = self._coordinator.run_audit()

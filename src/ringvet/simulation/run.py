@@ -24,6 +24,7 @@ from ringvet.logs import configure_logging
 from ringvet.model.export import InvalidModelError, load_manifest
 from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.commands import Action, FlagBanks, ResumeRing, SetLapCount
+from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import RingPaused
 from ringvet.protocol.state import RingState
@@ -122,7 +123,7 @@ class RunMonitor:
             )
         if time.monotonic() - self._stall_check_time >= STALL_CHECK_INTERVAL_SECONDS:
             await self._raise_if_votes_are_blocked(client)
-        return state.is_complete()
+        return is_run_complete(state)
 
     async def _raise_if_votes_are_blocked(self, client: RingClient) -> None:
         """A bank that could not load its file gets startup_timeout_seconds to repeat the load."""

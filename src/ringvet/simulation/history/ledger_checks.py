@@ -186,13 +186,19 @@ def check_refusal(model: LedgerModel, attempt: AttemptModel, record: Json) -> Vi
 def check_turn_sequence(model: LedgerModel, entries: Sequence[Json]) -> Violations:
     """Check who trains after each decision."""
     previous: AttemptModel | None = None
+    requeued_turns: set[tuple[int, str]] = set()
+    """Since the last turn. At the end of a run they go to the front of the queue."""
     for entry in entries:
         record = entry["record"]
         if record["type"] in REORDERING_TYPES or record.get("confirmed"):
             previous = None
+        if record["type"] == "turn_requeued":
+            requeued_turns.add((record["lap"], record["bank"]))
         if record["type"] != "attempt_opened" or record["kind"] != "train":
             continue
         bank = record["bank"]
+        previous = None if (record["lap"], bank) in requeued_turns else previous
+        requeued_turns.clear()
         if previous and previous.decision.get("reason") in SERVER_FAULT_REASONS:
             description = f"the server's fault cost attempt {previous.id} its turn"
             yield from expect(bank == previous.opening["bank"], "P4", description)

@@ -1,0 +1,41 @@
+"""Rolled-back turns that have not been trained again. See journal/owed-turns.md."""
+
+from collections.abc import Iterable
+
+from ringvet.protocol.state import RingState
+
+Turn = tuple[int, str]
+
+
+def add_owed_turns(state: RingState, turns: Iterable[Turn]) -> None:
+    for lap, bank in sorted(set(turns).difference(state.removed_turns)):
+        state.owed_laps[bank] = sorted({lap, *state.owed_laps.get(bank, ())})
+
+
+def remove_owed_turn(state: RingState, turn: Turn) -> None:
+    lap, bank = turn
+    if lap in (laps := state.owed_laps.get(bank, [])):
+        laps.remove(lap)
+        if not laps:
+            del state.owed_laps[bank]
+
+
+def find_unqueued_laps(state: RingState) -> dict[str, list[int]]:
+    """Return, by active bank, the laps of owed turns that only a TurnRequeued record brings back.
+
+    Laps beyond lap_count, and laps that will be planned again, are left out.
+    """
+    if not state.owed_laps:
+        return {}
+    last_lap = min(state.planned_lap, state.lap_count or state.planned_lap)
+    queued_turns = {slot.turn for slot in state.list_pending_slots()}
+    unqueued_laps = {
+        bank: [lap for lap in laps if lap <= last_lap and (lap, bank) not in queued_turns]
+        for bank, laps in state.owed_laps.items()
+    }
+    return {bank: laps for bank, laps in unqueued_laps.items() if laps and state.is_active(bank)}
+
+
+def get_requeued_deferral_count(state: RingState) -> int:
+    """Return the deferral_count of a requeued slot. It has no seat, and one miss drops it again."""
+    return state.rules.max_deferral_count + 1

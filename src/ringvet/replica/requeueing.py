@@ -1,0 +1,56 @@
+"""When the leader queues the owed turns of a bank that has returned."""
+
+from dataclasses import dataclass
+from time import monotonic
+
+from ringvet.protocol.owed_turns import find_unqueued_laps, get_requeued_deferral_count
+from ringvet.protocol.records import TurnRequeued
+from ringvet.replica.term import Term
+
+MAX_BACKOFF_SECONDS = 3600.0
+
+
+@dataclass
+class Backoff:
+    lap: int
+    seconds: float
+    end_time: float | None = None
+    """None until the requeued turn is found to have been missed."""
+
+
+class Requeuer:
+    """Queues one turn of a bank at a time, so that other banks train in between.
+
+    After each miss the bank waits twice as long, or a connected bank that never trains could keep
+    the final release from being proposed.
+    """
+
+    def __init__(self, term: Term) -> None:
+        self._term = term
+        self._backoffs: dict[str, Backoff] = {}
+
+    def find_due_turn(self) -> TurnRequeued | None:
+        state = self._term.state
+        if not (unqueued_laps := find_unqueued_laps(state)):
+            return None
+        deferral_count = get_requeued_deferral_count(state)
+        queued_banks = {slot.bank for slot in state.slots if slot.deferral_count == deferral_count}
+        for bank, laps in unqueued_laps.items():
+            is_due = bank not in queued_banks and self._has_backoff_elapsed(bank, laps[0])
+            if is_due and self._term.sessions.is_alive(bank):
+                return TurnRequeued(bank=bank, lap=laps[0])
+        return None
+
+    async def requeue_turn(self, record: TurnRequeued) -> None:
+        await self._term.append(record)
+        seconds = self._term.timeouts.rejoin_timeout_seconds
+        if (previous := self._backoffs.get(record.bank)) and previous.lap == record.lap:
+            seconds = min(2 * previous.seconds, MAX_BACKOFF_SECONDS)
+        self._backoffs[record.bank] = Backoff(record.lap, seconds)
+
+    def _has_backoff_elapsed(self, bank: str, lap: int) -> bool:
+        backoff = self._backoffs.get(bank)
+        if backoff is None or backoff.lap != lap:
+            return True
+        backoff.end_time = backoff.end_time or monotonic() + backoff.seconds
+        return monotonic() >= backoff.end_time
