@@ -30,6 +30,8 @@ def describe_replica(status: "ReplicaStatus | None") -> str:
     backlog = f", fetching {status.missing_object_count} objects" * bool(
         status.missing_object_count
     )
+    if status.lost_object_count:
+        backlog += f", {status.lost_object_count} objects on no replica"
     return f"{role}, {status.ledger_length:,} ledger entries{backlog}"
 
 
@@ -74,6 +76,10 @@ def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
     if names := [name for name, expiry in expiries.items() if expiry > now]:
         first_expiry = f"{expiries[names[0]]:%F %H:%M} UTC"
         yield f"certificates expire from {first_expiry}: {format_names(names)}. {RENEWAL_ADVICE}"
+    replicas = filter(None, status.replicas.values())
+    if lost_ids := sorted({item for replica in replicas for item in replica.lost_checkpoint_ids}):
+        checkpoints = format_names(list(map(str, lost_ids)))
+        yield f"no replica has the deltas of checkpoints {checkpoints}. See docs/operations.md."
     if status.rejected_data_banks:
         banks = format_names(status.rejected_data_banks)
         yield f"data file not loaded: {banks}. `ringvet doctor` at the bank gives the reason."

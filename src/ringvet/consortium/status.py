@@ -87,7 +87,10 @@ class ClusterStatus(Document):
         if condition == "running" and not is_led:
             return False
         if condition == "healthy":
-            return is_led and all(item and item.is_ready for item in self.replicas.values())
+            healthy = [item for item in self.replicas.values() if item and item.is_healthy()]
+            # The counts differ while an object that was lost is back on only some of the disks.
+            lost_counts = {item.lost_object_count for item in healthy}
+            return is_led and len(healthy) == len(self.replicas) and len(lost_counts) == 1
         if condition == "connected":
             return is_led and not self.disconnected_banks
         return self.phase in (condition, "complete")

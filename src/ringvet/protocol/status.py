@@ -26,10 +26,15 @@ class ReplicaStatus(Document):
     name: str
     is_leader: bool
     is_ready: bool
-    """Whether the replica has caught up with the ledger and the checkpoints."""
+    """Whether the replica has caught up with the ledger and the files of the tip."""
     ledger_length: int
     connected_banks: tuple[str, ...]
     missing_object_count: int
+    """The objects that it lacks and a peer may have."""
+    lost_object_count: int = 0
+    """The objects that it and every peer lack."""
+    lost_checkpoint_ids: tuple[int, ...] = ()
+    """The unflagged checkpoints whose delta is one of those."""
     activity: Activity
     duplicate_banks: tuple[str, ...] = ()
     """The banks of which this replica has refused a second process in the last hour."""
@@ -43,3 +48,7 @@ class ReplicaStatus(Document):
     """Whether the leader is about to queue an owed turn of a bank that has returned."""
     audit_activity: Activity | None = None
     """What the leader awaits for the open release."""
+
+    def is_healthy(self) -> bool:
+        """Return whether the replica is ready, and has no object left to copy from its peers."""
+        return self.is_ready and not self.missing_object_count

@@ -21,7 +21,7 @@ from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.history import EvidenceLog
 from ringvet.replica.next_record import choose_next_record, consult_policy
 from ringvet.replica.requeueing import Requeuer
-from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
+from ringvet.replica.store import CheckpointStore
 from ringvet.replica.term import Term
 from ringvet.storage.ledger import LeadershipLostError
 from ringvet.vetting.policy import Policy
@@ -130,14 +130,6 @@ class Coordinator:
         else:
             await self._open_next_attempt()
 
-    async def _load_tip(self) -> bool:
-        """Return False if only an absent replica can rebuild the tip."""
-        try:
-            await self._store.cache.get_weights(self.term.state.tip.digest)
-        except STORAGE_ERRORS:
-            return False
-        return True
-
     async def _wait(self, awaiting: str, banks: list[str] | None = None) -> None:
         self.term.set_activity(awaiting, banks)
         await self.term.log.changes.wait(POLL_INTERVAL_SECONDS)
@@ -164,8 +156,8 @@ class Coordinator:
         if not required and state.is_scheduled(slot) and not sessions.is_alive(slot.bank):
             await self._skip_turn(slot)  # Before the policy's work, which a skip does not need.
             return
-        if not await self._load_tip():
-            await self._wait(f"the files of checkpoint {state.tip.id} from another replica")
+        if (checkpoint_id := await self._store.load_tip()) is not None:
+            await self._wait(f"the files of checkpoint {checkpoint_id} from another replica")
             return
         # A command may change the state during any await. The next step then starts afresh.
         if self.term.log.has_ring_changed(read_length):

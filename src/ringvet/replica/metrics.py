@@ -110,10 +110,15 @@ class RingMetrics(Collector):
         status = self._replica.get_status(self._ledger)
         gauges: list[tuple[str, str, float]] = [
             ("is_leader", "1 on the leader.", status.is_leader),
-            ("is_ready", "1 once the replica has caught up.", status.is_ready),
+            (
+                "is_ready",
+                "1 while it has caught up and lacks no file of a peer.",
+                status.is_healthy(),
+            ),
             ("ledger_length", "Entries applied.", status.ledger_length),
             ("connected_banks", "Banks with a live stream.", len(status.connected_banks)),
             ("missing_objects", "Files that await repair.", status.missing_object_count),
+            ("lost_deltas", "Unflagged deltas on no replica.", len(status.lost_checkpoint_ids)),
         ]
         if self._log.length:
             state = self._log.state

@@ -32,7 +32,12 @@ from ringvet.replica.receipts import ReceiptWriter
 from ringvet.replica.recovery import ReplicaLedger
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.renewals import RenewalRecorder
-from ringvet.replica.repair import repair_continuously, repair_objects, scrub_continuously
+from ringvet.replica.repair import (
+    repair_continuously,
+    repair_objects,
+    retry_lost_objects,
+    scrub_continuously,
+)
 from ringvet.replica.sessions import SessionRegistry
 from ringvet.replica.store import CheckpointStore
 from ringvet.replica.term import Term
@@ -122,6 +127,8 @@ class Replica:
             ledger_length=self.log.length,
             connected_banks=tuple(self.sessions.list_connected_banks()),
             missing_object_count=len(self.store.missing),
+            lost_object_count=len(self.store.lost),
+            lost_checkpoint_ids=tuple(self.store.list_lost_checkpoints()),
             activity=activity,
             duplicate_banks=tuple(self.arbiter.list_duplicate_banks()),
             rejected_data_banks=tuple(self.sessions.list_rejected_data_banks()),
@@ -160,7 +167,9 @@ class Replica:
     async def _take_part(self, ledger: ReplicaLedger, snapshot_length: int) -> None:
         await self._catch_up(ledger)
         if self.log.length:
-            await repair_objects(self.store, self.store.list_ancestry(self.log.state.tip.digest))
+            await repair_objects(
+                self.store, self.peers, self.store.list_ancestry(self.log.state.tip.digest)
+            )
         self.is_ready = True
         logger.info("replica_ready", ledger_length=self.log.length)
         receipts = ReceiptWriter(
@@ -169,7 +178,8 @@ class Replica:
         await run_until_first_completes(
             self._campaign(ledger),
             receipts.run(),
-            repair_continuously(self.store),
+            repair_continuously(self.store, self.peers),
+            retry_lost_objects(self.store, self.peers),
             scrub_continuously(self.store),
             store_snapshots(self.log, self._ledger_path, snapshot_length),
         )

@@ -5,42 +5,55 @@ from contextlib import suppress
 
 import structlog
 
+from ringvet.replica.lost_objects import is_absent_from_peers
 from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
 from ringvet.storage.objects import ObjectUnavailableError
+from ringvet.transport.client import RingClient
 
 logger = structlog.get_logger()
 
 REPAIR_INTERVAL_SECONDS = 1.0
+LOST_OBJECT_INTERVAL_SECONDS = 5.0
 MAX_FAILURES_PER_PASS = 8
 SCRUB_BYTES_PER_SECOND = 16e6
 SCRUB_OBJECT_INTERVAL_SECONDS = 0.05
 SCRUB_PASS_INTERVAL_SECONDS = 5.0
 
 
-async def repair_objects(store: CheckpointStore, digests: list[str]) -> None:
+async def repair_objects(store: CheckpointStore, peers: RingClient, digests: list[str]) -> None:
     """Verify or fetch each object once. A full disk or unreachable peers end the pass early."""
     failure_count = 0
     for digest in digests:
         try:
             await store.store_object(digest)
         except STORAGE_ERRORS as error:
-            logger.warning("object_repair_failed", digest=digest, error=str(error))
-            if digest in store.missing:
-                # To the back of the queue, so that a lost object does not starve the others.
-                store.missing[digest] = store.missing.pop(digest)
-            failure_count += 1
-            if store.write_error or failure_count == MAX_FAILURES_PER_PASS:
+            is_unreadable = isinstance(error, ObjectUnavailableError)
+            is_lost = is_unreadable and await is_absent_from_peers(peers, digest)
+            if not is_lost:
+                logger.warning("object_repair_failed", digest=digest, error=str(error))
+                failure_count += 1
+            elif digest not in store.lost:
+                logger.error("object_lost", digest=digest)
+            store.requeue_object(digest, is_lost)
+            if (store.write_error and not is_lost) or failure_count == MAX_FAILURES_PER_PASS:
                 return
 
 
-async def repair_continuously(store: CheckpointStore) -> None:
+async def repair_continuously(store: CheckpointStore, peers: RingClient) -> None:
     while True:
         await store.changes.wait_until(lambda: store.missing or store.index.garbage)
         with suppress(OSError):
             store.delete_garbage()
-        await repair_objects(store, list(store.missing))
+        await repair_objects(store, peers, list(store.missing))
         if store.missing:
             await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+
+
+async def retry_lost_objects(store: CheckpointStore, peers: RingClient) -> None:
+    """Look for the lost objects again, since an operator may put them on any replica's disk."""
+    while True:
+        await asyncio.sleep(LOST_OBJECT_INTERVAL_SECONDS)
+        await repair_objects(store, peers, list(store.lost))
 
 
 async def scrub_continuously(store: CheckpointStore) -> None:

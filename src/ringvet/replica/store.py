@@ -28,6 +28,12 @@ STORAGE_ERRORS = (
 )
 
 
+class ObjectNotServedError(ObjectUnavailableError):
+    def __init__(self, digest: str) -> None:
+        super().__init__(f"neither this replica nor a peer can read {digest[:16]}")
+        self.digest = digest
+
+
 class CheckpointStore:
     """Keeps the objects that the fold's ObjectIndex requires, and the experts that are in use."""
 
@@ -39,6 +45,9 @@ class CheckpointStore:
         self._retained_experts: set[str] = set()
         """The required experts, and the submitted ones that may have been uploaded."""
         self.missing: dict[str, None] = {}
+        """The required objects that this disk lacks and a peer may have."""
+        self.lost: set[str] = set()
+        """Those that it lacks and that every peer, when last asked, lacked too."""
         self.changes = ChangeNotifier()
         self.write_error: str | None = None
         """Why the last write failed, until one succeeds."""
@@ -88,7 +97,7 @@ class CheckpointStore:
                 self.missing[digest] = None
         for digest in self.required_experts - required:
             if digest not in self.index.required:
-                self.missing.pop(digest, None)
+                self._stop_repair(digest)
         self.index.garbage |= self._retained_experts - retained
         self.required_experts, self._retained_experts = required, retained
         self.changes.notify()
@@ -118,7 +127,7 @@ class CheckpointStore:
             return await asyncio.to_thread(self._objects.get, digest)
         except ObjectUnavailableError:
             is_required = digest in self.index.required or digest in self.required_experts
-            if is_required and digest not in self.missing:
+            if is_required and not self._awaits_repair(digest):
                 self.missing[digest] = None
                 self.changes.notify()
             raise
@@ -135,7 +144,7 @@ class CheckpointStore:
         with suppress(ClusterUnavailableError):
             return await self._peers.fetch_object(digest)
         # A corrupt keyframe is set aside by the failed read, so the next load rebuilds it.
-        raise ObjectUnavailableError(f"neither this replica nor a peer can read {digest[:16]}")
+        raise ObjectNotServedError(digest)
 
     async def store_object(self, digest: str) -> None:
         """Make an artifact or keyframe durable on this disk. An existing file is verified first."""
@@ -152,7 +161,7 @@ class CheckpointStore:
 
     def _finish_write(self, digest: str) -> None:
         """The object may have been refused, replaced or withdrawn during the write."""
-        self.missing.pop(digest, None)
+        self._stop_repair(digest)
         if not self._is_retained(digest):
             self.index.garbage.add(digest)
             self.changes.notify()
@@ -192,8 +201,45 @@ class CheckpointStore:
     async def store_ancestry(self, digest: str) -> None:
         """Store each object that a rebuild of the accepted checkpoint digest reads and lacks."""
         for item in self.list_ancestry(digest):
-            if item in self.missing or not self._objects.contains(item):
+            if self._awaits_repair(item) or not self._objects.contains(item):
                 await self.store_object(item)
+
+    def _awaits_repair(self, digest: str) -> bool:
+        return digest in self.missing or digest in self.lost
+
+    def _stop_repair(self, digest: str) -> None:
+        self.missing.pop(digest, None)
+        self.lost.discard(digest)
+
+    def requeue_object(self, digest: str, is_lost: bool) -> None:
+        """Record a failed repair. The object goes last, so that it does not starve the others."""
+        if self._awaits_repair(digest):
+            self._stop_repair(digest)
+            if is_lost:
+                self.lost.add(digest)
+            else:
+                self.missing[digest] = None
+            self.changes.notify()
+
+    def list_lost_checkpoints(self) -> list[int]:
+        """Return the ids of the unflagged checkpoints whose delta is on no replica."""
+        return (
+            self.index.list_unflagged_checkpoints(self._log.state, self.lost) if self.lost else []
+        )
+
+    async def load_tip(self) -> int | None:
+        """Cache the tip's weights, or return the id of the ancestor whose delta is unreadable."""
+        state = self._log.state
+        tip = state.tip
+        try:
+            await self.cache.get_weights(tip.digest)
+        except ObjectNotServedError as error:
+            # A rebuild reads the oldest delta first.
+            ancestors = state.iterate_ancestors(tip.id)
+            return next((item for item in ancestors if item.delta_digest == error.digest), tip).id
+        except STORAGE_ERRORS:
+            return tip.id
+        return None
 
     def _is_retained(self, digest: str) -> bool:
         groups = self.index.open_objects, self.index.required, self._retained_experts
