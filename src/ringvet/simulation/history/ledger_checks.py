@@ -77,7 +77,9 @@ def check_open_attempts(model: LedgerModel, index: int, kind: str) -> Violations
         if other.kind != "release" or kind == "release":
             yield Violation("P4", f"{subject} before the last is decided")
             continue
-        turn_count = sum(item > other.id for item in model.lineage)
+        turn_count = sum(
+            item > other.id and model.attempts[item].kind != "restore" for item in model.lineage
+        )
         description = f"{subject} {turn_count} turns after the pending release {other.id}"
         yield from expect(turn_count < max_turn_count, "P4", description)
 
