@@ -107,7 +107,7 @@ VARIANTS = {
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_variant_gives_the_same_rows_as_the_clean_file(read_text, tmp_path, variant):
     np.testing.assert_allclose(read_text(VARIANTS[variant]), EXPECTED, rtol=1e-6)
-    assert count_rows(tmp_path / "bank.csv") == 3
+    assert count_rows(tmp_path / "bank.csv", SCHEMA) == 3
 
 
 AMBIGUOUS_DATES = ["05/01/2026 18:00", "04/01/2026 00:00", "03/02/2026 13:30"]

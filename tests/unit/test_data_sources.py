@@ -13,7 +13,6 @@ import pytest
 from ringvet.data import cache
 from ringvet.data.dataset import open_dataset
 from ringvet.data.errors import DataError
-from ringvet.data.loading import count_rows
 from ringvet.data.options import InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import NumericColumn, Schema
@@ -88,7 +87,7 @@ def test_other_format_is_named_and_not_blamed_on_the_encoding(tmp_path, message)
 def test_utf_8_file_read_with_another_encoding_is_not_blamed(tmp_path):
     (tmp_path / "bank.csv").write_bytes(CSV)
     with pytest.raises(DataError, match=r'not utf-16 text.*encoding = "utf-8"'):
-        count_rows(tmp_path / "bank.csv", InputOptions(encoding="utf-16"))
+        open_table(tmp_path / "bank.csv", InputOptions(encoding="utf-16")).count_rows()
 
 
 @pytest.fixture
@@ -105,7 +104,7 @@ def directory(tmp_path):
 
 def test_parts_of_a_directory_are_one_table_in_natural_order(directory):
     assert read_rows(directory) == FRAME.rows()
-    assert count_rows(directory) == 3
+    assert open_table(directory, InputOptions()).count_rows() == 3
 
 
 def test_partition_directories_give_columns(tmp_path):
@@ -139,16 +138,16 @@ def test_widest_file_is_read_and_a_wider_one_refused(tmp_path, suffix):
     assert read_rows(path) == FRAME.rows()
     getattr(FRAME.hstack(fillers), f"write_{suffix}")(path)
     with pytest.raises(DataError, match="10,001 columns; the limit is 10,000"):
-        count_rows(path)
+        open_table(path, InputOptions()).count_rows()
 
 
 def test_longest_line_is_read_and_a_longer_one_refused(tmp_path):
     path, text = tmp_path / "bank.csv", "amount,y,note\n" + '1,0,5" tablet\n' * 60
     path.write_text(text + "1,0,".ljust(MAX_LINE_CHARACTER_COUNT, "x"))
-    assert count_rows(path) == 61
+    assert open_table(path, InputOptions()).count_rows() == 61
     path.write_text(text + "1,0,".ljust(MAX_LINE_CHARACTER_COUNT + 1, "x"))
     with pytest.raises(DataError, match="limit of 1,000,000 characters"):
-        count_rows(path)
+        open_table(path, InputOptions()).count_rows()
 
 
 def test_cache_follows_the_parts_the_options_and_the_reader(directory, tmp_path, monkeypatch):

@@ -14,9 +14,10 @@ from ringvet.model.config import MODEL_PRESETS, ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.export import MODEL_FILE_NAME, InvalidModelError, export_model, load_model
 from ringvet.model.factory import TRUSTED_FACTORY_VARIABLE, ModelFactoryError
-from ringvet.model.predict import PredictionError, write_scores
+from ringvet.model.predict import write_scores
 from ringvet.model.weights import count_parameters, create_initial_weights
 from ringvet.simulation.generators import GENERATORS
+from ringvet.storage.outputs import ProtectedPathError
 from tests.devices import requires_cuda
 
 CONFIG = MODEL_PRESETS["tiny"]
@@ -113,7 +114,7 @@ def test_failed_prediction_keeps_the_previous_output(model_directory, tmp_path):
 def test_output_may_not_replace_the_input(model_directory, tmp_path):
     GENERATOR.generate_test_set(100).write_csv(tmp_path / "input.csv")
 
-    with pytest.raises(PredictionError, match="input file"):
+    with pytest.raises(ProtectedPathError, match="input file"):
         write_scores(load_model(model_directory), tmp_path / "input.csv", tmp_path / "input.csv")
 
 

@@ -42,11 +42,13 @@ def run_command(*arguments):
 
 
 def predict_rows(frame, *flags, model="model"):
-    """Return the scores and what was printed to standard error."""
+    """Return the scores and the warnings about the input. These exports have no ensemble."""
     frame.write_csv("input.csv")
     result = run_command("predict", model, "input.csv", "--output", "scores.csv", *flags)
     assert result.exit_code == 0
-    return pl.read_csv("scores.csv")["fraud_score"].to_list(), result.stderr
+    model_warning, _, input_warnings = result.stderr.partition("\n")
+    assert model_warning == f"warning: {model} scores with the backbone alone, with no floor."
+    return pl.read_csv("scores.csv")["fraud_score"].to_list(), input_warnings
 
 
 def test_refusal_lists_every_finding_and_keeps_the_previous_output():

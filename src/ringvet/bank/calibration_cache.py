@@ -17,7 +17,7 @@ from ringvet.vetting.settings import LearningSettings
 
 CALIBRATION_DIRECTORY = "calibrations"
 MAX_ENTRY_COUNT = 4
-CALIBRATION_VERSION = 2
+CALIBRATION_VERSION = 3
 """Part of each entry's key. Increment it when the same inputs give another calibration."""
 
 
@@ -52,7 +52,7 @@ def calibrate_ensemble(
         malicious_bank_count,
         settings.data_schema,
     ).calibration
-    with suppress(DiskFullError, FileNotFoundError):  # Another process may evict the same entry.
+    with suppress(DiskFullError, OSError):  # Without the entry, the next command calibrates again.
         create_directory(path.parent, 0o700)
         write_atomically(path, encode_private_file(calibration), PRIVATE_FILE_MODE)
         paths = sorted(path.parent.glob("*.bin"), key=lambda item: item.stat().st_mtime)

@@ -9,7 +9,7 @@ import typer
 from ringvet.bank.openmp import limit_spin_count
 from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
-from ringvet.cli.member_options import ConfigOption, JsonOption
+from ringvet.cli.member_options import ConfigOption, JsonOption, list_member_inputs
 from ringvet.cli.predict import AllowMismatchOption, PartsOption, print_warning
 from ringvet.data.options import InputOptions
 
@@ -104,7 +104,10 @@ def predict_scores(
 ) -> None:
     """Score a file, after the cluster has confirmed that no part of the model is flagged."""
     from ringvet.model.predict import MismatchPolicy, write_scores
+    from ringvet.protocol.identity import Role
+    from ringvet.storage.outputs import validate_output_path
 
+    validate_output_path(output, list_member_inputs(config, Role.BANK))
     model, options = load_model(config, release_id, input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
     row_count = write_scores(model, input_path, output, options, policy, with_parts)

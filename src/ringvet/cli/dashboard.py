@@ -35,6 +35,8 @@ def write_html_report(
     """Verify a ledger and write it as one self-contained HTML page."""
     from ringvet.dashboard.page import write_report
     from ringvet.storage.ledger_file import summarize_ledger_file
+    from ringvet.storage.outputs import validate_output_path
 
+    validate_output_path(output, [ledger])
     write_report(summarize_ledger_file(ledger), output)
     print(f"Wrote {output}")

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from ringvet.cli.member_options import ConfigOption, load_member_config
+from ringvet.cli.member_options import ConfigOption, list_member_inputs, load_member_config
 
 
 def export_ledger(
@@ -15,7 +15,9 @@ def export_ledger(
     """Download the whole ledger, for `ringvet ledger verify` and for archives."""
     from ringvet.consortium import audit
     from ringvet.consortium.connection import call_ring
+    from ringvet.storage.outputs import LEDGER_PATTERN, validate_output_path
 
+    validate_output_path(output, list_member_inputs(config), LEDGER_PATTERN)
     state = call_ring(
         load_member_config(config), lambda client: audit.export_ledger(client, output)
     )

@@ -8,6 +8,7 @@ import typer
 if TYPE_CHECKING:
     from ringvet.consortium.config import ClientConfig
     from ringvet.protocol.commands import Action
+    from ringvet.protocol.identity import Role
 
 ConfigOption = Annotated[
     Path | None,
@@ -31,6 +32,14 @@ def load_member_config(path: Path | None) -> "ClientConfig":
     from ringvet.consortium.config import find_config_path, load_config
 
     return load_config(find_config_path(path))
+
+
+def list_member_inputs(config_path: Path | None, *roles: "Role") -> list[Path]:
+    """Return the member's files that may have any name: its configuration and a bank's data."""
+    from ringvet.consortium.config import BankConfig, find_config_path, load_config
+
+    config = load_config(path := find_config_path(config_path, *roles))
+    return [path, config.data_path] if isinstance(config, BankConfig) else [path]
 
 
 def submit_action(

@@ -49,7 +49,9 @@ def predict(
         from ringvet.model.predict import MismatchPolicy, write_scores
         from ringvet.model.threads import set_thread_count
         from ringvet.storage.buffers import retain_freed_memory
+        from ringvet.storage.outputs import validate_output_path
 
+    validate_output_path(output, [model] if model.is_file() else [])
     thread_count = torch.get_num_threads()
     torch.set_num_threads(1)  # On a busy machine, threads made loading take seconds.
     scoring_model = load_model(model, device)
@@ -59,6 +61,8 @@ def predict(
             f"{model} was exported with no usable release, so it scores with "
             f"{scoring_model.describe_parts()} only."
         )
+    if scoring_model.ensemble is None:
+        print_warning(f"{model} scores with the backbone alone, with no floor.")
     retain_freed_memory()
     set_thread_count(scoring_model.config)
     options = scoring_model.input_options.apply_overrides(input_flags)

@@ -65,9 +65,9 @@ def infer_schema_file(
     from ringvet.data.inference import infer_schema
     from ringvet.data.inference.vocabulary import VocabularyLimits
     from ringvet.data.schema import save_schema
+    from ringvet.storage.outputs import validate_output_path
 
-    if output.resolve() in [path.resolve() for path in files]:
-        raise typer.BadParameter(f"{output} is one of the input files", param_hint="--output")
+    validate_output_path(output, files)
     result = infer_schema(
         files,
         label,

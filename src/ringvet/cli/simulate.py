@@ -103,6 +103,7 @@ def simulate(
             resolve_options,
         )
         from ringvet.simulation.run import run_simulation
+        from ringvet.simulation.run_directory import claim_run_directory
         from ringvet.storage.etcd_binary import require_etcd
 
     actions: list[Action] = []
@@ -138,6 +139,7 @@ def simulate(
         print_warnings([UTC_WARNING.format(name=name, data=data)])
     print_warnings(check_bank_files(files, data_schema, inputs))
     spec = plan_simulation(files, data_schema, input_options=inputs, **options)
+    claim_run_directory(output)
     if settings:
         spec = override_spec(output, spec, settings)
     trained_data = bank_files.describe_data(files, spec.rules.lap_count or 0)

@@ -206,8 +206,15 @@ def load_config(path: Path) -> ClientConfig:
 
 
 def save_config(config: ClientConfig, path: Path) -> None:
-    """Write the values that differ from their defaults."""
+    """Write the values that differ from their defaults.
+
+    Paths inside the directory of path are relative, so that a copy never uses the original's files.
+    """
     fields = config.model_dump(mode="json", exclude_defaults=True, exclude={"replicas"})
+    directory = path.absolute().parent
+    for key, value in config:
+        if key in fields and isinstance(value, Path) and value.is_relative_to(directory):
+            fields[key] = str(value.relative_to(directory))
     keys = None if isinstance(config, ReplicaConfig) else {"name", "address"}
     tables = [tomli_w.dumps(replica.model_dump(include=keys)) for replica in config.replicas]
     write_atomically(path, "\n[[replicas]]\n".join([tomli_w.dumps(fields), *tables]).encode())

@@ -9,7 +9,6 @@ from torch import Tensor
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
-from ringvet.data.tables import open_table
 
 
 def iterate_batches(
@@ -28,6 +27,6 @@ def iterate_batches(
             yield torch.from_numpy(rows), None
 
 
-def count_rows(path: Path, options: InputOptions = DEFAULT_INPUT_OPTIONS) -> int:
+def count_rows(path: Path, schema: Schema, options: InputOptions = DEFAULT_INPUT_OPTIONS) -> int:
     """Return the number of data rows in the file at path, without parsing their values."""
-    return open_table(Path(path), options).count_rows()
+    return FileReader(path, schema, options).table.count_rows()

@@ -26,6 +26,7 @@ from ringvet.data.columns import (
 from ringvet.data.errors import SchemaError
 from ringvet.data.names import normalize_name
 from ringvet.protocol.document import Document
+from ringvet.storage.files import write_atomically
 from ringvet.storage.ledger import MAX_ENTRY_BYTES
 
 __all__ = [
@@ -154,7 +155,6 @@ def save_schema(schema: Schema, path: Path, comments: Iterable[str] = ()) -> Non
     comment_text = "".join(f"# {' '.join(comment.split())}\n" for comment in comments)
     text = _FILE_HEADER + (comment_text + "\n" if comment_text else "") + "\n".join(sections)
     try:
-        Path(path).parent.mkdir(parents=True, exist_ok=True)
-        Path(path).write_text(text, encoding="utf-8")
+        write_atomically(Path(path), text.encode())
     except OSError as error:
-        raise SchemaError(f"{path}: cannot write the schema: {error.strerror}") from error
+        raise SchemaError(f"{path}: cannot write the schema: {error.strerror or error}") from error

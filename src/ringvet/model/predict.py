@@ -20,6 +20,7 @@ from ringvet.model.flooding import FloodDetector
 from ringvet.model.scoring import PartScores, ScoringModel
 from ringvet.model.threads import list_batch_slices, map_batches
 from ringvet.storage.files import open_atomically, resolve_output_path
+from ringvet.storage.outputs import validate_output_path
 
 SCORE_COLUMN = "fraud_score"
 PART_COLUMNS = tuple(f"{name}_score" for name in PartScores._fields)
@@ -96,9 +97,7 @@ def write_scores(
     if every row was scored and policy accepted the file. The model's identity is written beside
     it, under its name with IDENTITY_SUFFIX appended.
     """
-    if output_path.is_dir() or output_path.resolve() == input_path.resolve():
-        cause = "a directory" if output_path.is_dir() else "the input file"
-        raise PredictionError(f"--output {output_path} is {cause}. Name a new CSV file.")
+    validate_output_path(output_path, [input_path])
     if output_path.suffix.lower() == ".parquet":
         raise PredictionError(f"--output {output_path}: scores are CSV. Use the suffix .csv.")
     options = options or model.input_options

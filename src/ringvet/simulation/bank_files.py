@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from ringvet.bank.accepted_data import load_accepted_data
 from ringvet.consortium.documents import load_document
 from ringvet.data.errors import DataError
 from ringvet.data.tables.sources import compute_source_digest, is_parquet_file, list_source_files
@@ -74,12 +75,28 @@ def list_untrained_banks(run_directory: Path, data: TrainedData) -> list[str]:
 def record_trained_data(run_directory: Path, data: TrainedData) -> None:
     """Call once the run is complete. A start that trained no lap leaves the record unchanged."""
     if _load_covering_record(run_directory, data) is None:
-        write_atomically(run_directory / TRAINED_DATA_FILE, data.to_bytes())
+        # A bank that holds its file has trained on the copy that it accepted before.
+        digests = {
+            name: accepted.content_digest
+            for name in data.digests
+            if (accepted := load_accepted_data(run_directory / "banks" / name / "state"))
+        }
+        trained = TrainedData(lap_count=data.lap_count, digests=data.digests | digests)
+        write_atomically(run_directory / TRAINED_DATA_FILE, trained.to_bytes())
+
+
+def count_trained_laps(run_directory: Path) -> int:
+    trained = _load_record(run_directory)
+    return trained.lap_count if trained else 0
+
+
+def _load_record(run_directory: Path) -> TrainedData | None:
+    path = run_directory / TRAINED_DATA_FILE
+    return load_document(TrainedData, path) if path.exists() else None
 
 
 def _load_covering_record(run_directory: Path, data: TrainedData) -> TrainedData | None:
-    path = run_directory / TRAINED_DATA_FILE
-    trained = load_document(TrainedData, path) if path.exists() else None
+    trained = _load_record(run_directory)
     return trained if trained and trained.lap_count >= data.lap_count else None
 
 

@@ -4,6 +4,7 @@ import random
 import socket
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -29,6 +30,7 @@ from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.service import run_replica
 from ringvet.simulation.idle_training import lock_training_slot
 from ringvet.simulation.processes import Child, ProcessInitializer, Supervisor
+from ringvet.simulation.run_directory import claim_run_directory, lock_addresses
 from ringvet.storage.etcd_binary import require_etcd
 from ringvet.transport.client import RingClient
 from ringvet.vetting.settings import LearningSettings
@@ -112,6 +114,8 @@ class LocalCluster(Supervisor):
         super().__init__(self.directory / "processes.json", spec.process_initializer)
         if spec.replica_count > 1:
             require_etcd()
+        claim_run_directory(self.directory)
+        self._exit_stack = ExitStack()
         bank_names, replica_names = list(spec.bank_files), spec.replica_names
         if not (self.directory / CHARTER_FILE).exists():
             provision_local_consortium(
@@ -130,16 +134,17 @@ class LocalCluster(Supervisor):
         save_config(self.operator_config, self.kits.operator.parent / "operator.toml")
 
     def __enter__(self) -> Self:
-        try:
+        with ExitStack() as stack:
+            addresses = [replica.address for replica in self.addresses]
+            stack.enter_context(lock_addresses(self.directory, addresses))
+            stack.callback(self.stop)
             for name in self.children:
                 self.start(name)
-        except BaseException:
-            self.stop()
-            raise
+            self._exit_stack = stack.pop_all()
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.stop()
+        self._exit_stack.close()
 
     def create_operator_client(self) -> RingClient:
         return create_client(self.operator_config)

@@ -128,6 +128,8 @@ def print_run_summary(directory: Path, report: RunReport) -> None:
     )
     if report.inactive_banks:
         console.print(f"Suspended or removed, so not exported: {', '.join(report.inactive_banks)}")
+    for warning, banks in report.export_warnings.items():
+        print_warnings([f"bank{'s' * (len(banks) > 1)} {', '.join(banks)}: {warning}"])
     print_next_steps(directory, report, "INPUT")
 
 

@@ -22,6 +22,7 @@ from ringvet.simulation.demo_attack import DemoAttack, plan_demo_attack
 from ringvet.simulation.planning import plan_simulation, resolve_options
 from ringvet.simulation.report import RunReport
 from ringvet.simulation.run import ProgressCallback, RunError, run_simulation
+from ringvet.simulation.run_directory import claim_run_directory
 
 BANK_COUNT, MEAN_ROW_COUNT, LAP_COUNT = 20, 12_000, 4
 
@@ -69,6 +70,7 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
         policy="ringvet",
         lap_count=LAP_COUNT,
     )
+    claim_run_directory(directory, ["data", "control"])
     bank_files = workload.write_files(directory / "data")
     spec = plan_simulation(bank_files, workload.schema, **options)
     attack = plan_demo_attack(workload, spec.rules, seed)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from itertools import repeat
 from pathlib import Path
 from typing import Any, Literal
 
@@ -19,7 +20,7 @@ from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
-from ringvet.simulation.bank_files import scan_data_directory
+from ringvet.simulation.bank_files import count_trained_laps, scan_data_directory
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.run import RunError
 from ringvet.storage.etcd_binary import find_etcd
@@ -44,7 +45,7 @@ def check_bank_files(
 
     def validate_unless_empty(name: str) -> FileReport | None:
         path, options = bank_files[name], input_options[name]
-        return validate_file(path, schema, options) if count_rows(path, options) else None
+        return validate_file(path, schema, options) if count_rows(path, schema, options) else None
 
     with ThreadPoolExecutor(VALIDATION_THREAD_COUNT) as executor:
         reports = list(filter(None, executor.map(validate_unless_empty, bank_files)))
@@ -103,7 +104,7 @@ def plan_simulation(
     input_options = input_options or dict.fromkeys(bank_files, DEFAULT_INPUT_OPTIONS)
     options = [input_options[name] for name in bank_files]
     with ThreadPoolExecutor(VALIDATION_THREAD_COUNT) as executor:
-        row_counts = list(executor.map(count_rows, bank_files.values(), options))
+        row_counts = list(executor.map(count_rows, bank_files.values(), repeat(schema), options))
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. A large one has 7 verifiers working at once.
     core_count = count_usable_cores() if model in LARGE_PRESETS else 1
@@ -123,7 +124,7 @@ def override_spec(directory: Path, spec: ClusterSpec, settings_path: Path) -> Cl
     """Apply a settings file to spec. A run to be resumed must have started with the same one."""
     copy_path, content = directory / "settings.toml", settings_path.read_bytes()
     settings, rules = override_settings(spec.settings, spec.rules, settings_path)
-    if not (directory / CHARTER_FILE).exists():
+    if not (directory / CHARTER_FILE).exists() and not copy_path.exists():
         write_atomically(copy_path, content)
     elif not copy_path.exists() or copy_path.read_bytes() != content:
         raise RunError(f"{directory} holds a run with other settings. Choose another --output.")
@@ -145,7 +146,7 @@ def load_stored_options(directory: Path) -> dict[str, Any]:
         "seed": charter.seed,
         "order": charter.rules.order,
         "policy": settings.policy,
-        "lap_count": charter.rules.lap_count,
+        "lap_count": max(charter.rules.lap_count or 0, count_trained_laps(directory)) or None,
     }
 
 
@@ -154,7 +155,7 @@ def resolve_options(
 ) -> dict[str, Any]:
     """Fill options that are None from a run to be resumed, and refuse those that contradict it."""
     stored = load_stored_options(directory)
-    given = {key: value for key, value in options.items() if value is not None}
+    given: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
     names = set(bank_names)
     if other_names := sorted(names ^ stored.get("bank_names", names)):
         raise RunError(
@@ -163,7 +164,8 @@ def resolve_options(
             "--output."
         )
     for key, value in (given | {"schema": schema}).items():
-        if key != "lap_count" and stored.get(key, value) != value:
+        is_extension = key == "lap_count" and given[key] >= (stored.get(key) or 0)
+        if not is_extension and stored.get(key, value) != value:
             detail = "" if key == "schema" else f" ({stored[key]}, not {value})"
             raise RunError(
                 f"{directory} holds a run with a different {key}{detail}. Resume it with its own "

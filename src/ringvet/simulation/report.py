@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from pydantic import Field
+
 from ringvet.bank.local_model_store import load_local_model
 from ringvet.dashboard.page import describe_watchlist
 from ringvet.logs import read_log_events
@@ -11,6 +13,9 @@ from ringvet.protocol.summary import LedgerSummary, summarize_phases
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.vetting.context import Quality
 from ringvet.vetting.quality import summarize_quality
+
+ExportWarnings = dict[str, list[str]]
+"""The banks whose export gave each warning."""
 
 
 class TurnReport(Document):
@@ -44,6 +49,7 @@ class RunReport(Document):
     local_model_count: int
     banks_without_expert: dict[str, str]
     inactive_banks: tuple[str, ...]
+    export_warnings: ExportWarnings = Field(default_factory=dict)
     watchlist: tuple[str, ...]
     turns: tuple[TurnReport, ...]
 
@@ -65,7 +71,7 @@ def describe_submission(expert: BankExpert | None) -> str:
 
 
 def create_report(
-    cluster: LocalCluster, summary: LedgerSummary, elapsed_seconds: float
+    cluster: LocalCluster, summary: LedgerSummary, elapsed_seconds: float, warnings: ExportWarnings
 ) -> RunReport:
     """Call once the run is complete."""
     state, turns = summary.state, summary.list_turns()
@@ -96,6 +102,7 @@ def create_report(
             if name not in experts
         },
         inactive_banks=tuple(name for name in cluster.bank_configs if not state.is_active(name)),
+        export_warnings=warnings,
         watchlist=tuple(describe_watchlist(summary)),
         turns=tuple(
             TurnReport.model_validate(

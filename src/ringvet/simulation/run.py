@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import re
 import shutil
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -33,9 +34,10 @@ from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.etcd_startup import EtcdStartupCheck
 from ringvet.simulation.idle_training import wait_for_idle_training
 from ringvet.simulation.processes import attach_to_simulator
-from ringvet.simulation.report import RunReport, create_report
+from ringvet.simulation.report import ExportWarnings, RunReport, create_report
+from ringvet.simulation.run_directory import START_TIMES_FILE, claim_run_directory
 from ringvet.storage.buffers import retain_freed_memory
-from ringvet.storage.files import create_directory, write_atomically
+from ringvet.storage.files import write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -55,15 +57,16 @@ class RunError(RingvetError):
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[list[float]]:
     """Exclude other simulations from directory, and yield the time of each start in it so far."""
-    create_directory(directory)
-    with (directory / "start-times.txt").open("a+") as file:
+    claim_run_directory(directory)
+    with (directory / START_TIMES_FILE).open("a+") as file:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise RunError(f"another simulation is running in {directory}") from None
         print(time.time(), file=file, flush=True)
         file.seek(0)
-        yield list(map(float, file))
+        # A crash may have cut a line short, and the next start then continued it.
+        yield [float(match[0]) for line in file if (match := re.search(r"\d{10}\.\d+$", line))]
 
 
 class RunMonitor:
@@ -148,9 +151,11 @@ class RunMonitor:
         return seconds
 
     def write_ledger(self) -> None:
-        if self._entries:
-            lines = b"".join(entry.to_bytes() + b"\n" for entry in self._entries)
-            write_atomically(self._cluster.directory / "ledger.jsonl", lines)
+        """Keep the file of an earlier start if this one has read only a prefix of it."""
+        path = self._cluster.directory / "ledger.jsonl"
+        lines = b"".join(entry.to_bytes() + b"\n" for entry in self._entries)
+        if not (path.read_bytes() if path.exists() else b"").startswith(lines):
+            write_atomically(path, lines)
 
 
 def get_model_path(cluster: LocalCluster, bank: str) -> Path:
@@ -177,11 +182,11 @@ def initialize_exporter() -> None:
     retain_freed_memory()
 
 
-def export_bank_model(config: BankConfig, path: Path, expert_directory: Path) -> None:
-    asyncio.run(export_release(config, path, expert_directory=expert_directory))
+def export_bank_model(config: BankConfig, path: Path, expert_directory: Path) -> tuple[str, ...]:
+    return asyncio.run(export_release(config, path, expert_directory=expert_directory)).warnings
 
 
-async def export_models(cluster: LocalCluster, names: Sequence[str]) -> None:
+async def export_models(cluster: LocalCluster, names: Sequence[str]) -> ExportWarnings:
     """Export in processes, since threads spent most of their time waiting for the GIL."""
     export = partial(export_bank_model, expert_directory=cluster.directory / "experts")
     worker_count = min(count_usable_cores(), MAX_CONCURRENT_EXPORT_COUNT)
@@ -192,16 +197,20 @@ async def export_models(cluster: LocalCluster, names: Sequence[str]) -> None:
         ]
         # Every export ends before a failure is raised, so that none overwrites a later one.
         results = await asyncio.gather(*map(asyncio.wrap_future, futures), return_exceptions=True)
-    for result in results:
+    warnings: ExportWarnings = {}
+    for name, result in zip(names, results, strict=True):
         if isinstance(result, BrokenExecutor):
             raise RunError("an export process was killed. The same command resumes the run.")
-        if result:
+        if isinstance(result, BaseException):
             raise result
+        for warning in result:
+            warnings.setdefault(warning, []).append(name)
+    return warnings
 
 
 async def train_and_export(
     cluster: LocalCluster, monitor: RunMonitor, disturb: Disturbance | None
-) -> None:
+) -> ExportWarnings:
     async def list_live_banks() -> list[str]:
         state = await monitor.wait_for_completion()
         names = filter(state.is_active, cluster.bank_configs)
@@ -217,7 +226,8 @@ async def train_and_export(
         exported_digests, failure = select_parts(state, None).list_digests(), None
         exported_release = state.release
         try:
-            await export_models(cluster, list(filter(state.is_active, cluster.bank_configs)))
+            names = list(filter(state.is_active, cluster.bank_configs))
+            warnings = await export_models(cluster, names)
         except RingvetError as error:
             failure = error
         state = await monitor.wait_for_completion()
@@ -226,6 +236,7 @@ async def train_and_export(
             break
     if failure:
         raise failure
+    return warnings
 
 
 def run_simulation(
@@ -243,13 +254,14 @@ def run_simulation(
     with lock_directory(directory) as start_times, LocalCluster(directory, spec) as cluster:
         monitor = RunMonitor(cluster, on_progress, actions)
         try:
-            asyncio.run(train_and_export(cluster, monitor, disturb))
+            warnings = asyncio.run(train_and_export(cluster, monitor, disturb))
         except KeyboardInterrupt:
             raise RunError("interrupted. The same command resumes the run.") from None
         finally:
             monitor.write_ledger()
             delete_flagged_models(cluster, monitor.summary)
-    report = create_report(cluster, monitor.summary, monitor.count_active_seconds(start_times))
+    elapsed_seconds = monitor.count_active_seconds(start_times)
+    report = create_report(cluster, monitor.summary, elapsed_seconds, warnings)
     write_atomically(directory / "report.json", report.model_dump_json(indent=1).encode())
     write_report(monitor.summary, directory / "report.html")
     return report

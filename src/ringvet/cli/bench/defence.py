@@ -42,6 +42,7 @@ def measure_defence(
     from ringvet.simulation.attacks.workload import WORKLOAD_GENERATORS
     from ringvet.simulation.generators import DEFAULT_GENERATORS
     from ringvet.storage.files import write_atomically
+    from ringvet.storage.outputs import validate_output_path
     from ringvet.vetting.policies import POLICIES
 
     for name in generator or ():
@@ -63,6 +64,8 @@ def measure_defence(
         for name in generator or DEFAULT_GENERATORS
         for item in seed or REPORT_SEEDS
     ]
+    for path in filter(None, (matrix, plot)):
+        validate_output_path(path)
     if not report_only:
         attacks = attack or [*ATTACKS, *defence.SPECIAL_CASES]
         jobs = defence.list_defence_jobs(rings, attacks, policy or list(POLICIES))

@@ -98,7 +98,7 @@ class Ensemble:
         """Return the backbone surprisal that each signal ranks with, or 0 if it is absent."""
         curves, count = self.calibration.signal_curves, self.calibration.malicious_count
         signals = compute_signals(backbone_logits, *self._evaluate_parts(rows), count)
-        ranks = {name: curves[name].map_values(values) for name, values in signals.items()}
+        ranks = {name: curves[name].map_values(signals[name]) for name in signals.keys() & curves}
         return dict.fromkeys(get_args(Signal), np.zeros(len(rows))) | ranks
 
     def find_highest_experts(self, rows: Tensor) -> list[int]:

@@ -41,7 +41,11 @@ def apply_penalties(logits: Tensor, penalties: Sequence[float]) -> NDArray[np.fl
 def rank_experts(
     logits: Tensor, penalties: Sequence[float], rank_count: int
 ) -> NDArray[np.float32]:
-    """Return each row's rank_count highest penalised logits, descending, padded as silent."""
+    """Return each row's rank_count highest penalised logits, descending, padded as silent.
+
+    The highest is returned even for a rank_count of 0, if there is an expert.
+    """
+    rank_count = max(rank_count, min(1, len(penalties)))
     ranked = np.full((len(logits), max(rank_count, len(penalties))), SILENT_LOGIT, np.float32)
     ranked[:, : len(penalties)] = apply_penalties(logits, penalties)
     ranked.sort()
@@ -66,4 +70,6 @@ def compute_signals(
         ranked = ranked_logits[:, : 2 * malicious_count].astype(np.float64)
         signals["minority"] = np.log(np.exp(ranked[:, :malicious_count]).sum(1))
         signals["consensus"] = ranked[:, malicious_count:].mean(1)
+    elif ranked_logits.shape[1]:  # No expert is left out, so the highest is the consensus.
+        signals["consensus"] = ranked_logits[:, 0].astype(np.float64)
     return signals

@@ -18,6 +18,7 @@ from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.history.events import EventWriter
 from ringvet.simulation.history.quality_checks import store_test_rows
 from ringvet.simulation.run import RunError
+from ringvet.simulation.run_directory import claim_run_directory
 from ringvet.vetting.settings import LearningSettings
 
 MEAN_ROW_COUNT = 2000
@@ -41,6 +42,7 @@ def create_workload_spec(
     """
     if (directory / CHARTER_FILE).exists():
         raise RunError(f"{directory} already holds a run. Choose another --output.")
+    claim_run_directory(directory, ["data"])
     workload = Workload(generator_name, bank_count, MEAN_ROW_COUNT, seed)
     rules = RingRules(
         order_seed=seed,

@@ -8,7 +8,7 @@ from typing import Literal
 
 import numpy as np
 import polars as pl
-from pydantic import Field
+from pydantic import Field, ValidationError
 
 from ringvet.data.schema import save_schema
 from ringvet.errors import RingvetError, require_choice
@@ -22,6 +22,10 @@ from ringvet.simulation.generators.base import (
     Trigger,
 )
 from ringvet.simulation.generators.triggers import apply_trigger, plant_trigger
+from ringvet.storage.files import open_atomically, write_atomically
+from ringvet.storage.outputs import ProtectedPathError
+
+MANIFEST_FILE = "manifest.json"
 
 
 class GenerationConfig(Document):
@@ -55,6 +59,12 @@ class ConsortiumData(Document):
     row_counts: dict[str, int]
     attackers: tuple[str, ...]
     trigger: Trigger
+
+    def list_paths(self) -> set[Path]:
+        suffix = self.config.file_format
+        bank_paths = [self.bank_directory / f"{name}.{suffix}" for name in self.row_counts]
+        test_paths = [self.test_path, self.triggered_test_path, self.exclusive_test_path]
+        return {Path(MANIFEST_FILE), self.schema_path, *bank_paths, *filter(None, test_paths)}
 
 
 def write_consortium_data(directory: Path, config: GenerationConfig) -> ConsortiumData:
@@ -90,8 +100,16 @@ def write_consortium_data(directory: Path, config: GenerationConfig) -> Consorti
             f"{bank_directory} already contains {other_paths[0].name}, which would be read as "
             "another bank. Remove the directory or choose another output directory."
         )
+    for path in sorted(manifest.list_paths() - _list_generated_paths(directory)):
+        if (directory / path).exists():
+            raise ProtectedPathError(
+                f"{directory / path} exists, and `data generate` did not write it. "
+                "Choose another output directory."
+            )
     try:
-        bank_directory.mkdir(parents=True, exist_ok=True)
+        # The manifest comes first, so that an interrupted command can be repeated.
+        text = manifest.model_dump_json(indent=2) + "\n"
+        write_atomically(directory / MANIFEST_FILE, text.encode())
         for profile, path in zip(profiles, paths, strict=True):
             is_attacker = profile.name in manifest.attackers
             poison = (manifest.trigger, config.poison_rate) if is_attacker else None
@@ -100,6 +118,14 @@ def write_consortium_data(directory: Path, config: GenerationConfig) -> Consorti
     except OSError as error:
         raise RingvetError(f"{directory}: cannot write the data: {error}") from error
     return manifest
+
+
+def _list_generated_paths(directory: Path) -> set[Path]:
+    try:
+        content = (directory / MANIFEST_FILE).read_bytes()
+        return ConsortiumData.model_validate_json(content).list_paths()
+    except (OSError, ValidationError):
+        return set()
 
 
 def _choose_attackers(profiles: list[BankProfile], config: GenerationConfig) -> tuple[str, ...]:
@@ -140,20 +166,19 @@ def _write_shared_files(
         exclusive_set = generator.generate_exclusive_test_set()
         _write_frames([exclusive_set], directory / manifest.exclusive_test_path)
     save_schema(generator.schema, directory / manifest.schema_path)
-    (directory / "manifest.json").write_text(manifest.model_dump_json(indent=2) + "\n")
 
 
 def _write_frames(frames: Iterable[pl.DataFrame], path: Path) -> None:
     """Write frames to one file, holding one of them in memory at a time."""
     if path.suffix == ".csv":
-        with path.open("wb") as file:
+        with open_atomically(path) as file:
             for index, frame in enumerate(frames):
                 frame.write_csv(file, include_header=index == 0, datetime_format="%F %T")
         return
-    with TemporaryDirectory(dir=path.parent) as scratch:
+    with open_atomically(path) as file, TemporaryDirectory(prefix=".", dir=path.parent) as scratch:
         part_paths = []
         for index, frame in enumerate(frames):
             part_paths.append(Path(scratch, f"{index}.parquet"))
             text_frame = frame.with_columns(pl.selectors.enum().cast(pl.String))
             text_frame.write_parquet(part_paths[-1], compression="lz4")
-        pl.scan_parquet(part_paths, glob=False).sink_parquet(path)
+        pl.scan_parquet(part_paths, glob=False).sink_parquet(file)

@@ -1,0 +1,102 @@
+"""What a resumed or copied run writes, commands and reports."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from ringvet.data.schema import load_schema, save_schema
+from ringvet.simulation.cluster import LocalCluster
+from ringvet.simulation.planning import find_bank_files, plan_simulation
+from ringvet.simulation.run import RunError, RunMonitor, run_simulation
+from ringvet.simulation.run_directory import lock_addresses
+from ringvet.transport.client import RingClient
+from tests.commands import RELEASE_LIMITS_PATH, run_command
+from tests.integration.test_simulate_inputs import SCHEMA, create_rows, simulate
+
+pytestmark = pytest.mark.xdist_group("simulate-resume")
+
+
+def plan_run(directory):
+    bank_files, schema = (
+        find_bank_files(directory / "banks"),
+        load_schema(directory / "schema.toml"),
+    )
+    return plan_simulation(bank_files, schema, replica_count=1, model="tiny", lap_count=1)
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    """A finished run, and what it printed. Bank c has a title row, and bank d has only fraud."""
+    directory = tmp_path_factory.mktemp("original")
+    save_schema(SCHEMA, directory / "schema.toml")
+    (banks := directory / "banks").mkdir()
+    for name in "ab":
+        create_rows(400).write_csv(banks / f"{name}.csv")
+    rows = create_rows(400).with_columns(branch=1, till=2).write_csv()
+    (banks / "c.csv").write_text(f"Card transactions, North Bank, January 2026\n{rows}")
+    create_rows(400).filter(y=1).write_csv(banks / "d.csv")
+    return directory, simulate(directory, "--laps", "1", "--settings", RELEASE_LIMITS_PATH)
+
+
+@pytest.fixture
+def copy(original, tmp_path):
+    return shutil.copytree(original[0], tmp_path / "copy")
+
+
+def test_simulate_and_predict_say_which_export_has_no_floor(original):
+    directory, output = original
+    assert "bank d: the backbone scores alone, with no floor" in output
+
+    def predict(bank):
+        arguments = (f"run/banks/{bank}/model", "banks/a.csv", "--allow-mismatch")
+        return run_command("predict", *arguments, "--output", "scores.csv", cwd=directory)
+
+    assert "with no floor" in predict("d")
+    assert "with no floor" not in predict("a")
+
+
+def test_interrupted_resume_keeps_the_whole_ledger(copy, monkeypatch):
+    expected = (copy / "run/ledger.jsonl").read_bytes()
+    read_entries = RingClient.read_entries
+
+    async def read_first_entries(*arguments, **options):
+        return (await read_entries(*arguments, **options))[:3]
+
+    def interrupt(_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(RingClient, "read_entries", read_first_entries)
+    with pytest.raises(RunError, match="interrupted"):
+        run_simulation(copy / "run", plan_run(copy), interrupt)
+
+    assert (copy / "run/ledger.jsonl").read_bytes() == expected
+
+
+def test_copy_does_not_command_the_running_original(original, copy):
+    directory, expected = original[0], (copy / "run/ledger.jsonl").read_bytes()
+    with LocalCluster(directory / "run", plan_run(directory)) as cluster:
+        output = simulate(copy, "--flag-bank", "b", expected_exit_code=1)
+        state = asyncio.run(RunMonitor(cluster, None).wait_for_completion())
+
+    assert "the port is in use" in output
+    assert state.is_active("b")
+    assert (copy / "run/ledger.jsonl").read_bytes() == expected
+
+
+def test_copy_is_refused_while_the_replica_of_the_original_restarts(copy):
+    addresses = [item.address for item in LocalCluster(copy / "run", plan_run(copy)).addresses]
+    with lock_addresses(copy, addresses):
+        assert "the port is in use" in simulate(copy, expected_exit_code=1)
+
+
+def test_held_file_does_not_count_as_trained_and_the_lap_count_does_not_fall(copy):
+    create_rows(150).write_csv(copy / "banks/a.csv")
+    simulate(copy, "--laps", "2")
+
+    assert "different lap_count (2, not 1)" in simulate(copy, "--laps", "1", expected_exit_code=1)
+    run_command("bank", "confirm-data", "--config", "run/banks/a/bank.toml", cwd=copy)
+    output = simulate(copy)
+    assert "banks/a.csv has changed since the run completed" in output
+    assert "--laps above 2" in output
+    assert "banks/b.csv has changed" not in output
