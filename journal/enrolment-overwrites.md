@@ -9,7 +9,7 @@ overwrite an authority. Each case was then reproduced in a test.
 | `member rotate` replaced a request stored under the grant's name | No check | Refused |
 | A refused `member rotate` of a replica or operator replaced the current grant | The grant was written first | It is written after the answer |
 | `enrol install` replaced another member's identity, given stray pending keys | Only `enrol request` checked the name | Both do |
-| After an interrupted `enrol install`, the next request had the installed keys, so a rotation revoked nothing | `pending-keys.pem` is deleted last | Installed keys are never requested again |
+| After an interrupted `enrol install`, the next request had the installed keys, so a rotation revoked nothing | `pending-keys.pem` is deleted last | [Each request has new keys](stolen-pending-keys.md) |
 
 **Tests.** `tests/unit/test_enrolment_outputs.py`, and for the refused command
 `tests/integration/test_authority_copies.py`. There is no cost.

@@ -12,7 +12,6 @@ before the old one expired, and so renewed nothing. A bank's renewal had the sam
 certificate. A stored certificate that does not renew an expired one is issued again. If the first one did reach
 the ledger, the second is valid too, because [membership is by key](replaced-key-returned.md).
 
-The advice for a request whose own certificate has expired led back to the same pending keys. It now names the
-file to delete. There is no cost.
+A certificate that was never sent is deleted, so that a later request is not taken to replace it. There is no cost.
 
 **Test.** `test_renewal_that_failed_before_expiry_succeeds_after_it` in `tests/unit/test_enrolment_outputs.py`.

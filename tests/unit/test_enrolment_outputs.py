@@ -3,14 +3,16 @@
 import shutil
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from ringvet.consortium import authority, connection, expiry, issuer
+from ringvet.consortium import authority, connection, expiry, issuer, membership
 from ringvet.consortium.documents import EnrolmentError, Grant, SigningRequest, load_document
+from ringvet.consortium.kits import load_pending_keys
 from ringvet.protocol.identity import parse_certificate
 from ringvet.simulation.cluster import find_free_address
-from ringvet.transport.client import ClusterUnavailableError
+from ringvet.transport.client import ClusterUnavailableError, OutcomeUnknownError
 from ringvet.transport.credentials import Credentials
 from tests.unit.test_consortium_enrolment import (
     BANK_NAMES,
@@ -74,16 +76,42 @@ def test_request_after_an_interrupted_install_has_new_keys():
     assert load_document(SigningRequest, BANK_REQUEST_PATH).signing_key != installed_key
 
 
+def test_copy_of_a_kit_with_pending_keys_cannot_install_the_grant_of_a_later_request():
+    shutil.copytree("bank-0/kit", "copy/kit")
+    run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")
+    initialize_consortium()
+    grant_path = f"operator/grants/{BANK_NAMES[0]}.grant.json"
+    with pytest.raises(EnrolmentError, match="answers another request"):
+        run_command("enrol", "install", grant_path, "-C", "copy", "--data", "rows.csv")
+    install_bank(0)
+    assert not Path("bank-0/kit/pending-keys.pem").exists()
+
+
+def test_grant_of_an_earlier_request_leaves_the_later_one_pending():
+    initialize_consortium()
+    run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")
+    grant_path = f"operator/grants/{BANK_NAMES[0]}.grant.json"
+    output = run_command("enrol", "install", grant_path, "-C", "bank-0", "--data", "rows.csv")
+    assert "answers an earlier request" in output
+    (keys,) = load_pending_keys(Path("bank-0/kit/pending-keys.pem"))
+    assert keys.public_signing_key == load_document(SigningRequest, BANK_REQUEST_PATH).signing_key
+
+
+@pytest.mark.parametrize("is_outcome_unknown", [False, True])
 @pytest.mark.parametrize(
     ("role", "name", "directory"),
     [("operator", "operator", "operator"), ("bank", BANK_NAMES[0], "bank-0")],
 )
-def test_renewal_that_failed_before_expiry_succeeds_after_it(monkeypatch, role, name, directory):
+def test_renewal_that_failed_before_expiry_succeeds_after_it(
+    monkeypatch, role, name, directory, is_outcome_unknown
+):
     initialize_consortium("--valid-days", 1)
     install_bank(0)
     founder = Credentials.load(Path(directory, "kit")).identity
     run_command("enrol", "request", role, name, "-C", directory)
-    with pytest.raises(ClusterUnavailableError, match="the command was not sent"):
+    with monkeypatch.context() as patch, pytest.raises(ClusterUnavailableError):
+        if is_outcome_unknown:
+            patch.setattr(membership, "submit_command", Mock(side_effect=OutcomeUnknownError))
         rotate_member(Path(directory, f"{name}.request.json"))
 
     class LaterDatetime(datetime):
@@ -93,7 +121,8 @@ def test_renewal_that_failed_before_expiry_succeeds_after_it(monkeypatch, role, 
 
     for module in (authority, expiry, issuer):
         monkeypatch.setattr(module, "datetime", LaterDatetime)
-    run_command("enrol", "request", role, name, "-C", directory)
+    if not is_outcome_unknown:  # Otherwise the docs say to repeat only `member rotate`.
+        run_command("enrol", "request", role, name, "-C", directory)
     assert "has expired" in rotate_member(Path(directory, f"{name}.request.json"))
     grant = load_document(Grant, Path(f"operator/grants/{name}.grant.json"))
     assert parse_certificate(grant.certificate).renews(founder)

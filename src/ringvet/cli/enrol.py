@@ -22,7 +22,7 @@ def create_request(
     ] = None,
     directory: DirectoryOption = Path(),
 ) -> None:
-    """Generate private keys, and a signing request to send to the operator."""
+    """Generate new private keys, and a signing request to send to the operator."""
     from ringvet.consortium.enrolment import write_request
     from ringvet.protocol.identity import Role
 
@@ -54,6 +54,8 @@ def install_grant(
     role, name = installation.identity.role, installation.identity.name
     print(f"Installed the certificate of {role} {name!r}. Settings: {installation.config_path}")
     print(f"Root fingerprint: {compute_fingerprint(grant.root_certificate)}")
+    if installation.has_later_request:
+        print("Warning: this grant answers an earlier request. The latest one is still pending.")
     if role not in (Role.BANK, Role.REPLICA):
         print("Next: ringvet status")
     elif installation.is_rotation:

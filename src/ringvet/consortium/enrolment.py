@@ -18,7 +18,13 @@ from ringvet.consortium.documents import (
     get_document_path,
     save_document,
 )
-from ringvet.consortium.kits import KIT_DIRECTORY, PrivateKeys, write_kit
+from ringvet.consortium.kits import (
+    KIT_DIRECTORY,
+    PrivateKeys,
+    load_pending_keys,
+    save_pending_keys,
+    write_kit,
+)
 from ringvet.protocol.identity import Identity, Role, compute_fingerprint, parse_certificate
 from ringvet.transport.credentials import IDENTITY_FILE, ROOT_FILE, Credentials
 
@@ -31,20 +37,22 @@ class Installation:
     identity: Identity
     config_path: Path
     is_rotation: bool
+    has_later_request: bool
 
 
 def write_request(
     directory: Path, name: str, role: Role, address: str | None
 ) -> tuple[SigningRequest, Path]:
-    """Generate keys in directory, unless some already await a grant, and write their request."""
+    """Generate keys in directory, and write their request.
+
+    Pending keys are never requested again, since the kit may have been stolen. They are kept, since
+    their grant may still arrive.
+    """
     kit_directory = directory / KIT_DIRECTORY
-    current = _load_own_identity(kit_directory, name, role)
-    keys_path = kit_directory / _PENDING_KEYS_FILE
-    keys = PrivateKeys.load(keys_path) if keys_path.exists() else PrivateKeys()
-    if current and current.public_key == keys.public_signing_key:
-        keys = PrivateKeys()  # An interrupted install_grant left the installed keys pending.
+    _load_own_identity(kit_directory, name, role)
+    keys, keys_path = PrivateKeys(), kit_directory / _PENDING_KEYS_FILE
     request = keys.create_request(name, role, address)
-    keys.save(keys_path)
+    save_pending_keys([*load_pending_keys(keys_path), keys], keys_path)
     path = get_document_path(directory, name, "request")
     save_document(request, path)
     return request, path
@@ -69,7 +77,7 @@ def install_grant(
     """Complete the kit in directory, and write a configuration file unless there is one."""
     kit_directory = directory / KIT_DIRECTORY
     keys_path = kit_directory / _PENDING_KEYS_FILE
-    if not keys_path.exists():
+    if not (pending := load_pending_keys(keys_path)):
         raise EnrolmentError(
             f"no request is pending in {kit_directory.absolute()}. The grant is already "
             "installed, or `ringvet enrol request` ran in another directory."
@@ -83,11 +91,13 @@ def install_grant(
         data_path = data_path.absolute()
     config = None if config_path.exists() else _create_config(identity, grant, data_path)
     is_rotation = _load_own_identity(kit_directory, identity.name, identity.role) is not None
-    write_kit(kit_directory, PrivateKeys.load(keys_path), grant)
+    public_keys = [keys.public_signing_key for keys in pending]
+    index = public_keys.index(identity.public_key) if identity.public_key in public_keys else 0
+    write_kit(kit_directory, pending[index], grant)  # Raises unless the keys match.
     if config:
         save_config(config, config_path)
-    keys_path.unlink()
-    return Installation(identity, config_path, is_rotation)
+    save_pending_keys(later_keys := pending[index + 1 :], keys_path)
+    return Installation(identity, config_path, is_rotation, bool(later_keys))
 
 
 def _validate_root(kit_directory: Path, grant: Grant, expected_fingerprint: str | None) -> None:

@@ -1,8 +1,8 @@
 """Kits: the directory in which a member keeps its keys, certificates and what its grant held."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Self
 
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -60,27 +60,6 @@ class PrivateKeys:
     signing_key: Ed25519PrivateKey = field(default_factory=Ed25519PrivateKey.generate, repr=False)
     decryption_key: X25519PrivateKey = field(default_factory=X25519PrivateKey.generate, repr=False)
 
-    @classmethod
-    def load(cls, path: Path) -> Self:
-        blocks = find_pem_blocks(read_kit_file(path, is_private=True), "PRIVATE KEY")
-        try:
-            keys = [serialization.load_pem_private_key(block, password=None) for block in blocks]
-        except ValueError:
-            keys = []
-        match keys:
-            case [
-                ec.EllipticCurvePrivateKey() as tls_key,
-                Ed25519PrivateKey() as signing_key,
-                X25519PrivateKey() as decryption_key,
-            ]:
-                return cls(tls_key, signing_key, decryption_key)
-        raise KitError(f"{path} is damaged. Delete it and make a new request.")
-
-    def save(self, path: Path) -> None:
-        create_directory(path.parent, mode=0o700)
-        keys: list[PrivateKeyTypes] = [self.tls_key, self.signing_key, self.decryption_key]
-        write_atomically(path, b"".join(map(encode_private_key, keys)), PRIVATE_FILE_MODE)
-
     @property
     def public_signing_key(self) -> str:
         return self.signing_key.public_key().public_bytes_raw().hex()
@@ -100,6 +79,42 @@ class PrivateKeys:
         except ValidationError as error:
             raise EnrolmentError(describe_validation_error(error)) from error
         return request.sign_with(self.signing_key.sign)
+
+
+def load_pending_keys(path: Path) -> list[PrivateKeys]:
+    """Return the keys of the requests that await a grant, oldest first."""
+    if not path.exists():
+        return []
+    blocks = find_pem_blocks(read_kit_file(path, is_private=True), "PRIVATE KEY")
+    try:
+        keys = [serialization.load_pem_private_key(block, password=None) for block in blocks]
+    except ValueError:
+        keys = []
+    pending = []
+    while True:
+        match keys:
+            case [
+                ec.EllipticCurvePrivateKey() as tls_key,
+                Ed25519PrivateKey() as signing_key,
+                X25519PrivateKey() as decryption_key,
+                *keys,
+            ]:
+                pending.append(PrivateKeys(tls_key, signing_key, decryption_key))
+            case [] if pending:
+                return pending
+            case _:
+                raise KitError(f"{path} is damaged. Delete it and make a new request.")
+
+
+def save_pending_keys(pending: Sequence[PrivateKeys], path: Path) -> None:
+    if not pending:
+        path.unlink()
+        return
+    create_directory(path.parent, mode=0o700)
+    keys: list[PrivateKeyTypes] = [
+        key for item in pending for key in (item.tls_key, item.signing_key, item.decryption_key)
+    ]
+    write_atomically(path, b"".join(map(encode_private_key, keys)), PRIVATE_FILE_MODE)
 
 
 def write_kit(directory: Path, keys: PrivateKeys, grant: Grant) -> Identity:

@@ -31,7 +31,11 @@ from ringvet.protocol.identity import Identity, Role, parse_certificate, verify_
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
 from ringvet.storage.files import write_atomically
-from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
+from ringvet.transport.client import (
+    ClusterUnavailableError,
+    OutcomeUnknownError,
+    RequestRefusedError,
+)
 from ringvet.transport.credentials import IDENTITY_FILE, ROOT_FILE
 from ringvet.transport.pool import PermissionDeniedError
 
@@ -124,7 +128,7 @@ def enrol_member(
     if stored and has_expired(stored):
         raise EnrolmentError(
             f"the certificate for this request of {request.name!r} has expired. Ask the member "
-            "for a new request, made after deleting any kit/pending-keys.pem."
+            "to run `ringvet enrol request` again."
         )
     # A certificate that was issued before the previous one expired does not renew it.
     if not stored or (previous and is_expired and not stored.renews(previous)):
@@ -142,11 +146,10 @@ def enrol_member(
             submit_command(config, action_type(certificate=certificate), timeout_seconds)
     except (ClusterUnavailableError, RequestRefusedError) as error:
         is_unavailable = isinstance(error, ClusterUnavailableError)
-        if not (is_unavailable or (is_own and isinstance(error, PermissionDeniedError))):
-            if is_new:
+        is_grantable = is_unavailable or (is_own and isinstance(error, PermissionDeniedError))
+        if not (is_grantable and previous and identity.renews(previous)):
+            if is_new and not isinstance(error, OutcomeUnknownError):
                 certificate_path.unlink()  # It must not count as one that a member holds.
-            raise
-        if not (previous and identity.renews(previous)):
             raise
         if not (is_expired and is_unavailable):
             save_document(grant, grant_path)
