@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 
 import structlog
@@ -11,6 +11,7 @@ import structlog
 from ringvet.errors import RingvetError
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.etcd_client import BULK_TIMEOUT_SECONDS, EtcdClient, LedgerHead, Term
+from ringvet.storage.etcd_head import read_confirmed_head
 from ringvet.storage.ledger import (
     MAX_ENTRY_BYTES,
     CorruptEntryError,
@@ -48,6 +49,7 @@ class EtcdLedger:
     def __init__(
         self,
         client: EtcdClient,
+        peer_clients: Sequence[EtcdClient],
         log: EntryLog,
         replica_name: str,
         may_take_over: TakeoverRule,
@@ -58,7 +60,7 @@ class EtcdLedger:
         """The term that this replica holds or is about to claim."""
         self.published_length = 0
         """The end of the entries that etcd had lost and received again from the local log."""
-        self._replica_name = replica_name
+        self._peer_clients, self._replica_name = peer_clients, replica_name
         self._may_take_over, self._read_from_peer = may_take_over, read_from_peer
         self._deleted_count = 0
         self._term: Term | None = None
@@ -67,8 +69,12 @@ class EtcdLedger:
         self._copy_lock = asyncio.Lock()
 
     async def get_length(self) -> int:
+        return (await self._read_head_or_fail()).length
+
+    async def _read_head_or_fail(self) -> LedgerHead:
+        """Raise only LedgerUnavailableError. synchronize reports the other errors."""
         try:
-            return (await self._read_head()).length
+            return await self._read_head()
         except (EntryLogError, CorruptEntryError, LedgerDivergedError) as error:
             raise LedgerUnavailableError(str(error)) from error
 
@@ -146,8 +152,9 @@ class EtcdLedger:
         # Peers see the claim in this replica's status before they can read it from etcd.
         self.leadership = leadership
         try:
-            if not await self.client.replace_term(expected, leadership.term):
-                await self.get_length()
+            await self.client.replace_term(expected, leadership.term)
+            # The reply is only this member's opinion of the comparison.
+            if (await self._read_head_or_fail()).term != leadership.term:
                 return None
             self._term, self._term_time = leadership.term, time.monotonic()
             leadership.is_confirmed = self.leadership is leadership
@@ -159,7 +166,7 @@ class EtcdLedger:
     async def _read_head(self) -> LedgerHead:
         confirmed = self.leadership if self.leadership and self.leadership.is_confirmed else None
         request_time = time.monotonic()
-        head = await self.client.read_head()
+        head = await read_confirmed_head(self.client, self._peer_clients)
         if confirmed and head.term != confirmed.term:
             confirmed.end("another replica took over")
         if head.term != self._term and request_time > self._term_time:

@@ -67,8 +67,9 @@ class ReplicatedLedger(ReplicaLedger):
         self._member = Member(settings, clients)
         self.peers = Peers(peer_channels, log, self._get_status, self._timeout_seconds)
         client = clients[identity.name]
+        peer_clients = [item for item in clients.values() if item is not client]
         self._backend = EtcdLedger(
-            client, log, identity.name, self._may_take_over, self.peers.read_entries
+            client, peer_clients, log, identity.name, self._may_take_over, self.peers.read_entries
         )
         self._startup = MemberStartup(
             self._member, self.peers, witnesses, self._layout, self._replica_names, self._get_status

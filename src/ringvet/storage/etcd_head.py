@@ -1,0 +1,48 @@
+"""Reads the ledger's length and term so that no minority of damaged databases can falsify them.
+
+Raft replicates requests, and each member evaluates a transaction's comparison on its own database,
+which has no checksums. A member with a damaged head therefore gives its own answers.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+
+from ringvet.storage.etcd_client import EtcdClient, LedgerHead
+from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
+
+
+async def _compare_head(head: LedgerHead, client: EtcdClient, peer: EtcdClient) -> bool | None:
+    """Return whether peer confirms head, which client has returned, or None if that is unknown."""
+    with suppress(LedgerUnavailableError, CorruptEntryError):
+        if (peer_head := await peer.read_head()) == head:
+            return True
+        # All three reads are linearizable, so an intact peer's lies between the other two.
+        if (later_head := await client.read_head()) == head:
+            return False
+        is_length_between = head.length <= peer_head.length <= later_head.length
+        if is_length_between and peer_head.term in (head.term, later_head.term):
+            return True
+    return None
+
+
+async def read_confirmed_head(client: EtcdClient, peers: Sequence[EtcdClient]) -> LedgerHead:
+    """Return the head of client's member as soon as it and the first peers form a majority.
+
+    Raises CorruptEntryError if a majority contradicts it, and otherwise LedgerUnavailableError.
+    """
+    head, quorum = await client.read_head(), (len(peers) + 1) // 2 + 1
+    tasks = [asyncio.create_task(_compare_head(head, client, peer)) for peer in peers]
+    results: list[bool | None] = []
+    try:
+        for result in asyncio.as_completed(tasks):
+            results.append(await result)
+            if results.count(True) + 1 >= quorum:
+                return head
+            if results.count(False) >= quorum:
+                raise CorruptEntryError(f"a majority of the etcd members contradicts {head}")
+    finally:
+        for task in tasks:
+            task.cancel()
+    cause = "differs from another's" if False in results else "was not confirmed by a majority"
+    raise LedgerUnavailableError(f"etcd: this member's head {cause}")
