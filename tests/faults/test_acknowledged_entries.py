@@ -12,7 +12,7 @@ from ringvet.bank.release_download import ReleaseUnavailableError
 from ringvet.bank.serving import load_release
 from ringvet.consortium.status import fetch_status
 from ringvet.protocol.commands import FlagCheckpoint
-from ringvet.replica.recovery.operations import request_recovery
+from ringvet.replica.recovery.layout import StateLayout
 from ringvet.simulation.faults.plan import FaultKind
 from ringvet.simulation.faults.scenarios import run_scenario
 from ringvet.simulation.faults.session import FaultSession
@@ -101,7 +101,7 @@ def test_recovery_keeps_a_flag_that_the_survivors_hold_only_in_etcd(tmp_path):
         for name in (*followers, leader):
             cluster.kill(name, restart=False)
 
-        request_recovery(cluster.replica_configs[followers[0]], (leader,))
+        StateLayout(cluster.get_state_directory(followers[0])).recovery_request_path.touch()
         for name in (*followers, *cluster.bank_configs):
             cluster.start(name)
 

@@ -313,7 +313,7 @@ async def test_forced_recovery_continues_and_the_absent_replica_follows(tmp_path
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         await leave_entries_on_minority(cluster, "empty")
         await cluster.start("bc")
-        await cluster.wait_for_reason("b", "ringvet replica recover --without a")
+        await cluster.wait_for_reason("b", "ringvet replica recover")
 
         request_recovery(cluster.configs["b"], ("a",))
         del cluster.entries[5:]

@@ -1,13 +1,16 @@
 """No order or timing of restore, start and recover loses a ledger that a reachable disk holds."""
 
 import asyncio
+import socket
 import time
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 
+from ringvet.consortium.config import split_address
 from ringvet.errors import RingvetError
+from ringvet.replica.recovery import absence
 from ringvet.replica.recovery import ledger as replica_ledger
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
@@ -65,11 +68,44 @@ async def test_recovery_waits_for_the_restored_replica_that_starts_last(tmp_path
 
         request_recovery(cluster.configs["a"])
         await cluster.start("ab")
-        await wait_for_reasons(cluster, "ab", "c: the requested recovery needs every replica")
+        await wait_for_reasons(cluster, "ab", "c: the requested recovery waits for every replica")
         await cluster.start("c")
 
         await cluster.check_entries(cluster.names)
         assert list_abandoned_ledgers(cluster) == []
+
+
+@run_in_event_loop
+async def test_recovery_continues_without_a_replica_once_its_port_is_closed(tmp_path, monkeypatch):
+    monkeypatch.setattr(absence, "PROBE_INTERVAL_SECONDS", 0.5)
+    monkeypatch.setattr(absence, "MAX_FAILED_PROBE_COUNT", 4)
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 5)
+        await cluster.kill(cluster.names)
+
+        with socket.create_server(split_address(cluster.configs["c"].bind_address)):
+            request_recovery(cluster.configs["a"])
+            await cluster.start("ab")
+            await wait_for_reasons(cluster, "ab", "c: the requested recovery waits")
+            await asyncio.sleep(4)
+            assert [ledger.epoch for ledger in cluster.ledgers.values()] == [0, 0]
+
+        await cluster.check_entries("ab")
+
+
+@run_in_event_loop
+async def test_no_option_starts_an_empty_ledger_while_a_replica_is_absent(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 5)
+        await replace_replicas(cluster, cluster.names)
+        restore_entries(cluster, "c", cluster.entries)
+
+        request_recovery(cluster.configs["a"], ("c",), is_empty_ledger_allowed=True)
+        await cluster.start("ab")
+        await wait_for_reasons(cluster, "ab", "c, or a restored backup")
+        await cluster.start("c")
+
+        await cluster.check_entries(cluster.names)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

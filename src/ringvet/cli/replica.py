@@ -77,7 +77,7 @@ def replace_replica(config: ConfigOption = None) -> None:
 def recover_cluster(
     abandoned_replicas: Annotated[
         list[str] | None,
-        typer.Option("--without", help="A replica that will not return. Repeat it for a second."),
+        typer.Option("--without", help="A lost replica not to wait for. May be repeated."),
     ] = None,
     is_empty_ledger_allowed: Annotated[
         bool, typer.Option("--allow-empty", help="Start the run again if no replica has a ledger.")
@@ -88,14 +88,9 @@ def recover_cluster(
     """Continue from the longest ledger among the replicas, abandoning later entries."""
     from ringvet.replica.recovery.operations import request_recovery
 
-    replica_config, names = load_config(config), tuple(abandoned_replicas or ())
+    replica_config = load_config(config)
     if not yes:
-        holders = ", ".join((*names, "lost disks"))
-        typer.confirm(f"Abandon the entries that only {holders} or banks hold?", abort=True)
-    request_recovery(replica_config, names, is_empty_ledger_allowed)
-    scope = (
-        f"except {', '.join(names)}."
-        if names
-        else "of the consortium.\nIf one will not return, repeat this command with --without NAME."
-    )
-    print(f"The recovery begins once this replica runs and reaches every replica {scope}")
+        typer.confirm("Abandon the entries that only absent replicas hold?", abort=True)
+    request_recovery(replica_config, tuple(abandoned_replicas or ()), is_empty_ledger_allowed)
+    print("The recovery begins once this replica runs and reaches a majority of the replicas.")
+    print("It first gives absent ones the time to start; `ringvet status` shows how long.")

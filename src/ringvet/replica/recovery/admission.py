@@ -81,10 +81,6 @@ def format_names(names: Sequence[str]) -> str:
     return ", ".join(names[:MAX_LISTED_NAME_COUNT]) + suffix
 
 
-def format_recovery_command(absent_replicas: Sequence[str]) -> str:
-    return f"`ringvet replica recover{''.join(f' --without {name}' for name in absent_replicas)}`"
-
-
 def describe_fork(cause: str) -> str:
     return (
         f"an operator: {cause}. Stop each replica whose ledger you give up, run `ringvet replica "
@@ -120,9 +116,8 @@ def describe_lost_data(cause: str, length: int) -> str:
 
 def describe_absence(absent: Sequence[str], replica_count: int) -> str:
     present_count = replica_count - len(absent)
-    command = format_recovery_command(absent)
     advice = (
-        f". If a replica cannot return, {command} abandons what only it holds"
+        f". If a replica cannot return, {RECOVERY_HINT} abandons what only it holds"
         if present_count >= compute_quorum(replica_count)
         else ""
     )

@@ -4,8 +4,8 @@ Every replica that is up stops its member and copies the entries that it has app
 best Raft log then copies the newest local log, replays its Raft log, and founds the next epoch. The
 others copy from it, since their Raft logs may end with entries that a later Raft leader overwrote.
 
-Nothing depends on which replica answers first: only those that the request names may be absent, and
-between two ledgers of which neither has abandoned the other, the operator chooses.
+An absent replica gets the time to start. Between two ledgers of which neither has abandoned the
+other, the operator chooses.
 """
 
 import asyncio
@@ -17,13 +17,13 @@ from typing import NamedTuple
 
 import structlog
 
+from ringvet.replica.recovery.absence import AbsenceTimer
 from ringvet.replica.recovery.admission import (
     EMPTY_LEDGER_REASON,
     PeerStatus,
     compute_quorum,
     describe_fork,
     format_names,
-    format_recovery_command,
 )
 from ringvet.replica.recovery.layout import RecoveryRequest
 from ringvet.replica.recovery.lineage import find_last_epoch_start, read_last_epoch
@@ -49,12 +49,13 @@ class ForcedRecovery:
         log: EntryLog,
         peers: Peers,
         data_directory: Path,
-        replica_names: Sequence[str],
+        addresses: Mapping[str, str],
         get_status: Callable[[], PeerStatus],
     ) -> None:
         self._log, self._peers, self._data_directory = log, peers, data_directory
-        self._replica_names, self._get_status = replica_names, get_status
-        self._quorum = compute_quorum(len(replica_names))
+        self._replica_names, self._get_status = list(addresses), get_status
+        self._quorum = compute_quorum(len(addresses))
+        self.absence_timer = AbsenceTimer(addresses, self._list_absent_names)
         self._creation_time = time.monotonic()
         self.last_entry_epoch: int | None = None
 
@@ -69,14 +70,16 @@ class ForcedRecovery:
         )
 
     def find_awaited_replicas(self) -> str | None:
-        """Return the wait reason if only the permission to abandon replicas delays a recovery."""
-        absent = self._list_absent_names()
-        has_quorum = len(self._replica_names) - len(absent) >= self._quorum
-        if not (has_quorum and self._list_requests() and (awaited := self._list_awaited_names())):
+        """Return the wait reason if only the wait for absent replicas delays a recovery."""
+        has_quorum = len(self._replica_names) - len(self._list_absent_names()) >= self._quorum
+        if not (has_quorum and (awaited := self._list_awaited_names())):
             return None
+        seconds = max(map(self.absence_timer.get_remaining_seconds, awaited))
+        options = "".join(f" --without {name}" for name in awaited)
         return (
-            f"{format_names(awaited)}: the requested recovery needs every replica. If a replica "
-            f"cannot return, {format_recovery_command(absent)} abandons what only it holds"
+            f"{format_names(awaited)}: the requested recovery waits for every replica, for "
+            f"{seconds:.0f} s more and while its port is open. `ringvet replica recover{options}` "
+            "ends the wait"
         )
 
     def _list_requests(self) -> list[RecoveryRequest]:
@@ -85,12 +88,19 @@ class ForcedRecovery:
         return [item.recovery_request for item in statuses if item.recovery_request]
 
     def _list_absent_names(self) -> list[str]:
+        """Return the replicas that a requested recovery lacks."""
+        if not self._list_requests():
+            return []
         present = {item.name for item in (self._get_status(), *self._peers.list_statuses())}
         return [name for name in self._replica_names if name not in present]
 
     def _list_awaited_names(self) -> list[str]:
         abandoned = {name for item in self._list_requests() for name in item.abandoned_replicas}
-        return [name for name in self._list_absent_names() if name not in abandoned]
+        return [
+            name
+            for name in self._list_absent_names()
+            if name not in abandoned and self.absence_timer.get_remaining_seconds(name) > 0
+        ]
 
     async def try_completion(self) -> NextEpoch | str:
         """Return the epoch to enter once the Raft log may be discarded, or what is awaited."""
@@ -184,6 +194,8 @@ class ForcedRecovery:
         entries = await asyncio.to_thread(replay_raft_log, self._data_directory, self._log.length)
         await self._copy_from_member(entries)
         is_empty_allowed = any(item.is_empty_ledger_allowed for item in self._list_requests())
+        if not self._log.length and (absent := self._list_absent_names()):
+            return f"{format_names(absent)}, or a restored backup: no other replica has an entry"
         if not (self._log.length or is_empty_allowed):
             return EMPTY_LEDGER_REASON
         number = max(item.requested_epoch or 0 for item in present)

@@ -332,7 +332,8 @@ def request_recovery(
     """Make the replicas continue from the longest ledger that any of them holds.
 
     Entries that only absent replicas or banks hold are abandoned. The replica acts on the
-    request as soon as it is running and reaches every replica except abandoned_replicas.
+    request once it is running, reaches a quorum, and has waited for the other replicas except
+    abandoned_replicas.
     """
     request = RecoveryRequest(
         abandoned_replicas=abandoned_replicas, is_empty_ledger_allowed=is_empty_ledger_allowed

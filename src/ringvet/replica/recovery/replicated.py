@@ -75,8 +75,9 @@ class ReplicatedLedger(ReplicaLedger):
             self._member, self.peers, witnesses, self._layout, self._replica_names, self._get_status
         )
         self._quorum = compute_quorum(len(self._replica_names))
+        addresses = {replica.name: replica.address for replica in config.replicas}
         self._recovery = ForcedRecovery(
-            log, self.peers, settings.data_directory, self._replica_names, self._get_status
+            log, self.peers, settings.data_directory, addresses, self._get_status
         )
         self._watchdog = MemberWatchdog()
         self._quota_guard = QuotaGuard(client, settings.quota_bytes, self._get_copied_length)
@@ -149,6 +150,7 @@ class ReplicatedLedger(ReplicaLedger):
     async def _supervise_backend(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.peers.poll_continuously())
+            tasks.create_task(self._recovery.absence_timer.probe_continuously())
             tasks.create_task(self._backend.copy_continuously())
             tasks.create_task(self._quota_guard.check_continuously())
             while True:
