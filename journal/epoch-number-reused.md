@@ -26,8 +26,7 @@ with one number are [a fork](restored-ledger-discarded.md), and wait too.
 earlier one, *and* one of its replicas then gets a disk of the earlier epoch back or loses its own.
 
 **Tests.** `test_recovery_order.py`: `test_returning_replica_adopts_a_recovery_from_an_earlier_backup` and, with a clock
-that is a day behind, `test_higher_epoch_number_alone_abandons_no_ledger`. The find's script needs `--without r1` in
-its recovery now, and passes with it in both variants.
+that is a day behind, `test_higher_epoch_number_alone_abandons_no_ledger`.
 
 **Cost.** Epoch numbers are no longer consecutive. No format changes. A recovery with a wrong clock needs a
 `replica replace` on the returning replica, and a second `replica recover` if banks have seen the higher number.

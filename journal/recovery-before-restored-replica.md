@@ -14,18 +14,22 @@ timing abandons everything that r3 has in addition.
 
 | Option | Assessment |
 |---|---|
-| Refuse only an empty ledger while a replica is absent | Passes the script, and loses the same entries with one old disk. |
-| Wait a fixed time for absent replicas | Any timeout is passed by a machine that boots or a restore that is still copying. |
+| Refuse only an empty ledger while a replica is absent | Passes the script, and loses the same entries with one old disk. Kept as one part. |
 | Print who answers before the confirmation | Does nothing for `--yes`, and the request may be written while the replica is stopped. |
-| The operator names the replicas to give up | Chosen. No observation separates a slow replica from a lost one, so only the operator can know. |
+| Wait for every replica that the operator does not name | Built first, and the only rule that no timing defeats, since nothing separates a slow replica from a lost one. Withdrawn: it breaks the promise that a recovery begins with a majority, and every runbook of 0.3.0. |
+| Wait for a start, and while the port is open | Chosen. |
 
-**Fix.** The request file lists the replicas of `--without`, and travels in `PeerStatus`. The recovery waits for every
-other replica, and the wait reason has the complete command. A named replica that does answer takes part. An empty
-ledger is refused unless the request has `--allow-empty`, also with one replica, so `recover` before `restore` is
-harmless.
+**Fix.** A requested recovery probes the port of each absent replica once a second, and goes on after 30 failures in a
+row. A replica binds its port before it opens its ledger, so a long repair or a frozen process counts as present. A TCP
+proxy may accept for ever, so `--without NAME` ends the wait. An empty ledger is never founded while a replica is
+absent, and otherwise only with `--allow-empty`, so `recover` before `restore` is harmless.
+
+**What remains.** A replica whose port opens more than 30 s late is absent, and a recovery on another replica that has
+a ledger abandons what only it holds. If it was restored, it [keeps its ledger and waits](restored-ledger-discarded.md).
+Otherwise it keeps the abandoned file, and docs/operations.md says how to return to it. The documented restore runs the
+command on the restored replica, which cannot be late for its own request.
 
 **Tests.** `test_recovery_order.py`: `test_recovery_waits_for_the_restored_replica_that_starts_last` (empty and old
-disk) and `test_recovery_that_precedes_the_restore_starts_no_empty_ledger`.
+disk), `test_recovery_continues_without_a_replica_once_its_port_is_closed`, and the two tests of an empty ledger.
 
-**Cost.** A script that runs `replica recover --yes` while a replica is dead must add `--without NAME`. Until then the
-ring waits. An empty request file, as 0.3.0 wrote it, names no replica.
+**Cost.** A recovery without a replica begins 30 s later, unless `--without` names it.
