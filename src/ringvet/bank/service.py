@@ -60,7 +60,7 @@ async def _serve_ring(
     create_expert: ExpertFactory,
     worker: BackgroundWorker,
 ) -> None:
-    credentials = Credentials.load(config.kit_directory)
+    credentials = Credentials.load(config.kit_directory, config.state_directory)
     settings, seed = load_settings(config.kit_directory), load_end_layer_seed(config.kit_directory)
     create_directory(config.state_directory, 0o700)
     private_seed = load_private_seed(config.state_directory, credentials)

@@ -101,21 +101,21 @@ class ClientConfig(Document):
     def load_credentials(self) -> Credentials:
         return Credentials.load(self.kit_directory)
 
-    def _load_role_credentials(self, role: Role) -> Credentials:
-        credentials = Credentials.load(self.kit_directory)
-        if (identity := credentials.identity).role is not role:
-            raise KitError(
-                f"{self.kit_directory} is the kit of {identity.role} {identity.name!r}, "
-                f"not of a {role}. Correct kit_directory."
-            )
-        return credentials
-
 
 class NodeConfig(ClientConfig):
     state_directory: ConfigPath
     device: Device = "cpu"
     thread_count: PositiveInt | None = None
     """Threads for tensor operations. None is 1 for a small model, and else one for each core."""
+
+    def _load_role_credentials(self, role: Role) -> Credentials:
+        credentials = Credentials.load(self.kit_directory, self.state_directory)
+        if (identity := credentials.identity).role is not role:
+            raise KitError(
+                f"{self.kit_directory} is the kit of {identity.role} {identity.name!r}, "
+                f"not of a {role}. Correct kit_directory."
+            )
+        return credentials
 
 
 class ReplicaConfig(NodeConfig):

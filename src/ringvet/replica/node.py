@@ -57,7 +57,7 @@ RETRY_INTERVAL_SECONDS = 0.1
 class Replica:
     def __init__(self, config: ReplicaConfig) -> None:
         self.config = config
-        self.credentials = Credentials.load(config.kit_directory)
+        self.credentials = Credentials.load(config.kit_directory, config.state_directory)
         self.name = self.credentials.identity.name
         charter = load_charter(config.kit_directory)
         self.credentials.roster.add_certificates(charter.certificates)

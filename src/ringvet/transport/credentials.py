@@ -60,7 +60,7 @@ class Credentials:
     roster: ReplicaRoster = field(repr=False)
 
     @classmethod
-    def load(cls, directory: Path) -> Self:
+    def load(cls, directory: Path, state_directory: Path | None = None) -> Self:
         path = directory / IDENTITY_FILE
         data = read_kit_file(path, is_private=True)
         root_pem = read_kit_file(directory / ROOT_FILE).decode(errors="replace")
@@ -76,7 +76,8 @@ class Credentials:
             or signing_key.public_key().public_bytes_raw().hex() != identity.public_key
         ):
             raise KitError(f"{path}: the signing key does not match the certificate")
-        roster = ReplicaRoster(directory / ROSTER_FILE, root_pem, certificate_pem)
+        fallback_path = state_directory and state_directory / ROSTER_FILE
+        roster = ReplicaRoster(directory / ROSTER_FILE, root_pem, certificate_pem, fallback_path)
         return cls(directory, identity, certificate_pem, root_pem, tls_key_pem, signing_key, roster)
 
     @property

@@ -4,7 +4,7 @@ The authority signs and orders the certificates, so they can be taken from anyon
 as its first certificate, so a later one cannot bring it back. See journal/key-rotation.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Annotated
 
@@ -23,7 +23,7 @@ from ringvet.protocol.identity import (
     parse_certificate,
     verify_certificate,
 )
-from ringvet.storage.files import DiskFullError, write_atomically
+from ringvet.storage.files import DiskFullError, create_directory, write_atomically
 
 logger = structlog.get_logger()
 
@@ -33,28 +33,37 @@ class CertificateList(Document):
 
 
 class ReplicaRoster:
-    """Stored in the kit, so that it outlives the loss of a state directory."""
+    """Stored at path, in the kit, so that it outlives the loss of a state directory.
 
-    def __init__(self, path: Path, root_pem: str, own_certificate_pem: str) -> None:
+    If the kit is read-only, it is stored at fallback_path.
+    """
+
+    def __init__(
+        self, path: Path, root_pem: str, own_certificate_pem: str, fallback_path: Path | None = None
+    ) -> None:
         self.changes = ChangeNotifier()
         self.identities: dict[str, Identity] = {}
         self.certificates: dict[str, str] = {}
         """For each replica, the newest certificate of its newest key."""
         self._known_pems: dict[Identity, str] = {}
         self._leaf_pems: dict[str, str] = {}
-        self._path, self._root_pem = path, root_pem
-        self._merge([*self._read_file(), own_certificate_pem])
+        self._paths, self._root_pem = list(filter(None, (path, fallback_path))), root_pem
+        self._merge([*self._read_files(), own_certificate_pem])
 
     def add_certificates(self, certificates: Iterable[str]) -> None:
         """Keep those of certificates that are a replica's and genuine."""
         if not self._merge(certificates):
             return
         self.changes.notify()
-        self._merge(self._read_file())  # Another command may share the kit.
-        try:
-            write_atomically(self._path, self.to_bytes())
-        except (OSError, DiskFullError) as error:
-            logger.warning("roster_not_stored", path=str(self._path), error=str(error))
+        self._merge(self._read_files())  # Another command may share the kit.
+        for path in self._paths:
+            try:
+                create_directory(path.parent, 0o700)
+                write_atomically(path, self.to_bytes())
+                return
+            except (OSError, DiskFullError) as error:
+                if path == self._paths[-1]:
+                    logger.warning("roster_not_stored", path=str(path), error=str(error))
 
     def is_superseded(self, identity: Identity) -> bool:
         newest = self.identities.get(identity.name)
@@ -78,14 +87,14 @@ class ReplicaRoster:
     def to_bytes(self) -> bytes:
         return CertificateList(certificates=tuple(self._known_pems.values())).to_bytes()
 
-    def _read_file(self) -> tuple[str, ...]:
-        try:
-            return CertificateList.model_validate_json(self._path.read_bytes()).certificates
-        except FileNotFoundError:
-            return ()
-        except (OSError, ValidationError):
-            logger.warning("roster_damaged", path=str(self._path))  # The replicas send it again.
-            return ()
+    def _read_files(self) -> Iterator[str]:
+        for path in self._paths:
+            try:
+                yield from CertificateList.model_validate_json(path.read_bytes()).certificates
+            except FileNotFoundError:
+                pass
+            except (OSError, ValidationError):
+                logger.warning("roster_damaged", path=str(path))  # The replicas send it again.
 
     def _merge(self, certificates: Iterable[str]) -> bool:
         """Return whether the roster changed."""
