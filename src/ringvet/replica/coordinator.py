@@ -53,6 +53,9 @@ class Coordinator:
         self._store, self._builder = store, builder
         self.requeuer = Requeuer(term)
         self._started_at = monotonic()
+        self._rejoin_tip_id = 0
+        self._rejoin_seconds: dict[str, float] = {}
+        """By bank, how long the end of the run has waited for it at that tip."""
 
     async def run(self) -> None:
         """Lead until cancelled. Raises LeadershipLostError when an append is fenced off."""
@@ -193,11 +196,17 @@ class Coordinator:
         is_ending = state.is_scheduled(slot) and not any(
             sessions.is_alive(item.bank) for item in state.slots if state.is_scheduled(item)
         )
-        is_recent = (
-            sessions.get_absence_seconds(slot.bank) < self.term.timeouts.rejoin_timeout_seconds
-        )
-        if is_ending and is_recent:
+        timeout_seconds = self.term.timeouts.rejoin_timeout_seconds
+        is_recent = sessions.get_absence_seconds(slot.bank) < timeout_seconds
+        if self._rejoin_tip_id != state.tip.id:
+            self._rejoin_tip_id, self._rejoin_seconds = state.tip.id, {}
+        # Each brief reconnection makes the absence recent again, so the total has a limit too.
+        waited_seconds = self._rejoin_seconds.get(slot.bank, 0.0)
+        max_seconds = timeout_seconds * (state.rules.max_deferral_count + 1)
+        if is_ending and is_recent and waited_seconds < max_seconds:
+            start_time = monotonic()
             await self._wait("a reconnection, for an outstanding turn", [slot.bank])
+            self._rejoin_seconds[slot.bank] = waited_seconds + monotonic() - start_time
             return
         logger.warning("turn_skipped", bank=slot.bank, lap=slot.lap)
         await self.term.append(records.TurnSkipped(bank=slot.bank))

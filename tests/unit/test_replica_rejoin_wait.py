@@ -1,0 +1,36 @@
+"""The wait for a disconnected bank at the end of a run."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.replica import coordinator
+from ringvet.replica.term import Term
+from tests.ledger_cluster import run_in_event_loop
+from tests.ring_driver import RingDriver
+from tests.unit.test_replica_ballot import MemoryLog
+
+
+@run_in_event_loop
+async def test_bank_that_keeps_reconnecting_briefly_delays_the_end_for_a_limited_time(monkeypatch):
+    ring, clock = RingDriver(4, lap_count=1), SimpleNamespace(seconds=0)
+    ring.accept_attempts(3)
+    bank = ring.state.slots[0].bank
+    sessions = SimpleNamespace(
+        is_alive=lambda name: name != bank,
+        get_absence_seconds=lambda _: clock.seconds % 10,
+        list_non_voting_banks=lambda: [bank],
+    )
+
+    async def advance_clock(_timeout_seconds):
+        clock.seconds += 1
+
+    monkeypatch.setattr(coordinator, "monotonic", lambda: clock.seconds)
+    log = MemoryLog(ring)
+    log.changes.wait = advance_clock
+    leader = coordinator.Coordinator(Term(log, None, sessions, Timeouts(), 0), *[Mock()] * 5)
+
+    while ring.state.list_pending_slots() and clock.seconds < 1000:
+        await leader.run_step()
+
+    assert clock.seconds == 4 * Timeouts().rejoin_timeout_seconds
