@@ -18,6 +18,7 @@ false-positive check in the same way when it sampled no legitimate row; a unit t
 - The row count was sent only in answer to heartbeats, which an idle bank does not get. A bank that gained
   rows would have stayed passed over until its turn, so the whole status is now sent after every load.
 - `status` names these banks, and `simulate` fails once the ledger has stood still for 3 s without a quorum.
+  It first failed also where only experts lacked one, which threw away a trained model. It now warns and exports.
 
 | Option | Why not |
 |---|---|

@@ -58,15 +58,23 @@ def test_bank_without_the_rows_for_a_check_casts_no_vote_and_is_not_awaited(tmp_
         assert "bank-000" in seating.unavailable
 
 
-@pytest.mark.parametrize("row_filter", [False, pl.col("is_fraud") == "1"], ids=["empty", "fraud"])
-def test_simulation_names_the_banks_that_block_a_quorum(tmp_path, row_filter):
-    spec = create_spec(tmp_path, 4, dict.fromkeys(["bank-000", "bank-001"], row_filter))
+def test_simulation_names_the_banks_that_block_a_quorum(tmp_path):
+    spec = create_spec(tmp_path, 4, {"bank-000": False, "bank-001": False})
 
     with pytest.raises(RunError, match=r"too few banks can vote.*: bank-000, bank-001\."):
         run_simulation(tmp_path, spec)
 
-    assert not any(item.accepted for item in load_records(tmp_path, records.ExpertReviewClosed))
-    assert row_filter is not False or not load_records(tmp_path, records.CheckpointAccepted)
+    assert not load_records(tmp_path, records.CheckpointAccepted)
+
+
+def test_simulation_exports_with_a_warning_if_only_the_experts_lack_a_quorum(tmp_path, capsys):
+    spec = create_spec(tmp_path, 4, {"bank-000": False, "bank-001": pl.col("is_fraud") == "1"})
+
+    run_simulation(tmp_path, spec)
+
+    assert "no legitimate rows: bank-000, bank-001. The exports lack" in capsys.readouterr().err
+    assert not load_records(tmp_path, records.ExpertReviewOpened)
+    assert (tmp_path / "banks" / "bank-002" / "model").exists()
 
 
 def test_policy_without_checks_needs_no_rows_for_a_quorum(tmp_path):

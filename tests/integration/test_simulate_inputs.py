@@ -90,7 +90,7 @@ def list_loaded_row_counts(run_directory, bank):
 
 
 def test_running_bank_trains_on_its_replaced_file(tmp_path, banks):
-    for name, row_count in {"a": 200, "b": 200, "c": 0}.items():
+    for name, row_count in {"a": 200, "b": 200, "c": 0, "d": 200}.items():
         create_rows()[:row_count].write_csv(banks / f"{name}.csv")
     spec = plan_simulation(
         find_bank_files(banks), SCHEMA, replica_count=1, model="tiny", lap_count=1

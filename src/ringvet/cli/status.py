@@ -68,7 +68,7 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
 
 def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
     from ringvet.consortium.expiry import RENEWAL_ADVICE
-    from ringvet.consortium.status import describe_blocked_vote
+    from ringvet.consortium.status import describe_blocked_experts, describe_blocked_vote
 
     expiries, now = status.expiring_certificates, datetime.now(UTC)
     if names := [name for name, expiry in expiries.items() if expiry <= now]:
@@ -88,6 +88,8 @@ def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
         yield f"{problem} Give them rows, or run `ringvet member suspend`."
     elif status.banks_without_rows:
         yield f"no rows, so no votes: {format_names(status.banks_without_rows)}"
+    if status.expert_blocking_banks:
+        yield describe_blocked_experts(format_names(status.expert_blocking_banks))
     if status.duplicate_banks:
         banks = format_names(status.duplicate_banks)
         yield f"a second process was refused in the last hour: {banks}"

@@ -78,7 +78,9 @@ class ClusterStatus(Document):
     banks_without_rows: tuple[str, ...] = ()
     """The connected banks that cannot vote on turns and releases."""
     vote_blocking_banks: tuple[str, ...] = ()
-    """The banks that lack the rows to vote with, if too few others are left for a quorum."""
+    """banks_without_rows, if too few others are left for a quorum."""
+    expert_blocking_banks: tuple[str, ...] = ()
+    """The banks without legitimate rows, if too few others are left to check an expert."""
 
     def has_reached(self, condition: Condition) -> bool:
         """Return whether condition holds. A complete ring also counts as running and as paused."""
@@ -134,19 +136,16 @@ def _get_phase(state: RingState | None, leader: ReplicaStatus | None) -> Phase:
     return "paused" if state.pause_reason is not None and not state.open_attempts else "running"
 
 
-def _list_vote_blocking_banks(state: RingState, leader: ReplicaStatus) -> tuple[str, ...]:
-    groups = [leader.banks_without_rows]
-    if list_pending_experts(state):
-        groups.append(leader.banks_without_legitimate_rows)
-    blocking_groups = (item for item in groups if not can_reach_quorum(state, len(item)))
-    return tuple(sorted(next(blocking_groups, ())))
+def _list_blocking_banks(state: RingState | None, banks: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(sorted(banks)) if state and not can_reach_quorum(state, len(banks)) else ()
 
 
 def describe_blocked_vote(bank_names: str) -> str:
-    return (
-        f"too few banks can vote. These have no rows, or no legitimate rows for checking experts: "
-        f"{bank_names}."
-    )
+    return f"too few banks can vote. These have no rows: {bank_names}."
+
+
+def describe_blocked_experts(bank_names: str) -> str:
+    return f"too few banks can check an expert. These have no legitimate rows: {bank_names}."
 
 
 async def _fetch_state(client: RingClient) -> RingState | None:
@@ -182,7 +181,12 @@ async def fetch_status(client: RingClient) -> ClusterStatus:
         duplicate_banks=tuple(sorted({bank for item in answers for bank in item.duplicate_banks})),
         rejected_data_banks=tuple(sorted(leader.rejected_data_banks)) if leader else (),
         banks_without_rows=tuple(sorted(leader.banks_without_rows)) if leader else (),
-        vote_blocking_banks=_list_vote_blocking_banks(state, leader) if state and leader else (),
+        vote_blocking_banks=_list_blocking_banks(state, leader.banks_without_rows)
+        if leader
+        else (),
+        expert_blocking_banks=_list_blocking_banks(state, leader.banks_without_legitimate_rows)
+        if leader and state and list_pending_experts(state)
+        else (),
         expiring_certificates=find_expiring_certificates(state, client.credentials),
     )
 

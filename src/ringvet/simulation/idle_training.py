@@ -4,7 +4,7 @@ import asyncio
 import fcntl
 import sys
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from ringvet.bank.data_admission import find_load_failure, is_data_file_accepted
 from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.idle_training import is_expert_current, is_local_model_current
 from ringvet.consortium.config import BankConfig
+from ringvet.consortium.status import describe_blocked_experts
 from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
 from ringvet.model.threads import count_usable_cores
@@ -32,13 +33,14 @@ def lock_training_slot(directory: Path, bank_index: int) -> Iterator[None]:
         yield
 
 
-def is_training(config: BankConfig, schema: Schema) -> bool:
+def is_training(config: BankConfig, schema: Schema, awaits_expert: bool = True) -> bool:
     """Return whether a bank has yet to examine its data file, or to train on its accepted data."""
     with suppress(DataError, OSError):
         if not (is_data_file_accepted(config, schema) or find_load_failure(config, schema)):
             return True
         key = compute_source_key(get_accepted_config(config), schema)
-        return not (is_expert_current(config, key) and is_local_model_current(config, key))
+        is_expert_pending = awaits_expert and not is_expert_current(config, key)
+        return is_expert_pending or not is_local_model_current(config, key)
     return False
 
 
@@ -53,16 +55,23 @@ async def wait_for_idle_training(
     configs: Mapping[str, BankConfig],
     schema: Schema,
     list_live_banks: Callable[[], Awaitable[list[str]]],
+    list_expert_blocking_banks: Callable[[], Sequence[str]],
 ) -> None:
     """Return once no live bank is training, or none has finished for STALL_TIMEOUT_SECONDS."""
     names, is_announced = list(configs), False
     start_time = progress_time = time.monotonic()
     while True:
         live_names, previous_count = await list_live_banks(), len(names)
+        blocking_banks = list_expert_blocking_banks()
         names = [
-            name for name in names if name in live_names and is_training(configs[name], schema)
+            name
+            for name in names
+            if name in live_names and is_training(configs[name], schema, not blocking_banks)
         ]
         if not names:
+            if blocking_banks:
+                problem = describe_blocked_experts(", ".join(blocking_banks))
+                print(f"warning: {problem} The exports lack the new experts.", file=sys.stderr)
             _print_load_failures(configs, schema)
             return
         now = time.monotonic()

@@ -79,6 +79,7 @@ class RunMonitor:
         actions: Sequence[Action] = (),
     ) -> None:
         self.summary = LedgerSummary()
+        self.expert_blocking_banks: tuple[str, ...] = ()
         self._cluster, self._on_progress = cluster, on_progress
         self._entries: list[LedgerEntry] = []
         self._actions = list(actions)
@@ -132,6 +133,8 @@ class RunMonitor:
         """A bank that could not load its file gets startup_timeout_seconds to repeat the load."""
         status, now = await fetch_status(client), time.monotonic()
         banks, self._stall_check_time = status.vote_blocking_banks, now
+        is_final = set(status.expert_blocking_banks).isdisjoint(status.rejected_data_banks)
+        self.expert_blocking_banks = status.expert_blocking_banks if is_final else ()
         is_loading = not set(banks).isdisjoint(status.rejected_data_banks)
         timeout_seconds = self._cluster.spec.timeouts.startup_timeout_seconds if is_loading else 0
         if banks and now - self._progress_time >= timeout_seconds:
@@ -219,7 +222,12 @@ async def train_and_export(
     async with disturb(cluster) if disturb else nullcontext():
         await monitor.wait_for_completion()
     if (settings := cluster.spec.settings).has_experts:
-        await wait_for_idle_training(cluster.bank_configs, settings.data_schema, list_live_banks)
+        await wait_for_idle_training(
+            cluster.bank_configs,
+            settings.data_schema,
+            list_live_banks,
+            lambda: monitor.expert_blocking_banks,
+        )
     state = await monitor.wait_for_completion()
     # A flag that lands during the exports withdraws a part of them, and the run goes on.
     while True:
