@@ -287,3 +287,15 @@ def test_restore_that_cannot_write_the_ledger_names_the_cause_and_can_be_repeate
 
     assert result.stderr.startswith("error: cannot restore into")
     assert replica.list_stored_entries() == replica.list_ring_entries()
+
+
+def test_backup_of_a_replica_that_lost_its_kit_is_written(replica):
+    shutil.rmtree(replica.config.kit_directory)
+    peer = ReplicaAddress(name="replica-1", address="127.0.0.1:4")
+    config = replica.config.model_copy(update={"replicas": (*replica.config.replicas, peer)})
+    warnings = []
+
+    create_backup(config, replica.backup, warnings.append)
+
+    assert list_stored_ids(replica, replica.backup) == replica.list_ids()
+    assert "another may hold later entries" in warnings[0]

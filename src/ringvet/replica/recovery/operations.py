@@ -41,6 +41,7 @@ from ringvet.storage.files import (
 from ringvet.storage.ledger import CorruptEntryError
 from ringvet.storage.objects import ObjectStore
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
+from ringvet.transport.credentials import KitError
 
 MANIFEST_FILE = "backup.json"
 LEDGER_FILE = "ledger.jsonl"
@@ -58,6 +59,8 @@ STATE_FILE_PATTERNS = (
 PAGE_ENTRY_COUNT = 4096
 CATCH_UP_TIMEOUT_SECONDS = 15.0
 POLL_INTERVAL_SECONDS = 0.1
+KIT_ERRORS = (KitError, OSError)
+"""A backup needs the kit only to ask the peers, so it is written without one too."""
 
 MessageHandler = Callable[[str], object]
 
@@ -147,7 +150,7 @@ def _find_stale_reason(config: ReplicaConfig, warn: MessageHandler) -> str | Non
     timeout_seconds = CATCH_UP_TIMEOUT_SECONDS if is_running else 0.0
     try:
         state = call_ring(config, lambda client: client.get_state(timeout_seconds))
-    except (ClusterUnavailableError, RequestRefusedError) as error:
+    except (ClusterUnavailableError, RequestRefusedError, *KIT_ERRORS) as error:
         if is_running or isinstance(error, RequestRefusedError):
             return f"no quorum confirmed that this replica's ledger is current: {error}"
         warn("this replica is stopped and no quorum answers, so another may hold later entries")
@@ -182,7 +185,11 @@ def _require_extension(ledger_path: Path, output_directory: Path) -> None:
 
 
 async def _fetch_from_peers(config: ReplicaConfig, copy: ObjectCopy) -> None:
-    async with create_client(config) as peers:
+    try:
+        peers = create_client(config)
+    except KIT_ERRORS:
+        return
+    async with peers:
         await copy.fetch_objects(peers)
 
 
