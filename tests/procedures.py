@@ -1,14 +1,23 @@
 """A ring on which the procedures of docs/operations.md run, and the check that ends each one."""
 
+import asyncio
 import json
+import re
 import shutil
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import replace
 
+from ringvet.cli.status import describe_status
 from ringvet.consortium.connection import call_ring
 from ringvet.consortium.settings import override_settings
+from ringvet.consortium.status import fetch_status
+from ringvet.logs import read_log_events
 from ringvet.simulation.cluster import LocalCluster
+from ringvet.simulation.faults.failpoints import FailpointBoard
+from ringvet.simulation.faults.injector import FaultInjector
+from ringvet.simulation.faults.session import instrument_spec
 from ringvet.simulation.faults.workload import create_workload_spec
+from ringvet.simulation.history.events import EventWriter
 from ringvet.simulation.history.ledger_checks import check_ledger
 from ringvet.simulation.history.storage_checks import check_stored_objects, find_intact_objects
 from tests.commands import RELEASE_LIMITS_PATH, wait_until
@@ -24,30 +33,81 @@ from tests.live_cluster import (
 RELEASE_INTERVAL_TURNS = 3
 
 
-def create_procedure_cluster(directory, replica_count=3, bank_count=3, **options):
-    """Return an unstarted, open-ended ring that audits a release beside most of its turns."""
+def create_procedure_spec(directory, replica_count=3, bank_count=3, **options):
+    """Return an open-ended ring that audits a release beside most of its turns."""
     spec = create_workload_spec(
         directory, bank_count, replica_count, 0, "no_attack", RELEASE_INTERVAL_TURNS
     )
     settings, rules = override_settings(spec.settings, spec.rules, RELEASE_LIMITS_PATH)
     vetting = settings.vetting.model_copy(update={"calibration_turn_count": RELEASE_INTERVAL_TURNS})
     settings = settings.model_copy(update={"vetting": vetting})
-    spec = replace(spec, settings=settings, rules=rules, create_participant=None, **options)
-    return LocalCluster(directory, spec)
+    return replace(spec, settings=settings, rules=rules, create_participant=None, **options)
 
 
 @contextmanager
 def run_paused_ring(directory, replica_count=3, bank_count=3, **options):
     """Yield a running cluster, paused after overlapping audits, a flag and its retraining."""
-    with create_procedure_cluster(directory, replica_count, bank_count, **options) as cluster:
-        wait_for(cluster, "connected")
-        wait_for_state(cluster, lambda state: state.release)
-        state = get_state(cluster)
-        run_as_operator(cluster, "checkpoint", "flag", state.list_updates()[-2])
-        wait_for_state(cluster, lambda later: later.release and later.release.id > state.length)
-        wait_until(lambda: list_overtaken_attempts(read_ledger(cluster)), TIMEOUT_SECONDS)
-        pause_ring(cluster)
+    spec = create_procedure_spec(directory, replica_count, bank_count, **options)
+    with LocalCluster(directory, spec) as cluster:
+        train_history(cluster)
         yield cluster
+
+
+@contextmanager
+def run_ring_with_faults(directory, replica_count=3, bank_count=3, **options):
+    """Like run_paused_ring, but with emulated links. Also yield the injector for hold_fault."""
+    spec = create_procedure_spec(directory, replica_count, bank_count, **options)
+    with (
+        instrument_spec(directory, spec) as (spec, network),
+        closing(EventWriter(directory, "runner")) as writer,
+        LocalCluster(directory, spec) as cluster,
+    ):
+        train_history(cluster)
+        yield cluster, FaultInjector(cluster, network, FailpointBoard(cluster.directory), writer)
+
+
+def train_history(cluster):
+    wait_for(cluster, "connected")
+    wait_for_state(cluster, lambda state: state.release)
+    state = get_state(cluster)
+    run_as_operator(cluster, "checkpoint", "flag", state.list_updates()[-2])
+    wait_for_state(cluster, lambda later: later.release and later.release.id > state.length)
+    wait_until(lambda: list_overtaken_attempts(read_ledger(cluster)), TIMEOUT_SECONDS)
+    pause_ring(cluster)
+
+
+@contextmanager
+def hold_fault(injector, kind, name):
+    with asyncio.Runner() as runner:
+        fault = injector.hold_fault(kind, name)
+        runner.run(fault.__aenter__())
+        try:
+            yield
+        finally:
+            runner.run(fault.__aexit__(None, None, None))
+
+
+def wait_for_status_text(cluster, pattern):
+    """Wait until a line of `ringvet status` matches the regular expression pattern."""
+
+    def is_shown():
+        cluster.raise_failure()
+        lines = describe_status(call_ring(cluster.operator_config, fetch_status))
+        return any(re.search(pattern, f"{label} {text}") for label, text in lines)
+
+    wait_until(is_shown, TIMEOUT_SECONDS)
+
+
+@contextmanager
+def expect_log_event(cluster, name, *events):
+    """Wait after the block until name has logged each of events since its start."""
+
+    def list_events():
+        return [item["event"] for item in read_log_events(cluster.children[name].log_path)]
+
+    start = len(list_events())
+    yield
+    wait_until(lambda: set(events) <= set(list_events()[start:]), TIMEOUT_SECONDS)
 
 
 def wait_for_state(cluster, predicate):

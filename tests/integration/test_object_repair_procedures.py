@@ -6,6 +6,7 @@ import shutil
 import time
 from functools import partial
 
+from ringvet.consortium.config import ReplicaAddress, save_config
 from ringvet.consortium.connection import call_ring
 from ringvet.consortium.status import fetch_status
 from ringvet.simulation.cluster import find_free_address
@@ -130,5 +131,29 @@ def test_delta_of_an_absent_replica_or_a_backup_resumes_the_ring(tmp_path):
         directory = cluster.get_state_directory("replica-2") / "objects"
         shutil.copytree(tmp_path / "backup" / "objects", directory, dirs_exist_ok=True)
         start_processes(cluster, "replica-2")
+
+        assert_ring_is_intact(cluster, entries)
+
+
+def test_replica_moves_to_another_address(tmp_path):
+    with run_paused_ring(tmp_path) as cluster:
+        entries, name = read_ledger(cluster), "replica-1"
+        stop_processes(cluster, name)
+        address = ReplicaAddress(name=name, address=find_free_address())
+        cluster.addresses = (cluster.addresses[0], address, cluster.addresses[2])
+        cluster.operator_config = cluster.operator_config.model_copy(
+            update={"replicas": cluster.addresses}
+        )
+        save_config(cluster.operator_config, cluster.kits.operator.with_name("operator.toml"))
+
+        for bank in cluster.bank_configs:
+            stop_processes(cluster, bank)
+            cluster.bank_configs[bank] = cluster._add_bank(bank)
+            start_processes(cluster, bank)
+        for replica in (name, "replica-0", "replica-2"):
+            stop_processes(cluster, replica)
+            cluster.replica_configs[replica] = cluster._add_replica(replica)
+            start_processes(cluster, replica)
+            wait_for(cluster, "healthy")
 
         assert_ring_is_intact(cluster, entries)
