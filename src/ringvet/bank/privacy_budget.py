@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from ringvet.bank.private_files import Arrays, encode_private_file, get_bytes, read_private_file
 from ringvet.bank.row_fingerprints import RowFingerprints
 from ringvet.data.options import InputOptions
-from ringvet.data.split import number_copies
+from ringvet.data.split import mask_first_numbered_copies, number_copies
 from ringvet.model.ensemble.expert_rows import COUNT_SHARE
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.storage.files import create_directory, write_atomically
@@ -148,8 +148,15 @@ class PrivacyBudget:
         for entry in self.entries:
             if entry.fingerprints:
                 mask = ~(is_decided | (shares >= 1) | np.isin(rows.row_hashes, entry.row_hashes))
-                is_match = entry.fingerprints.mask_matches(rows.codes[mask])
-                shares[mask] += entry.spent_share * is_match
+                # Exact copies match each other in every projection, and would hide edited rows.
+                _, first_indexes, copy_indexes = np.unique(
+                    hashes[mask], return_index=True, return_inverse=True
+                )
+                distinct = entry.fingerprints.select_rows(
+                    mask_first_numbered_copies(entry.row_hashes)
+                )
+                is_match = distinct.mask_matches(rows.codes[mask][first_indexes])
+                shares[mask] += entry.spent_share * is_match[copy_indexes]
         return shares
 
 

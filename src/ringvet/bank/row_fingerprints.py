@@ -1,7 +1,7 @@
 """Recognises rows whose values were rounded or recomputed. See journal/privacy-budget.md."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import product
 from typing import Self
 
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from scipy import special
 
 MAX_COLUMN_COUNT = 16
+"""Of one group of columns. A subset that is compared lies within one group."""
 SUBSET_SIZES = (8, 6, 4, 3, 2, 1)
 STEPS_PER_UNIT = 4096
 DROPPED_BIT_COUNTS = (0, 7, 10)
@@ -38,10 +39,13 @@ class RowFingerprints:
 
     @classmethod
     def from_codes(cls, codes: NDArray[np.uint16]) -> Self:
-        """Keep the MAX_COLUMN_COUNT columns of [row, column] codes with most distinct values."""
+        """Order the columns of [row, column] codes by their number of distinct values."""
         sample = codes[:: 1 + len(codes) // _CARDINALITY_ROW_COUNT]
         order = np.argsort([-len(np.unique(column)) for column in sample.T], kind="stable")
-        return cls(order[:MAX_COLUMN_COUNT], codes.T[order[:MAX_COLUMN_COUNT]])
+        return cls(order, codes.T[order])
+
+    def select_rows(self, mask: NDArray[np.bool_]) -> Self:
+        return replace(self, codes=self.codes[:, mask])
 
     def mask_matches(self, codes: NDArray[np.uint16]) -> NDArray[np.bool_]:
         """Return whether each row of [row, column] codes may be a version of a fingerprinted row.
@@ -52,7 +56,7 @@ class RowFingerprints:
         """
         is_match, is_rewritten = np.zeros(len(codes), np.bool_), False
         columns = codes.T[self.column_indexes]
-        large_size = max(MIN_IDENTIFYING_COLUMN_COUNT, 3 * len(columns) // 4)
+        large_size = max(MIN_IDENTIFYING_COLUMN_COUNT, 3 * min(len(columns), MAX_COLUMN_COUNT) // 4)
         min_old_count, min_new_count = (
             (1 - MAX_COLLISION_RATE) * _count_distinct(_hash_projection(item, range(len(item)), 0))
             for item in (self.codes, columns)
@@ -81,13 +85,15 @@ class RowFingerprints:
 
 
 def _iterate_projections(column_count: int, large_size: int) -> Iterator[tuple[list[int], int]]:
-    """Yield (column indexes, dropped bit count), the largest subsets first."""
+    """Yield (column indexes, dropped bit count), in each group the largest subsets first."""
     generator = np.random.default_rng(0)
-    sizes = {min(size, column_count) for size in (column_count, large_size, *SUBSET_SIZES)}
-    for size, dropped_bit_count in product(sorted(sizes, reverse=True), DROPPED_BIT_COUNTS):
-        order = generator.permutation(column_count)
-        for offset in range(column_count if size < column_count else 1):
-            yield np.roll(order, offset)[:size].tolist(), dropped_bit_count
+    for start in range(0, column_count, MAX_COLUMN_COUNT):
+        group_size = min(MAX_COLUMN_COUNT, column_count - start)
+        sizes = {min(size, group_size) for size in (group_size, large_size, *SUBSET_SIZES)}
+        for size, dropped_bit_count in product(sorted(sizes, reverse=True), DROPPED_BIT_COUNTS):
+            order = start + generator.permutation(group_size)
+            for offset in range(group_size if size < group_size else 1):
+                yield np.roll(order, offset)[:size].tolist(), dropped_bit_count
 
 
 def _hash_projection(

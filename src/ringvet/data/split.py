@@ -39,6 +39,11 @@ def mask_first_copies(hashes: NDArray[np.uint64]) -> NDArray[np.bool_]:
     return is_first
 
 
+def mask_first_numbered_copies(numbered: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    """Given some results of number_copies, return whether each lacks the preceding occurrence."""
+    return ~np.isin(numbered - _OCCURRENCE_MULTIPLIER, numbered)
+
+
 def split_indexes(
     fraud_hashes: NDArray[np.uint64],
     legitimate_hashes: NDArray[np.uint64],

@@ -1,0 +1,94 @@
+"""Edited rows get no second privacy budget, whatever else the file holds."""
+
+import numpy as np
+import polars as pl
+import pytest
+
+from ringvet.bank.privacy_budget import SubmissionId
+from ringvet.data.schema import NumericColumn, Schema
+from tests.unit import test_bank_privacy_budget as budget_tests
+from tests.unit.test_bank_privacy_budget import NEW_ROWS, OLD_ROWS, Bank
+
+ROW_COUNT, EDITED_ROW_COUNT = 3000, 60
+
+
+def use_columns(monkeypatch, column_count):
+    columns = tuple(NumericColumn(name=f"c{index}") for index in range(column_count))
+    schema = Schema(label="fraud", columns=columns)
+    settings = budget_tests.SETTINGS.model_copy(update={"data_schema": schema})
+    monkeypatch.setattr(budget_tests, "SETTINGS", settings)
+
+
+def generate_rows(seed, column_count=16):
+    """The first EDITED_ROW_COUNT rows are fraud. Columns from c16 on have few distinct values."""
+    values = np.random.default_rng(seed).normal(size=(column_count, ROW_COUNT)).round(4)
+    values[16:] = values[16:].round(1)
+    columns = {f"c{index}": column for index, column in enumerate(values)}
+    return pl.DataFrame(columns | {"fraud": np.arange(ROW_COUNT) < EDITED_ROW_COUNT})
+
+
+def recompute_columns(frame, indexes):
+    other = generate_rows(99, frame.width - 1).head(frame.height)
+    return frame.with_columns(other[f"c{index}"] for index in indexes)
+
+
+def count_trained_rows(bank):
+    return sum(map(sum, bank.class_counts))
+
+
+@pytest.mark.parametrize(
+    ("duplicate_count", "fraud_copy_count", "column_indexes"),
+    [(200, 1, range(0, 16, 4)), (0, 3, [0]), (200, 3, range(0, 16, 4))],
+    ids=["legitimate", "fraud", "both"],
+)
+def test_duplicate_rows_do_not_hide_edited_ones(
+    tmp_path, monkeypatch, duplicate_count, fraud_copy_count, column_indexes
+):
+    use_columns(monkeypatch, 16)
+    bank, old_rows, new_rows = Bank(tmp_path), generate_rows(0), generate_rows(1)
+    fraud, legitimate = old_rows.head(EDITED_ROW_COUNT), old_rows.slice(EDITED_ROW_COUNT)
+    legitimate = pl.concat([legitimate, legitimate.head(duplicate_count)])
+    bank.load_rows(legitimate, *fraud_copy_count * [fraud])
+    edited = recompute_columns(fraud, column_indexes)
+    bank.load_rows(legitimate, *fraud_copy_count * [edited], new_rows)
+
+    fraud_count, legitimate_count = bank.class_counts[1]
+    assert fraud_count <= EDITED_ROW_COUNT
+    assert legitimate_count > 0.95 * ROW_COUNT
+
+
+def test_columns_with_few_values_identify_rows_after_16_others_are_recomputed(
+    tmp_path, monkeypatch
+):
+    use_columns(monkeypatch, 30)
+    bank, old_rows = Bank(tmp_path), generate_rows(0, 30)
+    bank.load_rows(old_rows)
+    bank.load_rows(edited := recompute_columns(old_rows, range(16)))
+    assert count_trained_rows(bank) == ROW_COUNT
+
+    bank.load_rows(edited, generate_rows(1, 30))
+    assert 1.95 * ROW_COUNT < count_trained_rows(bank) <= 2 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows have no identifier")
+def test_rows_with_every_column_recomputed_get_no_new_budget(tmp_path, monkeypatch):
+    use_columns(monkeypatch, 16)
+    bank, old_rows = Bank(tmp_path), generate_rows(0)
+    bank.load_rows(old_rows)
+    bank.load_rows(recompute_columns(old_rows, range(16)))
+
+    assert count_trained_rows(bank) == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk holds the spent rows")
+@pytest.mark.parametrize("is_ledger_restored", [False, True])
+def test_spent_rows_get_no_new_budget_after_their_record_is_lost(tmp_path, is_ledger_restored):
+    first_bank, second_bank = Bank(tmp_path / "first"), Bank(tmp_path / "second")
+    for bank in (first_bank, second_bank):
+        bank.directory.mkdir()
+    first_bank.load_rows(OLD_ROWS)
+    second_bank.latest = SubmissionId() if is_ledger_restored else first_bank.latest
+    second_bank.load_rows(NEW_ROWS)
+    second_bank.load_rows(NEW_ROWS, OLD_ROWS)
+
+    assert not set(first_bank.trained_rows) & set(second_bank.trained_rows)
