@@ -210,7 +210,8 @@ def _find_model_file(directory: Path) -> Path:
 
 def _read_model_file(path: Path, read_tensors: bool) -> tuple[Manifest, dict[str, Tensor]]:
     try:
-        with safe_open(path, "pt") as file:
+        # safe_open opens its argument twice, and an export may replace path in between.
+        with path.open("rb") as source, safe_open(f"/dev/fd/{source.fileno()}", "pt") as file:
             metadata = file.metadata() or {}
             manifest = Manifest.model_validate_json(text := metadata[_MANIFEST_KEY])
             if (digest := metadata.get(_MANIFEST_DIGEST_KEY)) or manifest.version >= 3:
