@@ -11,6 +11,7 @@ import structlog
 
 from ringvet.bank.accepted_data import get_accepted_config
 from ringvet.bank.background import BackgroundWorker
+from ringvet.bank.data_admission import is_data_file_accepted
 from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.expert_exchange import complete_submission, fetch_experts
 from ringvet.bank.local_model_store import (
@@ -30,6 +31,7 @@ from ringvet.bank.release_download import EXPERT_CACHE_DIRECTORY
 from ringvet.bank.training_jobs import ExpertFactory, create_budget_entry
 from ringvet.concurrency import run_until_first_completes
 from ringvet.consortium.config import BankConfig
+from ringvet.data.errors import DataError
 from ringvet.errors import RingvetError
 from ringvet.protocol.experts.documents import BankExpert, ExpertSubmission
 from ringvet.protocol.state import RingState
@@ -156,15 +158,29 @@ class IdleTrainer:
                 if (expert := await self._complete_submission(state, entry)).is_pending:
                     entry = _create_closing_entry(expert, encoding_key, epoch)
                     await asyncio.to_thread(store_entry, directory, entry)
-            elif is_examined and is_migrated and budget.is_complete(latest, encoding_key, epoch):
+                continue
+            if not (is_migrated and budget.is_complete(latest, encoding_key, epoch)):
+                await asyncio.to_thread(self._require_present_rows, config)
+            elif is_examined:
                 break
-            elif await self._store_next_entry(config, state, latest, epoch):
-                is_examined = is_migrated
-            else:
+            if not await self._store_next_entry(config, state, latest, epoch):
                 break
+            is_examined = is_migrated
         if not is_expert_current(self._config, source_key):
             path = directory / EXPERT_SOURCE_FILE
             await asyncio.to_thread(write_atomically, path, source_key.encode())
+
+    def _require_present_rows(self, config: BankConfig) -> None:
+        """Raise DataError unless config reads a copy of the data file's present content.
+
+        A disk that lacks a submission also has a copy that may lack the rows of that submission.
+        """
+        is_accepted = is_data_file_accepted(self._config, self._settings.data_schema)
+        if not is_accepted or config != get_accepted_config(self._config):
+            raise DataError(
+                "the record of spent privacy budget is incomplete, so no expert is trained until "
+                f"the bank has accepted the present content of {self._config.data_path}"
+            )
 
     async def _wait_for_state(self) -> tuple[RingState, int]:
         """Return the state and its epoch. Ask seldom: every bank asks while the cluster starts."""
