@@ -88,6 +88,7 @@ async def create_request_samples(bank, operator):
         "GetState": [messages.Empty()],
         "GetStatus": [messages.Empty()],
         "ReadLedger": [messages.LedgerRange(start=1, limit=1)],
+        "ListEndLayerVersions": [messages.CheckpointId(id=state.tip.id)],
         "SubmitExpert": [messages.ExpertUpload(submission=submission.to_bytes(), data=b"x")],
         "SubmitExpertVerdict": [messages.Json(data=votes.to_bytes())],
         "StoreExperts": [messages.Json(data=batch.to_bytes())],

@@ -117,8 +117,9 @@ def plant_early_promotion(role: str, name: str) -> None:
 
     @wrap_attribute(EndLayerStore, "store_pending")
     def store_pending(original, store, attempt_id, end_layers):
-        original(store, attempt_id, end_layers)
+        checksum = original(store, attempt_id, end_layers)
         (store.directory / "current").write_bytes(end_layers.to_bytes())
+        return checksum
 
     @wrap_attribute(EndLayerStore, "load")
     def load(original, store, version):

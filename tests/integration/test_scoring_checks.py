@@ -10,6 +10,7 @@ import pytest
 
 from ringvet.bank import release_download, serving
 from ringvet.bank.accepted_data import get_accepted_config
+from ringvet.bank.local_model_store import LOCAL_MODEL_FILE
 from ringvet.bank.profile_store import PROFILE_DIRECTORY
 from ringvet.model.export import load_model
 from ringvet.model.predict import MismatchError
@@ -97,10 +98,13 @@ def test_profile_reaches_no_replica(cluster):
 @pytest.mark.parametrize("version", [1, 2, 3])
 def test_backup_restores_the_profile(cluster, tmp_path, version):
     def export_profile():
+        """Without a local model or a data file, it is the profile of the end layers."""
+        (config.state_directory / LOCAL_MODEL_FILE).unlink(missing_ok=True)
         run_as_bank(cluster, "bank-002", "export", "--output", tmp_path / "model")
         return load_model(tmp_path / "model").profile
 
-    config, expected = cluster.bank_configs["bank-002"], export_profile()
+    config = cluster.bank_configs["bank-002"]
+    expected = export_profile()
     run_as_bank(cluster, "bank-002", "backup", tmp_path / "backup")
     if version < 3:
         manifest = json.loads((tmp_path / "backup" / "manifest.json").read_text())
@@ -114,6 +118,7 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
     profile_directory.rename(tmp_path / "profiles")
     data_path = get_accepted_config(config).data_path
     data_path.rename(tmp_path / "moved.csv")
+    config.data_path.rename(tmp_path / "configured.csv")
     try:
         assert export_profile() is None
         run_as_bank(cluster, "bank-002", "restore", tmp_path / "backup")
@@ -121,6 +126,7 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
         assert export_profile() == (expected if version > 1 else None)
     finally:
         (tmp_path / "moved.csv").rename(data_path)
+        (tmp_path / "configured.csv").rename(config.data_path)
         shutil.copytree(tmp_path / "profiles", profile_directory, dirs_exist_ok=True)
 
 

@@ -1,5 +1,6 @@
 """Which profile belongs to which version of a bank's end layers."""
 
+import asyncio
 from types import SimpleNamespace
 
 import polars as pl
@@ -11,6 +12,7 @@ from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
 from ringvet.data.checks.profile import create_file_profile
 from ringvet.data.options import InputOptions
 from ringvet.data.schema import NumericColumn, Schema
+from ringvet.protocol.end_layer_versions import EndLayerVersion
 from ringvet.storage.files import DiskFullError
 
 SCHEMA = Schema(label="fraud", columns=(NumericColumn(name="amount"),))
@@ -40,18 +42,18 @@ def store_end_layers(config, attempt_id):
 def test_replaced_file_counts_only_for_the_turns_that_trained_on_it(config):
     store, dollars = ProfileStore(config), write_data(config, 1)
     prepare_profile(store, dollars)
-    store.activate_profile()
+    asyncio.run(store.activate_profile())
     cents = write_data(config, 100)
     prepare_profile(store, cents)
     store_end_layers(config, 7)  # This turn began before the file was replaced.
 
-    assert ProfileStore(config).find_profile(SCHEMA, 7) == dollars != cents
+    assert ProfileStore(config).find_profile(SCHEMA, EndLayerVersion(7, "ab")) == dollars != cents
 
-    store.activate_profile()
+    asyncio.run(store.activate_profile())
     store_end_layers(config, 19)
 
-    assert ProfileStore(config).find_profile(SCHEMA, 7) == dollars
-    assert ProfileStore(config).find_profile(SCHEMA, 19) == cents
+    assert ProfileStore(config).find_profile(SCHEMA, EndLayerVersion(7, "ab")) == dollars
+    assert ProfileStore(config).find_profile(SCHEMA, EndLayerVersion(19, "ab")) == cents
     for path in (config.state_directory / PROFILE_DIRECTORY).iterdir():
         assert path.stat().st_mode & 0o077 == 0
 
@@ -64,7 +66,7 @@ def test_profile_that_a_full_disk_refused_is_written_before_the_next_turn(config
     with monkeypatch.context() as patch:
         patch.setattr("ringvet.bank.profile_store.write_atomically", refuse_write)
         prepare_profile(store, expected)
-    store.activate_profile()
+    asyncio.run(store.activate_profile())
     config.data_path.unlink()
 
     assert store.find_profile(SCHEMA, None) == expected

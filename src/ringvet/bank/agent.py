@@ -132,7 +132,7 @@ class BankAgent:
             await self._view.changes.wait_until(lambda: self._view.leader)
 
     async def _train(self, attempt: Attempt, leader: str) -> None:
-        self._profiles.activate_profile()
+        await self._profiles.activate_profile()
         workspace = self._workspace
 
         def is_closed() -> bool:

@@ -1,17 +1,19 @@
 """Backups of a bank's end layers, profiles, local model, spent privacy budget and private seed."""
 
+from collections.abc import Collection
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
 
 from pydantic import Field, StringConstraints
 
-from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
-from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model, store_local_model
+from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, get_stem, has_valid_checksum
+from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, store_local_model
 from ringvet.bank.privacy_budget import BUDGET_DIRECTORY, ENTRY_PATTERN
 from ringvet.bank.private_files import is_intact
 from ringvet.bank.private_seed import PRIVATE_SEED_FILE, read_private_seed, store_private_seed
-from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
+from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore, has_valid_digest
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.documents import load_document, save_document
 from ringvet.errors import RingvetError
@@ -43,31 +45,55 @@ class EndLayerBackup(Document):
     private_seed_digest: Digest | None = None
 
 
-def _read_versions(directory: Path) -> dict[str, bytes]:
+@dataclass(frozen=True)
+class RestoreResult:
+    version_count: int
+    """The versions of the end layers that were absent or damaged."""
+    is_seed_replaced: bool
+
+
+def _read_versions(directory: Path) -> tuple[dict[str, bytes], list[Path]]:
+    """Return the intact files by name, and the damaged ones of which there is no intact copy."""
     while True:
         # A running bank may commit or discard a pending version between the listing and the read.
         with suppress(FileNotFoundError):
-            return {path.name: path.read_bytes() for path in directory.glob("[0-9]*.safetensors")}
+            paths = sorted(directory.glob("[0-9]*.safetensors"))
+            files = {path.name: path.read_bytes() for path in paths}
+            break
+    files = {name: data for name, data in files.items() if has_valid_checksum(name, data)}
+    stems, paths = set(map(get_stem, files)), [*paths, *directory.glob("[0-9]*.damaged")]
+    return files, [path for path in paths if get_stem(path.name) not in stems]
 
 
-def _read_intact_files(directory: Path, pattern: str) -> dict[str, bytes]:
+def _read_intact_files(directory: Path, pattern: str) -> tuple[dict[str, bytes], list[Path]]:
+    """Return the intact files by name, and the damaged ones."""
     files = {path.name: path.read_bytes() for path in directory.glob(pattern)}
-    return {name: data for name, data in files.items() if is_intact(data)}
+    intact_files = {name: data for name, data in files.items() if is_intact(data)}
+    return intact_files, [directory / name for name in files if name not in intact_files]
 
 
 def _compute_digests(files: dict[str, bytes]) -> dict[str, str]:
     return {name: compute_digest(data) for name, data in files.items()}
 
 
-def back_up_end_layers(config: BankConfig, output_directory: Path) -> EndLayerBackup:
-    """Copy every version to a new directory, the manifest last. The bank may be running."""
+def back_up_end_layers(
+    config: BankConfig, output_directory: Path
+) -> tuple[EndLayerBackup, list[Path]]:
+    """Copy every intact file to a new directory, the manifest last. The bank may be running.
+
+    Return the manifest, and the damaged files that were left out.
+    """
     if output_directory.exists() and any(output_directory.iterdir()):
         raise BackupError(f"{output_directory} is not empty. Give each backup a new directory.")
+    if not config.state_directory.is_dir():
+        raise BackupError(f"{config.state_directory} does not exist, so there is nothing to copy")
     credentials = config.load_credentials()
-    versions = _read_versions(config.state_directory / END_LAYER_DIRECTORY)
-    profiles = ProfileStore(config).collect_version_files()
-    budget = _read_intact_files(config.state_directory / BUDGET_DIRECTORY, ENTRY_PATTERN)
-    local_model = _read_intact_files(config.state_directory, LOCAL_MODEL_FILE)
+    versions, damaged_versions = _read_versions(config.state_directory / END_LAYER_DIRECTORY)
+    profiles, damaged_profiles = ProfileStore(config).collect_version_files()
+    budget, damaged_budget = _read_intact_files(
+        config.state_directory / BUDGET_DIRECTORY, ENTRY_PATTERN
+    )
+    local_model, damaged_model = _read_intact_files(config.state_directory, LOCAL_MODEL_FILE)
     seed = read_private_seed(config.state_directory)
     seed_file = {PRIVATE_SEED_FILE: seed} if seed else {}
     create_directory(output_directory, 0o700)
@@ -83,11 +109,14 @@ def back_up_end_layers(config: BankConfig, output_directory: Path) -> EndLayerBa
         private_seed_digest=compute_digest(seed) if seed else None,
     )
     save_document(manifest, output_directory / _MANIFEST_FILE)
-    return manifest
+    return manifest, damaged_versions + damaged_profiles + damaged_budget + damaged_model
 
 
-def restore_end_layers(config: BankConfig, backup_directory: Path) -> int:
-    """Add the files that the bank lacks, and return the number of end layer versions among them."""
+def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreResult:
+    """Add the files that the bank lacks or has damaged.
+
+    If files of the backup are damaged, restore the others and then raise BackupError.
+    """
     manifest_path = backup_directory / _MANIFEST_FILE
     if not manifest_path.exists():
         raise BackupError(f"{manifest_path} does not exist, so this is not a complete backup")
@@ -100,46 +129,71 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> int:
             f"{backup_directory} is a backup of {manifest.bank!r}, "
             f"not of {credentials.identity.name!r}"
         )
-    versions = _read_verified_files(backup_directory, manifest.digests)
-    profiles = _read_verified_files(backup_directory, manifest.profile_digests)
-    budget = _read_verified_files(backup_directory, manifest.budget_digests)
-    local_model = _read_optional_file(
-        backup_directory, LOCAL_MODEL_FILE, manifest.local_model_digest
-    )
-    seed = _read_optional_file(backup_directory, PRIVATE_SEED_FILE, manifest.private_seed_digest)
-    create_directory(config.state_directory, 0o700)
-    create_directory(config.state_directory / BUDGET_DIRECTORY, 0o700)
-    for name, data in budget.items():  # A name includes its checksum, so this can only repair.
-        write_atomically(config.state_directory / BUDGET_DIRECTORY / name, data, PRIVATE_FILE_MODE)
-    if local_model and load_local_model(config) is None:
-        store_local_model(config, local_model)
-    if seed and read_private_seed(config.state_directory) is None:
-        store_private_seed(config.state_directory, seed)
-    _add_missing_files(config.state_directory / PROFILE_DIRECTORY, profiles)
-    return _add_missing_files(config.state_directory / END_LAYER_DIRECTORY, versions)
-
-
-def _read_verified_files(directory: Path, digests: dict[str, str]) -> dict[str, bytes]:
-    files = {name: (directory / name).read_bytes() for name in digests}
-    for name, data in files.items():
-        if compute_digest(data) != digests[name]:
-            raise BackupError(f"{directory / name} is damaged. Use another backup.")
-    return files
-
-
-def _read_optional_file(directory: Path, name: str, digest: str | None) -> bytes | None:
-    return _read_verified_files(directory, {name: digest})[name] if digest else None
-
-
-def _add_missing_files(directory: Path, files: dict[str, bytes]) -> int:
-    """Write each file unless directory has one with the same attempt id and suffix."""
+    files, damaged_names = _read_verified_files(backup_directory, manifest)
+    versions = {name: files[name] for name in manifest.digests if name in files}
+    directory = config.state_directory
     create_directory(directory, 0o700)
-    stored_keys = {_get_file_key(path.name) for path in directory.iterdir()}
-    missing_names = [name for name in files if _get_file_key(name) not in stored_keys]
+    stored_stems = set(map(get_stem, _read_versions(directory / END_LAYER_DIRECTORY)[0]))
+    is_seed_replaced = False
+    if seed := files.get(PRIVATE_SEED_FILE):
+        is_seed_replaced = _restore_seed(directory, seed, stored_stems, manifest.digests)
+    for name in manifest.budget_digests.keys() & files.keys():
+        # A name includes its checksum, so this can only repair.
+        _write_file(directory / BUDGET_DIRECTORY / name, files[name])
+    if local_model := files.get(LOCAL_MODEL_FILE):
+        store_local_model(config, local_model, replace=False)
+    for name in manifest.profile_digests.keys() & files.keys():
+        path = directory / PROFILE_DIRECTORY / name
+        if not (path.exists() and has_valid_digest(path.read_bytes())):
+            _write_file(path, files[name])
+    missing_names = [name for name in versions if get_stem(name) not in stored_stems]
     for name in missing_names:
-        write_atomically(directory / name, files[name], PRIVATE_FILE_MODE)
-    return len(missing_names)
+        _write_file(directory / END_LAYER_DIRECTORY / name, versions[name])
+    if damaged_names:
+        raise BackupError(
+            f"{backup_directory} has damaged or missing files: {', '.join(damaged_names)}. Its "
+            "other files are restored. Restore another backup as well."
+        )
+    return RestoreResult(len(missing_names), is_seed_replaced)
 
 
-def _get_file_key(name: str) -> tuple[str, str]:
-    return name.partition(".")[0], name.rpartition(".")[2]
+def _read_verified_files(
+    directory: Path, manifest: EndLayerBackup
+) -> tuple[dict[str, bytes], list[str]]:
+    """Return the intact files of a backup by name, and the names of the others."""
+    digests = {
+        **manifest.digests,
+        **manifest.profile_digests,
+        **manifest.budget_digests,
+        LOCAL_MODEL_FILE: manifest.local_model_digest,
+        PRIVATE_SEED_FILE: manifest.private_seed_digest,
+    }
+    names, files = [name for name, digest in digests.items() if digest], {}
+    for name in names:
+        with suppress(FileNotFoundError):
+            data = (directory / name).read_bytes()
+            # Backups of 0.3.0 and earlier hold the digest of end layers that were damaged already.
+            is_valid = name not in manifest.digests or has_valid_checksum(name, data)
+            if is_valid and compute_digest(data) == digests[name]:
+                files[name] = data
+    return files, [name for name in names if name not in files]
+
+
+def _restore_seed(
+    state_directory: Path, seed: bytes, stored_stems: set[str], backup_names: Collection[str]
+) -> bool:
+    """Return whether seed replaced another one.
+
+    The seed with more turns stays, since a replica has seen more rows with its noise.
+    """
+    stored_seed = read_private_seed(state_directory)
+    later_turn_count = len(stored_stems - set(map(get_stem, backup_names)))
+    if stored_seed == seed or (stored_seed and later_turn_count > len(backup_names)):
+        return False
+    store_private_seed(state_directory, seed)
+    return stored_seed is not None
+
+
+def _write_file(path: Path, data: bytes) -> None:
+    create_directory(path.parent, 0o700)
+    write_atomically(path, data, PRIVATE_FILE_MODE)

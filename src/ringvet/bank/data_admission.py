@@ -17,6 +17,7 @@ from ringvet.bank.data_inspection import inspect_data_file
 from ringvet.bank.private_files import encode_private_file, read_private_file
 from ringvet.consortium.config import BankConfig
 from ringvet.data.errors import DataError
+from ringvet.data.reading_errors import convert_unexpected_errors
 from ringvet.data.schema import Schema
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document
@@ -48,7 +49,11 @@ def admit_data_file(config: BankConfig, settings: LearningSettings) -> None:
         candidate = validate_replacement(config, settings)
         copy_data_file(config, candidate)
         # Encoding precedes the commit, so that the accepted rows always open on a full disk.
-        open_bank_dataset(candidate.create_config(config), schema)
+        with convert_unexpected_errors(config.data_path):
+            open_bank_dataset(candidate.create_config(config), schema)
+        # A confirmation waives a comparison with the accepted rows, so it must not outlive them.
+        if not _is_confirmed(config, candidate):
+            _get_path(config, _CONFIRMATION_FILE).unlink(missing_ok=True)
         store_accepted_data(directory, candidate)
         _get_path(config, _FAILURE_FILE).unlink(missing_ok=True)
         if _is_confirmed(config, candidate):

@@ -15,6 +15,7 @@ from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.checks.sampling import RowSampler
 from ringvet.data.checks.statistics import compute_statistics
 from ringvet.data.reading import FileReader
+from ringvet.data.reading_errors import convert_unexpected_errors
 from ringvet.data.schema import Schema
 from ringvet.data.tables.sources import compute_source_digest
 from ringvet.vetting.settings import LearningSettings
@@ -32,6 +33,13 @@ def inspect_data_file(
 
     Raises DataError if the file is invalid.
     """
+    with convert_unexpected_errors(config.data_path):
+        return _compare_with_accepted_data(config, settings)
+
+
+def _compare_with_accepted_data(
+    config: BankConfig, settings: LearningSettings
+) -> tuple[AcceptedData, list[str]]:
     path, schema = config.data_path, settings.data_schema
     source_key, content_digest = compute_source_key(config, schema), compute_source_digest(path)
     reader = CheckedReader(path, schema, config.input)

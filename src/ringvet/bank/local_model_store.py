@@ -1,5 +1,6 @@
 """A bank's local model on its disk, with the sample of its rows that calibrates the score."""
 
+import fcntl
 from dataclasses import dataclass
 from typing import Literal
 
@@ -10,6 +11,7 @@ from ringvet.bank.accepted_data import get_accepted_config
 from ringvet.bank.data_file import compute_source_key, open_bank_dataset
 from ringvet.bank.private_files import encode_private_file, get_bytes, read_private_file
 from ringvet.consortium.config import BankConfig
+from ringvet.data.checks.profile import TrainingProfile, create_file_profile
 from ringvet.data.schema import Schema
 from ringvet.model.ensemble.ensemble import select_calibration_rows
 from ringvet.model.ensemble.local_model import train_local_model
@@ -18,6 +20,7 @@ from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 LOCAL_MODEL_FILE = "local-model.bin"
+_LOCK_FILE = "local-model.lock"
 
 
 class LocalModelHeader(Document):
@@ -34,6 +37,8 @@ class StoredLocalModel:
     """None if the data file has too few rows of a class."""
     calibration_rows: Tensor
     calibration_labels: Tensor
+    profile: TrainingProfile | None = None
+    """Of the same data file. None in a file of 0.3.0 or earlier."""
 
 
 def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
@@ -47,12 +52,17 @@ def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
         model=None if model is None else model.to_bytes(),
         rows=rows.numpy(),
         labels=labels.numpy(),
+        profile=create_file_profile(config.data_path, schema, config.input).to_bytes(),
     )
 
 
-def store_local_model(config: BankConfig, content: bytes) -> None:
+def store_local_model(config: BankConfig, content: bytes, replace: bool = True) -> None:
+    """With replace=False, an intact file stays: the running bank may have stored a newer one."""
     create_directory(config.state_directory, 0o700)
-    write_atomically(config.state_directory / LOCAL_MODEL_FILE, content, PRIVATE_FILE_MODE)
+    with (config.state_directory / _LOCK_FILE).open("ab") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if replace or load_local_model(config) is None:
+            write_atomically(config.state_directory / LOCAL_MODEL_FILE, content, PRIVATE_FILE_MODE)
 
 
 def load_local_model(config: BankConfig) -> StoredLocalModel | None:
@@ -62,11 +72,14 @@ def load_local_model(config: BankConfig) -> StoredLocalModel | None:
         return None
     header, arrays, digest = content
     rows, labels = torch.from_numpy(arrays["rows"]), torch.from_numpy(arrays["labels"])
-    return StoredLocalModel(header.source_key, digest, get_bytes(arrays, "model"), rows, labels)
+    model, profile_data = get_bytes(arrays, "model"), get_bytes(arrays, "profile")
+    profile = TrainingProfile.model_validate_json(profile_data) if profile_data else None
+    return StoredLocalModel(header.source_key, digest, model, rows, labels, profile)
 
 
 def load_or_train_local_model(config: BankConfig, schema: Schema) -> StoredLocalModel:
     """Return the stored local model, which may be older than the data file, or else a new one."""
     while (stored := load_local_model(config)) is None:
-        store_local_model(config, create_local_model_file(get_accepted_config(config), schema))
+        content = create_local_model_file(get_accepted_config(config), schema)
+        store_local_model(config, content, replace=False)
     return stored

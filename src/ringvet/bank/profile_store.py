@@ -1,17 +1,21 @@
 """The profile of the rows on which each version of a bank's end layers was trained."""
 
+import asyncio
+import threading
 from contextlib import suppress
 from pathlib import Path
 
 import structlog
 from pydantic import ValidationError
 
-from ringvet.bank.accepted_data import DataSummary, get_accepted_config
-from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
+from ringvet.bank.accepted_data import DataSummary, get_accepted_config, load_accepted_data
+from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, get_stem, get_stem_pattern
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks.profile import TrainingProfile, create_file_profile
 from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
+from ringvet.protocol.document import compute_digest
+from ringvet.protocol.end_layer_versions import EndLayerVersion
 from ringvet.storage.files import DiskFullError, create_directory, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
@@ -19,6 +23,25 @@ logger = structlog.get_logger()
 
 PROFILE_DIRECTORY = "profiles"
 _CURRENT_FILE = "current.json"
+_DIGEST_PREFIX = b'{"digest":"'
+
+
+def encode_profile(summary: DataSummary) -> bytes:
+    """Return summary as a JSON object whose first member is the digest of the other members."""
+    members = summary.to_bytes().removeprefix(b"{")
+    return b'%b%b",%b' % (_DIGEST_PREFIX, compute_digest(members).encode(), members)
+
+
+def has_valid_digest(content: bytes) -> bool:
+    head, _, members = content.partition(b'",')
+    return head == _DIGEST_PREFIX + compute_digest(members).encode()
+
+
+def decode_profile(content: bytes) -> DataSummary:
+    """Raise ValidationError if content is damaged. A file of 0.3.0 or earlier has no digest."""
+    if has_valid_digest(content):
+        content = b"{" + content.partition(b'",')[2]
+    return DataSummary.model_validate_json(content)
 
 
 class ProfileStore:
@@ -31,66 +54,92 @@ class ProfileStore:
         self._config = config
         self._directory = config.state_directory / PROFILE_DIRECTORY
         self._prepared: DataSummary | None = None
+        self._write_lock = threading.Lock()
 
     def prepare_profile(self, prepared: DataSummary) -> None:
-        """Call after each load of the rows that prepared describes, from any thread."""
-        current = self._load(_CURRENT_FILE)
-        if current == prepared:
-            self._prepared = None
-            return
-        if not current or current.profile == prepared.profile:
-            with suppress(DiskFullError):  # activate_profile then writes it before the next turn.
-                self._write_files({_CURRENT_FILE: prepared.to_bytes()})
-                self._prepared = None
-                return
-        self._prepared = prepared
+        """Call after each load of the rows that prepared describes, off the event loop."""
+        with self._write_lock:
+            current, is_current = self._load(_CURRENT_FILE), False
+            with suppress(DiskFullError):  # activate_profile then writes before the next turn.
+                if current and current.profile != prepared.profile:
+                    self._copy_current_profile()  # The next turn then waits for few writes.
+                else:
+                    if current != prepared:
+                        self._write_file(_CURRENT_FILE, prepared)
+                    is_current = True
+            self._prepared = None if is_current else prepared
 
-    def activate_profile(self) -> None:
+    async def activate_profile(self) -> None:
         """Make the prepared profile, if there is one, the current one. Call before each turn."""
         if prepared := self._prepared:
-            self._write_files(self.collect_version_files() | {_CURRENT_FILE: prepared.to_bytes()})
+            await asyncio.to_thread(self._replace_current_profile, prepared)
+
+    def _replace_current_profile(self, prepared: DataSummary) -> None:
+        with self._write_lock:
+            self._copy_current_profile()
+            self._write_file(_CURRENT_FILE, prepared)
             if self._prepared is prepared:
                 self._prepared = None
 
-    def find_profile(self, schema: Schema, version: int | None) -> TrainingProfile | None:
-        """Return the profile for a version of the end layers, or for the seed's if it is None."""
-        names = [] if version is None else self._list_file_names(version)
+    def _copy_current_profile(self) -> None:
+        if current := self._load(_CURRENT_FILE):
+            for name in self._list_file_names("[0-9]*"):
+                if not (self._directory / name).exists():
+                    self._write_file(name, current)
+
+    def find_profile(
+        self, schema: Schema, version: EndLayerVersion | None
+    ) -> TrainingProfile | None:
+        """Return the profile for a version of the end layers, or for None the accepted rows'."""
+        if version is None and (accepted := load_accepted_data(self._config.state_directory)):
+            return accepted.summary.profile
+        names = [] if version is None else self._list_file_names(get_stem_pattern(version))
         if stored := self._load(*names, _CURRENT_FILE):
             return stored.profile
         # The bank has not run since it was upgraded or lost its disk.
-        with suppress(DataError, OSError):
-            config = get_accepted_config(self._config)
+        config = get_accepted_config(self._config)
+        if not config.data_path.exists():
+            return None
+        try:
             return create_file_profile(config.data_path, schema, config.input)
-        return None
+        except DataError as error:
+            if isinstance(error.__cause__, OSError):
+                raise
+            return None
 
     def find_newest_summary(self) -> DataSummary | None:
         names = [path.name for path in self._directory.glob("[0-9]*.json")]
         names.sort(key=lambda name: int(name.partition(".")[0]), reverse=True)
         return self._load(_CURRENT_FILE, *names)
 
-    def collect_version_files(self) -> dict[str, bytes]:
-        """Return the name and content of a profile file for each version that has a profile."""
-        profiles = {
-            name: self._load(name, _CURRENT_FILE) for name in self._list_file_names("[0-9]*")
-        }
-        return {name: stored.to_bytes() for name, stored in profiles.items() if stored}
+    def collect_version_files(self) -> tuple[dict[str, bytes], list[Path]]:
+        """Return the content of each version's profile by file name, and the damaged files."""
+        files, damaged_paths = {}, set()
+        for name in self._list_file_names("[0-9]*"):
+            # A running bank writes the version's own file before it replaces current.json.
+            source_name, stored = _CURRENT_FILE, self._load(_CURRENT_FILE)
+            if (self._directory / name).exists():
+                source_name, stored = name, self._load(name)
+            if stored:
+                files[name] = encode_profile(stored)
+            elif (path := self._directory / source_name).exists():
+                damaged_paths.add(path)
+        return files, sorted(damaged_paths)
 
-    def _write_files(self, files: dict[str, bytes]) -> None:
+    def _write_file(self, name: str, summary: DataSummary) -> None:
         create_directory(self._directory, 0o700)
-        for name, data in files.items():
-            write_atomically(self._directory / name, data, PRIVATE_FILE_MODE)
+        write_atomically(self._directory / name, encode_profile(summary), PRIVATE_FILE_MODE)
 
-    def _list_file_names(self, version: int | str) -> list[str]:
-        paths = (self._config.state_directory / END_LAYER_DIRECTORY).glob(
-            f"{version}.*.safetensors"
-        )
-        return [f"{Path(path.stem).stem}.json" for path in paths]
+    def _list_file_names(self, stem_pattern: str) -> list[str]:
+        directory = self._config.state_directory / END_LAYER_DIRECTORY
+        paths = directory.glob(f"{stem_pattern}.*.safetensors")
+        return [f"{get_stem(path.name)}.json" for path in paths]
 
     def _load(self, *names: str) -> DataSummary | None:
         """Return the first of the named files that exists and is intact."""
         for path in (self._directory / name for name in names):
             try:
-                return DataSummary.model_validate_json(path.read_bytes())
+                return decode_profile(path.read_bytes())
             except FileNotFoundError:
                 continue
             except ValidationError:

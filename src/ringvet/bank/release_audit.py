@@ -65,7 +65,7 @@ class ReleaseAuditor:
     async def _load_model(self, release: Checkpoint) -> tuple[EndLayers, Weights]:
         """Return release with the end layers of the bank's last turn in it, not of a later one."""
         workspace, store = self._workspace, self._workspace.end_layer_store
-        version = store.find_version(workspace.state, workspace.name, release.id)
+        version, _ = await workspace.version_finder.find_version(workspace.state, release)
         # Building layers seeds the global generator, from which a training step may draw.
         end_layers = await workspace.thread.run(store.load, version)
         return end_layers, await self.cache.get_weights(release.digest)

@@ -8,9 +8,10 @@ from pathlib import Path
 import structlog
 from torch import Tensor
 
+from ringvet.bank.accepted_data import get_accepted_config
 from ringvet.bank.calibration_cache import calibrate_ensemble
 from ringvet.bank.end_layer_store import EndLayerStore
-from ringvet.bank.local_model_store import load_or_train_local_model
+from ringvet.bank.local_model_store import load_local_model, load_or_train_local_model
 from ringvet.bank.profile_store import ProfileStore
 from ringvet.bank.release_download import (
     ReleaseUnavailableError,
@@ -19,12 +20,13 @@ from ringvet.bank.release_download import (
     fetch_parts,
     select_parts,
 )
+from ringvet.bank.version_finder import VersionFinder
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_end_layer_seed, load_settings
 from ringvet.data.checks.profile import TrainingProfile
-from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
+from ringvet.errors import RingvetError
 from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.ensemble.expert import InvalidExpertError, validate_expert
@@ -35,10 +37,14 @@ from ringvet.model.weights import Weights, count_parameters, deserialize_weights
 from ringvet.protocol.document import compute_digest
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import Buffer
-from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
+
+
+class NoCalibrationError(RingvetError):
+    """The bank has no rows to calibrate on, or no part to calibrate."""
 
 
 @dataclass(frozen=True)
@@ -92,7 +98,10 @@ async def load_release(
                 if selection.list_digests() == select_parts(state, release_id).list_digests():
                     raise
                 continue
-            release = await asyncio.to_thread(_assemble_model, config, settings, selection, *parts)
+            backbone = await _load_backbone(config, settings, client, selection, parts[0])
+            release = await asyncio.to_thread(
+                _assemble_model, config, backbone, selection, parts[1]
+            )
             state = await client.get_state()
             if selection.is_usable(state):
                 return release
@@ -100,19 +109,18 @@ async def load_release(
 
 def _assemble_model(
     config: BankConfig,
-    settings: LearningSettings,
+    release: Release,
     selection: Selection,
-    data: Buffer | None,
     experts: dict[str, bytes],
 ) -> Release:
-    release = _assemble_backbone(config, settings, selection, data)
+    settings = release.settings
     problem = f'the policy is "{settings.policy}"'
     if settings.has_experts:
         experts, warnings = _drop_invalid_experts(experts, settings)
         release = replace(release, warnings=(*release.warnings, *warnings))
         try:
             return _add_ensemble(config, release, experts, selection.count_malicious_banks())
-        except (DataError, OSError) as error:
+        except NoCalibrationError as error:
             problem = str(error)
         warning = f"the backbone scores alone, with no floor: {problem}"
         release = replace(release, warnings=(*release.warnings, warning))
@@ -141,8 +149,12 @@ def _drop_invalid_experts(
     return valid_experts, warnings
 
 
-def _assemble_backbone(
-    config: BankConfig, settings: LearningSettings, selection: Selection, data: Buffer | None
+async def _load_backbone(
+    config: BankConfig,
+    settings: LearningSettings,
+    client: RingClient,
+    selection: Selection,
+    data: Buffer | None,
 ) -> Release:
     state, checkpoint, profiles = selection.state, selection.release, ProfileStore(config)
     name = config.load_credentials().identity.name
@@ -152,40 +164,48 @@ def _assemble_backbone(
             f"{describe_unavailability(state, None)}, so only the unflagged experts and the local "
             "model are used."
         )
-        profile = profiles.find_profile(settings.data_schema, None)
+        profile = await asyncio.to_thread(profiles.find_profile, settings.data_schema, None)
         return Release(settings, config.input, profile, provenance, (warning,))
     seed = load_end_layer_seed(config.kit_directory)
     store = EndLayerStore(config.state_directory, settings, seed)
     # End layers from turns after the release were not audited with it.
-    version = store.find_version(state, name, checkpoint.id)
+    finder = VersionFinder(store, client, name)
+    version, missing_turn_count = await finder.find_version(state, checkpoint)
     provenance |= {"checkpoint_id": checkpoint.id, "digest": checkpoint.digest}
-    turn_ids = state.list_lineage_turns(name, checkpoint.id)
-    missing_turn_count = len(turn_ids) if version is None else turn_ids.index(version)
     warning = (
-        f"the end layers of this bank's last {missing_turn_count} turns are missing, so older "
-        "ones are used. `ringvet bank restore` brings them back."
+        f"the end layers of this bank's last {missing_turn_count} turns are missing, so "
+        f"{'the initial' if version is None else 'older'} ones are used. `ringvet bank restore` "
+        "brings them back from a backup that has them."
     )
-    return Release(
-        settings,
-        config.input,
-        profiles.find_profile(settings.data_schema, version),
-        provenance | ({} if version is None else {"end_layer_attempt_id": version}),
-        warnings=(warning,) if missing_turn_count else (),
-        id=checkpoint.id,
-        weights=deserialize_weights(data, count_parameters(settings.model)),
-        end_layers=store.load(version).eval(),
+    return await asyncio.to_thread(
+        lambda: Release(
+            settings,
+            config.input,
+            profiles.find_profile(settings.data_schema, version),
+            provenance | ({} if version is None else {"end_layer_attempt_id": version.attempt_id}),
+            warnings=(warning,) if missing_turn_count else (),
+            id=checkpoint.id,
+            weights=deserialize_weights(data, count_parameters(settings.model)),
+            end_layers=store.load(version).eval(),
+        )
     )
 
 
 def _add_ensemble(
     config: BankConfig, release: Release, experts: dict[str, bytes], malicious_bank_count: int
 ) -> Release:
-    """Raises DataError if the bank has no rows to calibrate on, or no part to calibrate."""
-    local = load_or_train_local_model(config, release.settings.data_schema)
+    """Raises NoCalibrationError, after which the backbone may score alone, or a fatal error."""
+    schema, data_paths = (
+        release.settings.data_schema,
+        (config.data_path, get_accepted_config(config).data_path),
+    )
+    if not any(path.exists() for path in data_paths) and load_local_model(config) is None:
+        raise NoCalibrationError(f"{config.data_path} does not exist, and no local model is stored")
+    local = load_or_train_local_model(config, schema)
     if local.calibration_labels.all():
-        raise DataError(f"{config.data_path} has no legitimate rows to calibrate on")
+        raise NoCalibrationError(f"{config.data_path} has no legitimate rows to calibrate on")
     if local.model is None and not experts:
-        raise DataError(
+        raise NoCalibrationError(
             f"no expert is accepted, and {config.data_path} has too few rows of a class for a "
             "local model"
         )
@@ -209,7 +229,9 @@ def _add_ensemble(
         backbone_key,
         compute_backbone_logits,
     )
-    return replace(release, ensemble=ensemble)
+    # The calibration scales every part for the local model's rows, so the input must match those.
+    profile = local.profile or ProfileStore(config).find_profile(schema, None) or release.profile
+    return replace(release, ensemble=ensemble, profile=profile)
 
 
 async def export_release(
@@ -220,6 +242,14 @@ async def export_release(
 ) -> Release:
     """Write the result of load_release to directory, for `ringvet predict` to load offline."""
     release = await load_release(config, release_id, expert_directory)
+    ensemble = release.ensemble
+    # The floor's consensus is the mean of the experts ranked 2k + 1 to 3k.
+    if ensemble and len(ensemble.experts) <= 3 * (count := ensemble.calibration.malicious_count):
+        warning = (
+            f"the floor has too few experts: {len(ensemble.experts)}, of which it distrusts "
+            f"{count}. Its recall may be zero; `ringvet bank evaluate` measures it."
+        )
+        release = replace(release, warnings=(*release.warnings, warning))
     reach_failpoint("bank.before_export")
     export_model(
         directory,

@@ -85,13 +85,14 @@ class Turn:
         is_small = is_small_step(plan.max_batch_row_count, len(base))
         if not await self._exchange_frames(call, session, is_small):
             return
-        await workspace.store_pending_end_layers(attempt.id, end_layers)
+        checksum = await workspace.store_pending_end_layers(attempt.id, end_layers)
         reach_failpoint("bank.pending_stored")
         completion = Completion.create(
             workspace.credentials,
             workspace.state.run_id,
             attempt_id=attempt.id,
             end_layer_attempt_id=version,
+            end_layer_checksum=checksum,
         )
         self._requests.put_nowait(messages.TrainRequest(completion=completion.to_bytes()))
 

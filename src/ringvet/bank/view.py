@@ -77,11 +77,16 @@ class RingView:
         self._witness_lock = asyncio.Lock()
         self._has_new_decision = asyncio.Event()
 
+    @property
+    def epoch(self) -> int:
+        """0 until an operator forces a recovery. Read it only once state is set."""
+        assert self._witness is not None
+        return self._witness.epoch
+
     async def wait_for_next_epoch(self) -> None:
         """Return once an operator has forced a recovery. Call only once state is set."""
-        assert self._witness is not None
-        epoch = self._witness.epoch
-        await self.changes.wait_until(lambda: self._witness and self._witness.epoch > epoch)
+        epoch = self.epoch
+        await self.changes.wait_until(lambda: self.epoch > epoch)
 
     def announce_readiness(
         self, row_count: int, is_file_rejected: bool = False, has_only_fraud_rows: bool = False

@@ -6,12 +6,14 @@ from functools import partial
 from typing import Protocol
 
 from ringvet.bank.download_source import choose_source
-from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.end_layer_store import PENDING, EndLayerStore
+from ringvet.bank.version_finder import VersionFinder, VersionSource
 from ringvet.concurrency import ChangeNotifier, ComputeThread
 from ringvet.model.buffers import allocate_vector
 from ringvet.model.delta import compute_delta_size
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import WEIGHTS_DTYPE, Weights, count_parameters
+from ringvet.protocol.end_layer_versions import EndLayerVersion
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Signer, Verdict
 from ringvet.storage.buffers import reserve_buffer
@@ -44,7 +46,7 @@ class Stub(Protocol):
     def Train(self) -> Callable[[], TrainCall]: ...  # noqa: N802
 
 
-class Client(ObjectSource, Protocol):
+class Client(ObjectSource, VersionSource, Protocol):
     """The replicas. See RingClient."""
 
     @property
@@ -69,6 +71,9 @@ class View(Protocol):
     def state(self) -> RingState | None: ...
 
     @property
+    def epoch(self) -> int: ...
+
+    @property
     def context(self) -> bytes: ...
 
     async def store_witness(self) -> None: ...
@@ -87,6 +92,7 @@ class Workspace:
         self.name = credentials.identity.name
         self.credentials, self.client, self.view = credentials, client, view
         self.participant, self.end_layer_store = participant, end_layer_store
+        self.version_finder = VersionFinder(end_layer_store, client, self.name)
         self.thread = ComputeThread("compute")
         parameter_count = count_parameters(settings.model)
         self._is_large = parameter_count >= LARGE_PARAMETER_COUNT
@@ -100,8 +106,10 @@ class Workspace:
             self._fetch_object,
             self._find_derivation,
         )
-        self._end_layers: tuple[int | None, EndLayers] | None = None
-        self._pending_ids = set(end_layer_store.list_pending())
+        self._end_layers: tuple[EndLayerVersion | None, EndLayers] | None = None
+        self._pending_ids = end_layer_store.list_attempt_ids(PENDING)
+        self._own_checksums: dict[int, str] = {}
+        """By attempt id, those of the pending end layers that were stored in this epoch."""
 
     @property
     def state(self) -> RingState:
@@ -109,11 +117,12 @@ class Workspace:
         return self.view.state
 
     async def get_end_layers(self, release_id: int | None = None) -> tuple[int | None, EndLayers]:
-        """Return the version in step with the lineage or a release, and its layers, read-only."""
-        version = self.end_layer_store.find_version(self.state, self.name, release_id)
+        """Return the turn in step with the lineage or a release, and its layers, read-only."""
+        release = None if release_id is None else self.state.checkpoints[release_id]
+        version, _ = await self.version_finder.find_version(self.state, release)
         if self._end_layers is None or self._end_layers[0] != version:
             self._end_layers = version, await self.thread.run(self.end_layer_store.load, version)
-        return self._end_layers
+        return version.attempt_id if version else None, self._end_layers[1]
 
     async def prepare_parent(self, context: bytes, digest: str) -> Weights:
         """Return the checkpoint digest, once the participant is ready to score a child of it."""
@@ -141,20 +150,33 @@ class Workspace:
         for size in self._object_sizes if self._is_large else ():
             await self.thread.run(reserve_buffer, size)
 
-    async def store_pending_end_layers(self, attempt_id: int, end_layers: EndLayers) -> None:
-        await self.thread.run(self.end_layer_store.store_pending, attempt_id, end_layers)
+    async def store_pending_end_layers(self, attempt_id: int, end_layers: EndLayers) -> str:
+        """Return their checksum."""
+        checksum = await self.thread.run(self.end_layer_store.store_pending, attempt_id, end_layers)
         self._pending_ids.add(attempt_id)
+        self._own_checksums[attempt_id] = checksum
+        return checksum
 
     async def reconcile_end_layers(self) -> None:
-        """Commit the pending end layers of accepted turns, and discard those of refused ones."""
+        """Commit the pending end layers of accepted turns, and discard those of refused ones.
+
+        A file stays pending if its turn may be accepted beyond the snapshot, or in a history to
+        which another forced recovery may return. It is used only if the ledger names it.
+        """
         for attempt_id in sorted(self._pending_ids):
             state, store = self.state, self.end_layer_store
             if attempt_id >= state.length or (state.attempt and state.attempt.id == attempt_id):
                 continue
             is_accepted = attempt_id in state.list_accepted_turns(self.name)
+            checksum_pattern = self._own_checksums.get(attempt_id) if self.view.epoch else "*"
+            is_recent = attempt_id > state.lineage[0]
             await self.view.store_witness()
-            await self.thread.run(store.commit if is_accepted else store.discard, attempt_id)
+            if is_accepted:
+                await self.thread.run(store.commit, attempt_id)
+            elif checksum_pattern and is_recent:
+                await self.thread.run(store.discard, attempt_id, checksum_pattern)
             self._pending_ids.remove(attempt_id)
+            self._own_checksums.pop(attempt_id, None)
 
     async def _fetch_object(self, digest: str) -> Buffer:
         first_replica = None

@@ -196,14 +196,18 @@ def back_up_end_layers(
     """Copy the end layers, profiles, local model, spent budget and seed. The bank may run."""
     from ringvet.bank import backup
 
-    manifest = backup.back_up_end_layers(load_config(config), output_directory)
+    manifest, damaged_paths = backup.back_up_end_layers(load_config(config), output_directory)
+    for path in damaged_paths:
+        print_warning(f"{path} is damaged, and is not in this backup. Restore an earlier backup.")
     print(f"Versions of the end layers copied to {output_directory}: {len(manifest.digests)}")
 
 
 @app.command("restore")
 def restore_end_layers(backup_directory: Path, config: ConfigOption = None) -> None:
-    """Add the files of a backup. Everything that the bank still has is kept."""
+    """Add the files of a backup that the bank lacks or has damaged."""
     from ringvet.bank import backup
 
-    version_count = backup.restore_end_layers(load_config(config), backup_directory)
-    print(f"Versions of the end layers restored: {version_count}")
+    result = backup.restore_end_layers(load_config(config), backup_directory)
+    print(f"Versions of the end layers restored: {result.version_count}")
+    if result.is_seed_replaced:
+        print("The backup's private.seed replaced another one. Restart the bank if it is running.")

@@ -55,6 +55,8 @@ class Checkpoint(MutableState):
     trained_attempt_id: int | None = None
     """The turn that trained the delta. It differs from id for a replay of version 1."""
     plan: str | None = None
+    end_layer_checksum: str | None = Field(default=None, exclude_if=lambda item: item is None)
+    """From the turn's completion. None before ledger version 4."""
     anomaly: float = 0.0
     height: int = 0
     """Number of deltas between the initial checkpoint and this one."""
@@ -85,6 +87,7 @@ class Attempt(MutableState):
     def describe_candidate(self) -> Checkpoint:
         """Return the sealed candidate as the checkpoint that it would become."""
         assert self.candidate is not None
+        completion = self.candidate.completion
         return Checkpoint(
             id=self.id,
             kind=self.opening.kind,
@@ -94,6 +97,7 @@ class Attempt(MutableState):
             bank=self.opening.bank,
             slot=self.slot,
             plan=self.opening.plan,
+            end_layer_checksum=completion.end_layer_checksum if completion else None,
         )
 
 

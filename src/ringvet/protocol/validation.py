@@ -151,10 +151,12 @@ def validate_sealing(state: RingState, record: records.CandidateSealed) -> None:
         ):
             raise InvalidRecordError(f"{subject} lacks the completion of {opening.bank!r}")
         validate_signature(state, completion, Role.BANK)
+        start_id, bank = completion.end_layer_attempt_id, completion.signer
+        # A snapshot lists no turn before the settled one, so only the bank checks such a turn.
+        settled_id = state.settled_attempts.get(bank, 0) if state.version >= 4 else 0
         require(
-            completion.end_layer_attempt_id in (None, *state.list_lineage_turns(completion.signer)),
-            f"{subject}: end layers of attempt {completion.end_layer_attempt_id} are not in "
-            "the lineage",
+            start_id is None or start_id < settled_id or start_id in state.list_lineage_turns(bank),
+            f"{subject}: end layers of attempt {start_id} are not in the lineage",
         )
 
 

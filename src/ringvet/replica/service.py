@@ -11,6 +11,7 @@ import structlog
 from ringvet.consortium.config import ReplicaConfig
 from ringvet.protocol.command_effects import ActionRequest, plan_command
 from ringvet.protocol.commands import Command
+from ringvet.protocol.end_layer_versions import PAGE_CHECKPOINT_COUNT, list_versions
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied
@@ -145,6 +146,18 @@ class RingService(ExpertService):
             await self._catch_up()
         with self._replica.access.count_processor_time(identity):
             return messages.Json(data=self._log.state.model_dump_json().encode())
+
+    async def ListEndLayerVersions(
+        self, request: messages.CheckpointId, context: Context
+    ) -> messages.Json:
+        async with self._serve(context, Role.BANK) as identity:
+            await self._catch_up()
+            with self._replica.access.count_processor_time(identity):
+                state = self._log.state
+                page = list_versions(state, identity.name, request.id, PAGE_CHECKPOINT_COUNT)
+            if page.next_checkpoint_id == request.id:
+                raise InvalidRecordError(f"checkpoint {request.id} is not in the ledger")
+        return messages.Json(data=page.to_bytes())
 
     async def GetStatus(self, _request: messages.Empty, context: Context) -> messages.Json:
         async with self._serve(context, *Role):

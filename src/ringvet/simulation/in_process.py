@@ -28,6 +28,7 @@ from ringvet.model.weights import Weights, compute_weights_digest, create_initia
 from ringvet.protocol.commands import Action, Command
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.document import compute_digest
+from ringvet.protocol.end_layer_versions import EndLayerVersion
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import DELTA, Charter, CommandApplied, RunStarted
@@ -159,7 +160,11 @@ class InProcessRing:
 
     def load_end_layers(self, bank: str, attempt_id: int | None) -> EndLayers:
         """Return the end layers that a turn of bank trained, or the initial ones for None."""
-        return self._workspaces[bank].end_layer_store.load(attempt_id)
+        version = None
+        if attempt_id is not None:
+            checksum = self.state.get_checkpoint(attempt_id).end_layer_checksum
+            version = EndLayerVersion(attempt_id, checksum)
+        return self._workspaces[bank].end_layer_store.load(version)
 
     def sign_action(self, action: Action) -> CommandApplied:
         signer, command_id = self._signers[OPERATOR_NAME], str(self.state.length)

@@ -7,6 +7,7 @@ from math import inf
 from typing import Self
 
 from ringvet.concurrency import ChangeNotifier, ComputeThread, Parameters, Result
+from ringvet.protocol.end_layer_versions import VersionPage
 from ringvet.protocol.identity import Identity
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Verdict
@@ -94,6 +95,7 @@ class MemoryView:
     leader: str | None = REPLICA_NAME
     has_lost_leader: bool = False
     snapshot_count: int = 0
+    epoch: int = 0
 
     @property
     def state(self) -> RingState:
@@ -150,6 +152,9 @@ class MemoryClient:
         may_read: asyncio.Event | None = None,
     ) -> Buffer:
         raise ClusterUnavailableError(f"no other process holds {digest[:16]}")
+
+    async def list_end_layer_versions(self, checkpoint_id: int) -> VersionPage:
+        raise ClusterUnavailableError(f"no other process holds checkpoint {checkpoint_id}")
 
     async def submit_attestation(
         self, attestation: Verdict | Receipt, timeout_seconds: float

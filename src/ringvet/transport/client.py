@@ -11,6 +11,7 @@ import structlog
 
 from ringvet.protocol.command_effects import ActionRequest, CommandPlan
 from ringvet.protocol.commands import Action, Command, RotateKey
+from ringvet.protocol.end_layer_versions import VersionPage
 from ringvet.protocol.identity import parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, parse_snapshot
 from ringvet.protocol.state import RingState
@@ -102,6 +103,14 @@ class RingClient(ExpertClient):
             start += len(entries)
             for entry in entries:
                 yield entry
+
+    async def list_end_layer_versions(self, checkpoint_id: int) -> VersionPage:
+        """Return a page of this bank's turns among checkpoint_id and its ancestors."""
+        request = messages.CheckpointId(id=checkpoint_id)
+        reply = await self._call(
+            lambda stub: stub.ListEndLayerVersions(request, timeout=CALL_TIMEOUT_SECONDS), 15.0
+        )
+        return VersionPage.model_validate_json(reply.data)
 
     async def submit_command(
         self, action: Action, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS

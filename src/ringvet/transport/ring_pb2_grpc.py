@@ -84,6 +84,11 @@ class RingStub:
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.LedgerRange.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.LedgerEntries.FromString,
                 _registered_method=True)
+        self.ListEndLayerVersions = channel.unary_unary(
+                '/ringvet.v3.Ring/ListEndLayerVersions',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.CheckpointId.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                _registered_method=True)
         self.SubmitExpert = channel.unary_unary(
                 '/ringvet.v3.Ring/SubmitExpert',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.ExpertUpload.SerializeToString,
@@ -175,6 +180,13 @@ class RingServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ListEndLayerVersions(self, request, context):
+        """The calling bank's turns among a checkpoint and its ancestors, which may be beyond a snapshot.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def SubmitExpert(self, request, context):
         """Repeated by a bank, on the leader, until the answer holds a decision on its expert.
         """
@@ -254,6 +266,11 @@ def add_RingServicer_to_server(servicer, server):
                     servicer.ReadLedger,
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.LedgerRange.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.LedgerEntries.SerializeToString,
+            ),
+            'ListEndLayerVersions': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListEndLayerVersions,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.CheckpointId.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ),
             'SubmitExpert': grpc.unary_unary_rpc_method_handler(
                     servicer.SubmitExpert,
@@ -546,6 +563,33 @@ class Ring:
             '/ringvet.v3.Ring/ReadLedger',
             ringvet_dot_transport_dot_ring__pb2.LedgerRange.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.LedgerEntries.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListEndLayerVersions(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v3.Ring/ListEndLayerVersions',
+            ringvet_dot_transport_dot_ring__pb2.CheckpointId.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
             channel_credentials,
             insecure,

@@ -48,6 +48,8 @@ class RingStub:
     """The ring state, after a linearizable read of the ledger's length."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Empty, _ring_pb2.Json]
     ReadLedger: _grpc.UnaryUnaryMultiCallable[_ring_pb2.LedgerRange, _ring_pb2.LedgerEntries]
+    ListEndLayerVersions: _grpc.UnaryUnaryMultiCallable[_ring_pb2.CheckpointId, _ring_pb2.Json]
+    """The calling bank's turns among a checkpoint and its ancestors, which may be beyond a snapshot."""
     SubmitExpert: _grpc.UnaryUnaryMultiCallable[_ring_pb2.ExpertUpload, _ring_pb2.Json]
     """Repeated by a bank, on the leader, until the answer holds a decision on its expert."""
     SubmitExpertVerdict: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]
@@ -76,6 +78,8 @@ class RingAsyncStub(RingStub):
     """The ring state, after a linearizable read of the ledger's length."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_ring_pb2.Empty, _ring_pb2.Json]  # type: ignore[assignment]
     ReadLedger: _aio.UnaryUnaryMultiCallable[_ring_pb2.LedgerRange, _ring_pb2.LedgerEntries]  # type: ignore[assignment]
+    ListEndLayerVersions: _aio.UnaryUnaryMultiCallable[_ring_pb2.CheckpointId, _ring_pb2.Json]  # type: ignore[assignment]
+    """The calling bank's turns among a checkpoint and its ancestors, which may be beyond a snapshot."""
     SubmitExpert: _aio.UnaryUnaryMultiCallable[_ring_pb2.ExpertUpload, _ring_pb2.Json]  # type: ignore[assignment]
     """Repeated by a bank, on the leader, until the answer holds a decision on its expert."""
     SubmitExpertVerdict: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]  # type: ignore[assignment]
@@ -161,6 +165,14 @@ class RingServicer(metaclass=_abc_1.ABCMeta):
         request: _ring_pb2.LedgerRange,
         context: _ServicerContext,
     ) -> _typing.Union[_ring_pb2.LedgerEntries, _abc.Awaitable[_ring_pb2.LedgerEntries]]: ...
+
+    @_abc_1.abstractmethod
+    def ListEndLayerVersions(
+        self,
+        request: _ring_pb2.CheckpointId,
+        context: _ServicerContext,
+    ) -> _typing.Union[_ring_pb2.Json, _abc.Awaitable[_ring_pb2.Json]]:
+        """The calling bank's turns among a checkpoint and its ancestors, which may be beyond a snapshot."""
 
     @_abc_1.abstractmethod
     def SubmitExpert(

@@ -1,0 +1,127 @@
+"""A backup holds only intact files, and a restore repairs every damaged one."""
+
+import asyncio
+import json
+import shutil
+
+import pytest
+
+from ringvet.bank.accepted_data import DataSummary
+from ringvet.bank.backup import BackupError, back_up_end_layers, restore_end_layers
+from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, EndLayerStore
+from ringvet.bank.private_seed import read_private_seed, store_private_seed
+from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
+from ringvet.consortium.config import BankConfig, ReplicaAddress
+from ringvet.consortium.local import provision_local_consortium
+from ringvet.data.checks.profile import create_file_profile
+from ringvet.protocol.document import compute_digest
+from ringvet.protocol.rules import RingRules
+from tests.unit.test_bank_data_watcher import CENT_ROWS, OLD_ROWS, SCHEMA, SETTINGS
+
+FIRST_SEED, SECOND_SEED = b"1" * 32, b"2" * 32
+
+
+def train_turns(config, rows, attempt_ids):
+    rows.write_csv(config.data_path)
+    profile, profiles = (
+        create_file_profile(config.data_path, SCHEMA, config.input),
+        ProfileStore(config),
+    )
+    store = EndLayerStore(config.state_directory, SETTINGS, b"seed")
+    profiles.prepare_profile(DataSummary(source_digest="0" * 64, profile=profile))
+    for attempt_id in attempt_ids:
+        asyncio.run(profiles.activate_profile())
+        store.store_pending(attempt_id, store.load(None))
+        store.commit(attempt_id)
+
+
+@pytest.fixture
+def config(tmp_path):
+    """A bank with turns 3 and 7 on different files, and its backup in tmp_path / "backup"."""
+    kits = provision_local_consortium(tmp_path, ["a", "b"], ["replica"], RingRules(), SETTINGS, 0)
+    config = BankConfig(
+        kit_directory=kits.banks["a"],
+        state_directory=tmp_path / "state",
+        replicas=(ReplicaAddress(name="replica", address="127.0.0.1:1"),),
+        data_path=tmp_path / "bank.csv",
+    )
+    train_turns(config, OLD_ROWS, [3])
+    train_turns(config, CENT_ROWS, [7])
+    store_private_seed(config.state_directory, FIRST_SEED)
+    assert back_up_end_layers(config, tmp_path / "backup")[1] == []
+    return config
+
+
+def damage_file(path):
+    """Change the last digit, after which a profile is still valid JSON."""
+    content = bytearray(path.read_bytes())
+    content[max(content.rfind(digit) for digit in b"0123456789")] ^= 1
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("directory", [END_LAYER_DIRECTORY, PROFILE_DIRECTORY])
+def test_damaged_file_is_left_out_of_a_backup_and_repaired_by_one_restore(
+    config, tmp_path, directory
+):
+    (path,) = (config.state_directory / directory).glob("3.*")
+    expected = path.read_bytes()
+    damage_file(path)
+
+    assert back_up_end_layers(config, tmp_path / "later")[1] == [path]
+    assert not (tmp_path / "later" / path.name).exists()
+    restore_end_layers(config, tmp_path / "backup")
+    assert path.read_bytes() == expected
+
+
+@pytest.mark.parametrize("failure", ["damaged", "absent", "copied_damaged"])
+def test_backup_with_a_bad_file_restores_the_others_and_fails(config, tmp_path, failure):
+    (path,), manifest_path = (
+        tmp_path.glob("backup/3.*.safetensors"),
+        tmp_path / "backup/manifest.json",
+    )
+    path.unlink() if failure == "absent" else damage_file(path)
+    if failure == "copied_damaged":
+        manifest = json.loads(manifest_path.read_text())
+        manifest["digests"][path.name] = compute_digest(path.read_bytes())
+        manifest_path.write_text(json.dumps(manifest))
+    shutil.rmtree(config.state_directory)
+
+    with pytest.raises(BackupError, match=path.name):
+        restore_end_layers(config, tmp_path / "backup")
+    assert EndLayerStore(config.state_directory, SETTINGS, b"seed").list_attempt_ids() == {7}
+    assert read_private_seed(config.state_directory) == FIRST_SEED
+
+
+def test_restore_adds_a_version_whose_attempt_id_has_another_file(config, tmp_path):
+    shutil.rmtree(config.state_directory)
+    store = EndLayerStore(config.state_directory, SETTINGS, b"another seed")
+    store.store_pending(7, store.load(None))
+
+    assert restore_end_layers(config, tmp_path / "backup").version_count == 2
+    assert len(list(store.directory.glob("7.*"))) == 2
+
+
+@pytest.mark.parametrize(
+    ("turn_count", "expected"), [(0, FIRST_SEED), (1, FIRST_SEED), (3, SECOND_SEED)]
+)
+def test_restore_keeps_the_private_seed_with_more_turns(config, tmp_path, turn_count, expected):
+    shutil.rmtree(config.state_directory)
+    train_turns(config, OLD_ROWS, range(10, 10 + turn_count))
+    store_private_seed(config.state_directory, SECOND_SEED)
+
+    assert restore_end_layers(config, tmp_path / "backup").is_seed_replaced == (
+        expected == FIRST_SEED
+    )
+    assert not restore_end_layers(config, tmp_path / "backup").is_seed_replaced
+    assert read_private_seed(config.state_directory) == expected
+
+
+def test_backup_writes_nothing_into_a_used_directory_or_without_state(config, tmp_path):
+    for directory in (config.state_directory, config.kit_directory, tmp_path / "backup"):
+        with pytest.raises(BackupError, match="not empty"):
+            back_up_end_layers(config, directory)
+    shutil.rmtree(config.state_directory)
+
+    with pytest.raises(BackupError, match="does not exist"):
+        back_up_end_layers(config, tmp_path / "later")
+    assert not (tmp_path / "later").exists()

@@ -1,0 +1,147 @@
+"""A bank uses the stored end layers that the ledger names, whatever their age or epoch."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+import torch
+
+from ringvet.bank.end_layer_store import COMMITTED, PENDING, EndLayerStore
+from ringvet.bank.workspace import Workspace
+from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.protocol.document import compute_digest
+from ringvet.protocol.end_layer_versions import list_versions
+from ringvet.protocol.ledger import fold_entry, parse_snapshot
+from ringvet.protocol.statements import Completion
+from ringvet.protocol.validation import InvalidRecordError
+from ringvet.simulation.in_process_links import InlineThread
+from tests.ring_driver import RUN_ID, RingDriver, get_member
+from tests.unit.test_bank_data_watcher import SETTINGS
+
+BANK, BANK_COUNT, HORIZON, PAGE_SIZE = "bank-00", 3, 32, 7
+
+
+@pytest.fixture
+def store(tmp_path):
+    return EndLayerStore(tmp_path, SETTINGS, b"seed")
+
+
+def create_end_layers(store, value):
+    end_layers = store.load(None)
+    with torch.no_grad():
+        next(end_layers.parameters()).fill_(value)
+    return end_layers
+
+
+def train_lap(ring, store, value):
+    """Accept a turn of each bank. Return the id of BANK's, whose end layers stay pending."""
+    ring.append(ring.build_opening())
+    attempt_id = ring.attempt.id
+    completion = Completion.create(
+        get_member(BANK),
+        RUN_ID,
+        attempt_id=attempt_id,
+        end_layer_attempt_id=None,
+        end_layer_checksum=store.store_pending(attempt_id, create_end_layers(store, value)),
+    )
+    ring.append(ring.build_sealing().model_copy(update={"completion": completion}))
+    ring.append(ring.build_seating())
+    ring.append(ring.build_acceptance())
+    ring.accept_attempts(BANK_COUNT - 1)
+    return attempt_id
+
+
+def create_workspace(ring, store, epoch=0):
+    """Return the workspace of a process that has only a snapshot, after it has reconciled."""
+
+    async def list_page(checkpoint_id):
+        return list_versions(ring.state, BANK, checkpoint_id, PAGE_SIZE)
+
+    state = parse_snapshot(ring.state.model_dump_json().encode())
+    view = SimpleNamespace(state=state, epoch=epoch, store_witness=AsyncMock())
+    client = SimpleNamespace(list_end_layer_versions=AsyncMock(side_effect=list_page))
+    workspace = Workspace(get_member(BANK), client, view, SETTINGS, None, store)
+    workspace.thread = InlineThread(BANK)
+    asyncio.run(workspace.reconcile_end_layers())
+    return workspace
+
+
+def get_version_and_value(workspace, release_id=None):
+    attempt_id, end_layers = asyncio.run(workspace.get_end_layers(release_id))
+    return attempt_id, next(end_layers.parameters()).flatten()[0].item()
+
+
+@pytest.mark.parametrize("is_flagged", [False, True])
+def test_version_beyond_the_snapshot_is_used_unless_it_was_flagged(store, is_flagged):
+    ring = RingDriver(BANK_COUNT, rollback_horizon=HORIZON)
+    turn_ids = [train_lap(ring, store, value) for value in (1, 2)]
+    if is_flagged:
+        ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=turn_ids[1], reason="test")))
+    ring.accept_attempts(2 * HORIZON)
+    (release_id,) = ring.accept_attempts(release=True)
+    workspace = create_workspace(ring, store)
+    expected = (turn_ids[0], 1) if is_flagged else (turn_ids[1], 2)
+
+    assert expected[0] not in workspace.state.list_lineage_turns(BANK)
+    assert get_version_and_value(workspace) == expected
+    call_count = workspace.client.list_end_layer_versions.call_count
+    assert get_version_and_value(workspace, release_id) == expected
+    assert workspace.client.list_end_layer_versions.call_count == call_count > 1
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_turn_may_start_from_a_version_beyond_the_snapshot_since_version_4(version):
+    ring = RingDriver(BANK_COUNT, version, rollback_horizon=HORIZON)
+    first_id, *_ = ring.accept_attempts(BANK_COUNT * HORIZON)
+    ring.append(ring.build_opening())
+    completion = ring.build_completion(BANK, end_layer_attempt_id=first_id)
+    entry = ring.build_entry(ring.build_sealing().model_copy(update={"completion": completion}))
+
+    for state in (parse_snapshot(ring.state.model_dump_json().encode()), ring.state):
+        if version == 3:
+            with pytest.raises(InvalidRecordError, match="not in the lineage"):
+                fold_entry(state, entry)
+        else:
+            assert fold_entry(state, entry).attempt.candidate.completion == completion
+
+
+def test_abandoned_version_with_a_reused_attempt_id_is_ignored(store, tmp_path):
+    abandoned_ring, ring = RingDriver(BANK_COUNT), RingDriver(BANK_COUNT)
+    first_id, reused_id = (train_lap(abandoned_ring, store, value) for value in (1, 2))
+    lost_store = EndLayerStore(tmp_path / "lost", SETTINGS, b"seed")
+    assert [train_lap(ring, lost_store, value) for value in (1, 3)] == [first_id, reused_id]
+    workspace = create_workspace(ring, store, epoch=1)
+
+    assert get_version_and_value(workspace) == (first_id, 1)
+    assert asyncio.run(workspace.version_finder.find_version(workspace.state))[1] == 1
+
+
+@pytest.mark.parametrize("has_checksum", [True, False], ids=["version_4", "version_3"])
+def test_second_recovery_finds_the_version_of_the_original_history(store, has_checksum):
+    original_ring, other_ring = RingDriver(BANK_COUNT), RingDriver(BANK_COUNT)
+    if has_checksum:
+        attempt_id = train_lap(original_ring, store, 1)
+    else:
+        (attempt_id,), data = (
+            original_ring.accept_attempts(),
+            create_end_layers(store, 1).to_bytes(),
+        )
+        name = f"{attempt_id}.{compute_digest(data)[:16]}.{COMMITTED}.safetensors"
+        (store.directory / name).write_bytes(data)
+    assert train_lap(other_ring, store, 2) == attempt_id
+
+    assert get_version_and_value(create_workspace(other_ring, store, epoch=1)) == (attempt_id, 2)
+    assert get_version_and_value(create_workspace(original_ring, store, epoch=2)) == (attempt_id, 1)
+
+
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_pending_version_outside_the_ledger_is_kept_only_after_a_recovery(store, epoch):
+    ring = RingDriver(BANK_COUNT)
+    _, other_id, own_id = ring.accept_attempts(BANK_COUNT)
+    store.store_pending(other_id, create_end_layers(store, 1))
+    workspace = create_workspace(ring, store, epoch)
+    asyncio.run(workspace.store_pending_end_layers(own_id, create_end_layers(store, 2)))
+    asyncio.run(workspace.reconcile_end_layers())
+
+    assert store.list_attempt_ids(PENDING) == ({other_id} if epoch else set())
