@@ -177,6 +177,7 @@ def is_release_due(state: RingState) -> bool:
     return (
         not state.audit
         and _has_release_interval_elapsed(state)
+        and state.tip.digest not in state.unreleasable_digests
         and not state.count_retraining_turns()
     )
 

@@ -28,6 +28,11 @@ def flag_checkpoints(state: RingState, checkpoint_ids: Collection[int]) -> None:
         queue_replays(state, checkpoint_ids)
         return
     targets = [find_flag_target(state, state.checkpoints[item]) for item in checkpoint_ids]
+    digests = {target.digest for target in targets if target.kind is AttemptKind.RELEASE}
+    if digests and state.version >= 4:
+        # A rollback to the parent of a release can give a second one with the same weights.
+        releases = (item for item in state.checkpoints.values() if item.kind is AttemptKind.RELEASE)
+        targets += [item for item in releases if item.digest in digests]
     turns = {target.slot.turn for target in targets if target.slot}
     state.removed_turns += sorted(turns - set(state.removed_turns))
     for turn in turns:
@@ -53,6 +58,9 @@ def remove_checkpoints(state: RingState, targets: Iterable[Checkpoint]) -> list[
     for target in targets:
         target.is_removed = True
         flagged_ids.add(target.id)
+        if target.kind is AttemptKind.RELEASE and target.parent_id is not None:
+            digest = state.checkpoints[target.parent_id].digest
+            state.unreleasable_digests = sorted({*state.unreleasable_digests, digest})
     for checkpoint in state.checkpoints.values():
         if checkpoint.id in flagged_ids or checkpoint.parent_id in flagged_ids:
             flagged_ids.add(checkpoint.id)

@@ -135,6 +135,8 @@ class RingState(MutableState):
     releases: list[int] = []
     release_turns: dict[int, dict[str, int]] = {}
     """For each served release, every bank's last turn in it."""
+    unreleasable_digests: list[str] = []
+    """Of the parent of each release that was flagged by itself. It would give the same again."""
     reference_index: int = 0
     """Releases before this ledger index are no reference for the quality of later ones."""
     replay_queue: list[int] = []

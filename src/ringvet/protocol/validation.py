@@ -114,6 +114,8 @@ def validate_opening(state: RingState, record: records.AttemptOpened) -> None:
     require(record.kind in allowed_kinds, f"a {record.kind} attempt is not due")
     if record.kind is AttemptKind.RELEASE:
         require(state.audit is None, "a release is still open")
+        is_flagged = state.version >= 4 and state.tip.digest in state.unreleasable_digests
+        require(not is_flagged, "a release of these weights was flagged")
         is_early = state.count_retraining_turns()
         require(not is_early, "a release is not due before the rolled-back turns are trained again")
     require(record.source_id == (source.id if source else None), "source_id is not the one due")

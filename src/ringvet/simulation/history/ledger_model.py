@@ -81,6 +81,7 @@ class LedgerModel:
         self.releases: list[int] = []
         self.flagged_turns: set[tuple[int, str]] = set()
         """The turns that a flag named by one of their checkpoints."""
+        self.flagged_release_digests: set[str] = set()
         self.flagged_banks: set[str] = set()
         """The flagged banks that no operator has resumed."""
         self.lap_count: int | None = self.rules["lap_count"]
@@ -179,6 +180,11 @@ class LedgerModel:
         targets = [self.attempts[item] for item in checkpoint_ids]
         # A restore has the weights of the newest turn in it.
         targets = [next(self.iterate_turns(a.id), a) if a.kind == "restore" else a for a in targets]
+        digests = {item.candidate["digest"] for item in targets if item.kind == "release"}
+        if digests and self._version >= 4:
+            self.flagged_release_digests |= digests
+            releases = self.list_accepted_releases()
+            targets += [item for item in releases if item.candidate["digest"] in digests]
         turns = {target.turn for target in targets if target.turn}
         self.flagged_turns |= turns
         targets += [attempt for attempt in self.attempts.values() if attempt.turn in turns]

@@ -82,6 +82,9 @@ class RollbackTracker:
         parent = model.attempts[attempt.opening["parent_id"]]
         description = f"{subject} on the flagged checkpoint {parent.id}"
         yield from expect(not parent.flagged_index, "P3", description)
+        if attempt.kind == "release":
+            is_flagged = attempt.candidate["digest"] in model.flagged_release_digests
+            yield from expect(not is_flagged, "P3", f"{subject} with a flagged release's weights")
         if turn := attempt.turn:
             lap, bank = turn
             is_flagged = turn in model.flagged_turns or bank in model.flagged_banks
