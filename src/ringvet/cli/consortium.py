@@ -47,6 +47,7 @@ def initialize_consortium(
         choose_default_settings,
         override_settings,
         validate_deployed_rules,
+        validate_vote_size,
     )
     from ringvet.data.schema import load_schema
     from ringvet.protocol.identity import Role, compute_fingerprint
@@ -60,6 +61,7 @@ def initialize_consortium(
     if settings:
         learning, rules = override_settings(learning, rules, settings)
         validate_deployed_rules(rules)
+        validate_vote_size(rules, len(row_counts))
     charter = membership.initialize_consortium(
         Path(), operator, requests, rules, learning, timedelta(valid_days)
     )

@@ -9,13 +9,33 @@ from ringvet.data.schema import Schema
 from ringvet.model.config import MODEL_PRESETS, ModelConfig, choose_model_config
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.layer_checks import check_custom_layers
-from ringvet.model.schedule import TrainingConfig, choose_training_config
+from ringvet.model.schedule import TrainingConfig, choose_training_config, plan_turn
+from ringvet.model.sessions.frames import FrameCodec
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
+from ringvet.protocol.voting import compute_audit_panel_size
+from ringvet.storage.ledger import MAX_ENTRY_BYTES
+from ringvet.transport.channels import MAX_MESSAGE_BYTES
 from ringvet.vetting.panel import choose_audit_panel_size
+from ringvet.vetting.repair import count_repair_rows
 from ringvet.vetting.settings import LearningSettings, VettingConfig
 
 DEPLOYED_POLICY = "ringvet"
+MAX_FRAME_BYTES = MAX_MESSAGE_BYTES - 16
+"""A message adds a tag and a length."""
+MAX_SNAPSHOT_CHECKPOINT_COUNT = 10_240
+"""At up to 1.3 kB each, this leaves 3 MB of a message for the schema and the members."""
+MAX_VOTE_BYTES = MAX_ENTRY_BYTES * 7 // 8
+"""The rest is for the receipts and a release's list of experts."""
+HONEST_VERDICT_BYTES = 2500
+MAX_VERDICT_BYTES = 12_000
+"""With MAX_EVIDENCE_BYTES of evidence, in base64."""
+MIN_VETTING_LIMIT = 0.001
+"""A context holds limits with three decimals, and none may be 0."""
+_ROUNDED_VETTING_KEYS = (
+    *("effect_floor_logits", "loss_floor", "audit_miss_rate", "audit_drift_miss_rate"),
+    *("strict_audit_miss_rate", "strict_audit_drift_miss_rate"),
+)
 
 
 class CharterSettings(Document):
@@ -77,4 +97,48 @@ def override_settings(
     rules = tables.pop("rules")
     settings = settings.model_copy(update=tables)
     check_custom_layers(settings.model, settings.data_schema.level_counts)
+    _validate_frame_size(settings)
+    _validate_snapshot_size(rules)
+    for key in _ROUNDED_VETTING_KEYS:
+        if (value := getattr(settings.vetting, key)) < MIN_VETTING_LIMIT:
+            raise ConfigError(f"vetting.{key} = {value} must be at least {MIN_VETTING_LIMIT}")
     return settings, rules
+
+
+def _validate_frame_size(settings: LearningSettings) -> None:
+    training = settings.training
+    plan = plan_turn(training, turn_index=0, planned_turn_count=None, row_count=1)
+    row_count = plan.batch_row_count + count_repair_rows(plan, settings.vetting)
+    byte_count = FrameCodec(settings.model, row_count).max_frame_size
+    if byte_count > MAX_FRAME_BYTES:
+        raise ConfigError(
+            f"training.batch_row_count = {training.batch_row_count} and "
+            f"training.micro_batch_count = {training.micro_batch_count} give frames of "
+            f"{byte_count:,} bytes with this model, and the limit is {MAX_FRAME_BYTES:,}. "
+            "Lower the first or raise the second."
+        )
+
+
+def _validate_snapshot_size(rules: RingRules) -> None:
+    if 2 * rules.rollback_horizon + rules.window_size > MAX_SNAPSHOT_CHECKPOINT_COUNT:
+        raise ConfigError(
+            f"twice rules.rollback_horizon = {rules.rollback_horizon}, plus rules.window_size = "
+            f"{rules.window_size}, exceeds the {MAX_SNAPSHOT_CHECKPOINT_COUNT:,} checkpoints that "
+            "fit in a snapshot. Older checkpoints can be flagged whatever the horizon."
+        )
+
+
+def validate_vote_size(rules: RingRules, bank_count: int) -> None:
+    """Raise ConfigError unless the verdicts of a committee and a panel fit in one ledger entry."""
+    verifier_count = min(
+        bank_count, rules.committee_size + compute_audit_panel_size(rules, bank_count)
+    )
+    malicious_count = min(verifier_count, rules.count_malicious_banks(bank_count))
+    byte_count = malicious_count * MAX_VERDICT_BYTES
+    byte_count += (verifier_count - malicious_count) * HONEST_VERDICT_BYTES
+    if byte_count > MAX_VOTE_BYTES:
+        raise ConfigError(
+            f"the verdicts of {verifier_count} banks can take {byte_count:,} bytes in one ledger "
+            f"entry, and the limit is {MAX_VOTE_BYTES:,}. Lower rules.committee_size, "
+            "minimum_panel_size, minimum_audit_panel_size or malicious_fraction."
+        )

@@ -119,7 +119,9 @@ class TurnTrainer:
             except InvalidFrameError as error:
                 raise AttemptFailedError(RefusalReason(error.reason), str(error)) from error
             reach_failpoint("leader.training_step")
-            if self._stream.outbound.qsize() > MAX_UNSENT_FRAME_COUNT:
+            # An honest bank has at most one reply outstanding for each step in flight.
+            max_unsent_count = max(MAX_UNSENT_FRAME_COUNT, self._plan.max_in_flight_count)
+            if self._stream.outbound.qsize() > max_unsent_count:
                 raise AttemptFailedError(RefusalReason.TIMEOUT, "the bank reads no replies")
             if session.is_complete:
                 self.last_step_at = monotonic()

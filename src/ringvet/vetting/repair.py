@@ -8,6 +8,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from ringvet.model.batches import Batch, LabelledBatchSource
+from ringvet.model.schedule import TurnPlan
 from ringvet.vetting.context import WatchedTrigger
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.search import Objective, TriggerSearch
@@ -47,6 +48,12 @@ def select_repair_entries(
     return entries
 
 
+def count_repair_rows(plan: TurnPlan, config: VettingConfig) -> int:
+    """Return the number of rows that repair adds to each step."""
+    room = plan.max_batch_row_count - plan.batch_row_count
+    return min(room, math.ceil(config.repair_row_fraction * plan.batch_row_count))
+
+
 class RepairBatchSource:
     """Adds triggered fraud rows, and raises those that score below their control plus a margin.
 
@@ -64,9 +71,7 @@ class RepairBatchSource:
         config: VettingConfig,
     ) -> None:
         self._source, self._profile = source, search.profile
-        plan = source.plan
-        room = plan.max_batch_row_count - plan.batch_row_count
-        self._row_count = min(room, math.ceil(config.repair_row_fraction * plan.batch_row_count))
+        self._row_count = count_repair_rows(source.plan, config)
         triggers = [entry.probes for entry in watchlist]
         pair_count = math.ceil(POOL_MULTIPLIER * search.row_count / len(triggers))
         pairs = self._profile.create_pairs(
