@@ -27,6 +27,8 @@ services:
     <<: *service
     profiles: [replica]
     command: [replica, run]
+    ulimits:
+      nofile: 65536
     # The replica and its etcd member listen on the ports in replica.toml.
     network_mode: host
 

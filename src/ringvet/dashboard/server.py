@@ -10,9 +10,10 @@ from typing import Annotated
 
 import structlog
 import uvicorn
-from fastapi import Depends, FastAPI, HTTPException, Query
+from fastapi import Depends, FastAPI, HTTPException, Query, Request
+from fastapi.exceptions import RequestValidationError
 from fastapi.middleware.trustedhost import TrustedHostMiddleware
-from fastapi.responses import HTMLResponse
+from fastapi.responses import HTMLResponse, PlainTextResponse
 from fastapi.security import HTTPBasic, HTTPBasicCredentials
 
 from ringvet.concurrency import run_until_first_completes
@@ -67,6 +68,8 @@ class RingFollower:
 
 
 def load_password(path: Path) -> bytes:
+    if not path.is_file():
+        raise ConfigError(f"--password-file: {path} is not a file")
     password = read_kit_file(path, is_private=True).decode("utf-8-sig", "replace").strip()
     if len(password) < MINIMUM_PASSWORD_LENGTH or not password.isascii():
         raise ConfigError(f"{path} must hold at least {MINIMUM_PASSWORD_LENGTH} ASCII characters")
@@ -82,6 +85,11 @@ def create_app(follower: RingFollower, host: str, password: bytes | None) -> Fas
     if not password:
         # Otherwise any web page could read the dashboard by pointing its own name at loopback.
         app.add_middleware(TrustedHostMiddleware, allowed_hosts=["localhost", host, f"[{host}]"])
+
+    @app.exception_handler(RequestValidationError)
+    async def refuse_query(_request: Request, _error: Exception) -> PlainTextResponse:
+        message = "The parameter `before` must be an attempt's id, which is a positive integer."
+        return PlainTextResponse(message, 422, SECURITY_HEADERS)
 
     @app.get("/")
     async def get_page(before: Annotated[int | None, Query(ge=1)] = None) -> HTMLResponse:
@@ -116,6 +124,13 @@ async def serve_dashboard(config: ClientConfig, options: DashboardOptions) -> No
         log_level="warning",
         lifespan="off",
     )
+    try:
+        server_config.load()
+    except OSError as error:
+        raise ConfigError(
+            f"--tls-file: {options.tls_path} must hold a PEM private key and the certificate "
+            f"of that key ({error})"
+        ) from error
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     with socket.create_server((host, port), family=family) as listener:
         async with create_client(config) as client:
