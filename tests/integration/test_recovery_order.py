@@ -14,6 +14,7 @@ from ringvet.replica.recovery import absence
 from ringvet.replica.recovery import ledger as replica_ledger
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
+from ringvet.simulation.cluster import find_free_address
 from ringvet.storage.entry_log import connect_database, get_incomplete_marker_path, insert_entries
 from ringvet.storage.ledger import LedgerRewoundError
 from tests.ledger_cluster import LedgerCluster, run_in_event_loop, run_ledger_cluster
@@ -257,3 +258,18 @@ def test_request_that_names_the_wrong_replicas_is_refused(tmp_path, names, messa
         request_recovery(config, names)
 
     assert StateLayout(config.state_directory).load_recovery_request() is None
+
+
+@run_in_event_loop
+async def test_majority_moves_to_new_addresses_with_a_recovery(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 5)
+        await cluster.kill(cluster.names)
+        addresses = {"a": cluster.configs["a"].bind_address}
+        cluster.configure(addresses | {name: find_free_address() for name in "bc"})
+
+        await cluster.start(cluster.names)
+        await force_recovery(cluster, "c")
+
+        await cluster.append("b")
+        await cluster.check_entries(cluster.names)

@@ -69,6 +69,7 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
 def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
     from ringvet.consortium.expiry import RENEWAL_ADVICE
     from ringvet.consortium.status import describe_blocked_experts, describe_blocked_vote
+    from ringvet.protocol.identity import parse_certificate
 
     expiries, now = status.expiring_certificates, datetime.now(UTC)
     if names := [name for name, expiry in expiries.items() if expiry <= now]:
@@ -90,6 +91,11 @@ def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
         yield f"no rows, so no votes: {format_names(status.banks_without_rows)}"
     if status.expert_blocking_banks:
         yield describe_blocked_experts(format_names(status.expert_blocking_banks))
+    for action in status.undone_commands:
+        fields = action.model_dump_json(exclude={"type", "certificate"}, ensure_ascii=True)
+        if certificate := getattr(action, "certificate", None):
+            fields = parse_certificate(certificate).name
+        yield f"the ledger has lost your command {action.type} {fields}. Repeat it."
     if status.duplicate_banks:
         banks = format_names(status.duplicate_banks)
         yield f"a second process was refused in the last hour: {banks}"
@@ -130,11 +136,14 @@ def show_status(
 
     Exits with 1 if the ring is unavailable, or if --wait times out.
     """
+    from ringvet.consortium.acknowledged_commands import load_entries
     from ringvet.consortium.connection import call_ring
     from ringvet.consortium.status import wait_for_status
 
+    member_config = load_member_config(config)
+    entries = load_entries(member_config)
     status = call_ring(
-        load_member_config(config), lambda client: wait_for_status(client, wait, timeout)
+        member_config, lambda client: wait_for_status(client, wait, timeout, entries)
     )
     if as_json:
         print(status.model_dump_json(indent=2, ensure_ascii=True))

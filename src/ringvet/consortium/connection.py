@@ -2,14 +2,17 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack
 from typing import TypeVar
 
+from ringvet.consortium.acknowledged_commands import load_entries, store_entry
 from ringvet.consortium.config import ClientConfig
 from ringvet.consortium.expiry import RENEWAL_ADVICE, has_expired
 from ringvet.protocol.commands import Action
 from ringvet.protocol.state import RingState
 from ringvet.transport.client import COMMAND_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
 from ringvet.transport.credentials import Credentials
+from ringvet.transport.witnessing import show_entry_continuously
 
 Result = TypeVar("Result")
 
@@ -27,7 +30,11 @@ def call_ring(config: ClientConfig, call: Callable[[RingClient], Awaitable[Resul
 
     async def run_call() -> Result:
         addresses = {replica.name: replica.address for replica in config.replicas}
-        async with RingClient(addresses, credentials) as client:
+        async with RingClient(addresses, credentials) as client, AsyncExitStack() as stack:
+            for entry in load_entries(config)[-1:]:
+                await stack.enter_async_context(
+                    show_entry_continuously(addresses, credentials, entry)
+                )
             return await call(client)
 
     try:
@@ -48,4 +55,10 @@ def submit_command(
     config: ClientConfig, action: Action, timeout_seconds: float | None = None
 ) -> bool:
     timeout_seconds = timeout_seconds or COMMAND_TIMEOUT_SECONDS
-    return call_ring(config, lambda client: client.submit_command(action, timeout_seconds))
+
+    async def submit_and_store(client: RingClient) -> bool:
+        is_new = await client.submit_command(action, timeout_seconds)
+        await store_entry(config, client, action)
+        return is_new
+
+    return call_ring(config, submit_and_store)

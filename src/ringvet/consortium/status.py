@@ -2,17 +2,21 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
-from typing import Literal
+from typing import Annotated, Literal
 
 from pydantic import Field
 
+from ringvet.consortium.acknowledged_commands import list_undone_actions
 from ringvet.consortium.expiry import find_expiring_certificates
+from ringvet.protocol.commands import Action
 from ringvet.protocol.decisions import can_reach_quorum, is_run_complete
 from ringvet.protocol.document import Document
 from ringvet.protocol.experts.decisions import list_pending_experts
 from ringvet.protocol.experts.listing import ListedStatus, count_expert_statuses
 from ringvet.protocol.identity import Role
+from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.owed_turns import find_unqueued_laps
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
@@ -81,6 +85,8 @@ class ClusterStatus(Document):
     """banks_without_rows, if too few others are left for a quorum."""
     expert_blocking_banks: tuple[str, ...] = ()
     """The banks without legitimate rows, if too few others are left to check an expert."""
+    undone_commands: tuple[Annotated[Action, Field(discriminator="type")], ...] = ()
+    """This operator's acknowledged commands that the ledger lacks, oldest first."""
 
     def has_reached(self, condition: Condition) -> bool:
         """Return whether condition holds. A complete ring also counts as running and as paused."""
@@ -155,7 +161,9 @@ async def _fetch_state(client: RingClient) -> RingState | None:
         return None
 
 
-async def fetch_status(client: RingClient) -> ClusterStatus:
+async def fetch_status(
+    client: RingClient, acknowledged_entries: Sequence[LedgerEntry] = ()
+) -> ClusterStatus:
     # In this order, a replica that becomes ready during the wait for the state is shown as ready.
     state, replicas = await _fetch_state(client), await client.get_statuses()
     answers = [status for status in replicas.values() if status]
@@ -187,6 +195,7 @@ async def fetch_status(client: RingClient) -> ClusterStatus:
         expert_blocking_banks=_list_blocking_banks(state, leader.banks_without_legitimate_rows)
         if leader and state and list_pending_experts(state)
         else (),
+        undone_commands=list_undone_actions(acknowledged_entries, state) if state else (),
         expiring_certificates=find_expiring_certificates(state, client.credentials),
     )
 
@@ -202,12 +211,15 @@ def _describe_leaderless_wait(replicas: dict[str, ReplicaStatus | None]) -> Acti
 
 
 async def wait_for_status(
-    client: RingClient, condition: Condition | None, timeout_seconds: float
+    client: RingClient,
+    condition: Condition | None,
+    timeout_seconds: float,
+    acknowledged_entries: Sequence[LedgerEntry] = (),
 ) -> ClusterStatus:
     """Return the first status that meets condition, or the last one within timeout_seconds."""
     deadline = time.monotonic() + timeout_seconds
     while True:
-        status = await fetch_status(client)
+        status = await fetch_status(client, acknowledged_entries)
         if not condition or status.has_reached(condition) or time.monotonic() >= deadline:
             return status
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -9,6 +9,7 @@ import grpc
 from ringvet.consortium.config import ConfigError, ReplicaConfig
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.records import Charter
+from ringvet.replica.recovery.abandoned import log_undone_commands
 from ringvet.replica.recovery.embedded import EmbeddedLedger
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import ReplicaLedger
@@ -23,6 +24,7 @@ from ringvet.storage.ledger import LedgerRewoundError
 from ringvet.transport.access import AccessControl
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
+from ringvet.transport.witnessing import create_witness_handler
 
 __all__ = ["ReplicaLedger", "open_ledger"]
 
@@ -122,8 +124,14 @@ async def open_ledger(
                         channels,
                     )
                     ledger.peers.add_to_server(server, access)
+                server.add_generic_rpc_handlers(
+                    [create_witness_handler(access, ledger.record_witness)]
+                )
                 tasks = await stack.enter_async_context(asyncio.TaskGroup())
                 stack.callback(tasks.create_task(ledger.supervise()).cancel)
+                stack.callback(
+                    tasks.create_task(log_undone_commands(layout, ledger, get_state)).cancel
+                )
                 yield ledger
         except ExceptionGroup as group:
             error: Exception = group

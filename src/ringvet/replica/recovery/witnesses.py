@@ -15,7 +15,7 @@ StateGetter = Callable[[], RingState | None]
 
 @dataclass(frozen=True, order=True)
 class Sighting:
-    """A bank's proof that an entry was committed."""
+    """A bank's or an operator's proof that an entry was committed."""
 
     epoch: int
     entry_index: int

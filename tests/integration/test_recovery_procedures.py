@@ -1,0 +1,172 @@
+"""The forced recoveries of docs/operations.md, on a ring with overlapping audits and a flag."""
+
+import json
+import shutil
+
+import pytest
+from typer.testing import CliRunner
+
+from ringvet.cli.main import app
+from ringvet.transport.client import ClusterUnavailableError
+from tests.commands import wait_until
+from tests.live_cluster import (
+    TIMEOUT_SECONDS,
+    get_state,
+    list_log_events,
+    run_as_bank,
+    run_as_operator,
+    wait_for,
+)
+from tests.procedures import (
+    assert_ring_is_intact,
+    erase_disks,
+    pause_ring,
+    read_ledger,
+    run_as_replica,
+    run_paused_ring,
+    start_processes,
+    stop_processes,
+    train_until_release,
+)
+
+
+def wait_for_status_text(cluster, text):
+    arguments = ["status", "--config", str(cluster.kits.operator.with_name("operator.toml"))]
+    wait_until(lambda: text in CliRunner().invoke(app, arguments).output, TIMEOUT_SECONDS)
+
+
+def list_undone_commands(cluster):
+    return json.loads(run_as_operator(cluster, "status", "--json"))["undone_commands"]
+
+
+def copy_disks(cluster, *names):
+    """Leave the processes stopped."""
+    stop_processes(cluster, *names)
+    for name in names:
+        directory = cluster.get_state_directory(name)
+        shutil.copytree(directory, directory.with_name("old-state"))
+
+
+def roll_disks_back(cluster, *names):
+    erase_disks(cluster, *names)
+    for name in names:
+        directory = cluster.get_state_directory(name)
+        directory.with_name("old-state").rename(directory)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_operator_exposes_old_disks_and_is_told_to_repeat_its_flag(tmp_path, replica_count):
+    with run_paused_ring(tmp_path, replica_count) as cluster:
+        names, banks = cluster.spec.replica_names, list(cluster.bank_configs)
+        entries, release_id = read_ledger(cluster), get_state(cluster).release.id
+        stop_processes(cluster, *banks)
+        copy_disks(cluster, *names)
+        start_processes(cluster, *names)
+        wait_for(cluster, "healthy")
+        run_as_operator(cluster, "checkpoint", "flag", release_id)
+        roll_disks_back(cluster, *names)
+
+        start_processes(cluster, *names, *banks)
+        wait_for_status_text(cluster, "operator has seen")
+        with pytest.raises(ClusterUnavailableError):
+            run_as_bank(cluster, banks[0], "export", "--output", tmp_path / "flagged-export")
+
+        run_as_replica(cluster, names[0], "recover", "--yes")
+        wait_for(cluster, "healthy")
+        (action,) = list_undone_commands(cluster)
+        assert (action["type"], action["checkpoint_id"]) == ("flag_checkpoint", release_id)
+        assert "lost your command flag_checkpoint" in run_as_operator(cluster, "status")
+        run_as_operator(cluster, "checkpoint", "flag", release_id)
+        assert list_undone_commands(cluster) == []
+        assert_ring_is_intact(cluster, entries)
+
+
+def test_returning_replica_names_the_undone_flag_and_its_ledger_can_be_resumed(tmp_path):
+    with run_paused_ring(tmp_path) as cluster:
+        names, banks = cluster.spec.replica_names, list(cluster.bank_configs)
+        holder, emptied, lagging = names
+        release_id = get_state(cluster).release.id
+        stop_processes(cluster, lagging, *banks)
+        run_as_operator(cluster, "checkpoint", "flag", release_id)
+        entries = read_ledger(cluster)
+        wait_until(
+            lambda: (
+                list_log_events(cluster, holder, "entry_applied")[-1]["index"] >= len(entries) - 1
+            )
+        )
+        stop_processes(cluster, holder)
+        erase_disks(cluster, emptied)
+        start_processes(cluster, emptied, lagging)
+        wait_for_status_text(cluster, f"{holder}: 2 of 3 replicas are up")
+
+        run_as_replica(cluster, emptied, "recover", "--yes", "--without", holder)
+        wait_for(cluster, "paused")
+        wait_until(lambda: read_ledger(cluster)[-1]["epoch"])
+        start_processes(cluster, holder)
+        wait_until(lambda: list_log_events(cluster, holder, "command_undone"), TIMEOUT_SECONDS)
+        (event,) = list_log_events(cluster, holder, "command_undone")
+        assert event["action"]["checkpoint_id"] == release_id
+
+        stop_processes(cluster, *names)
+        for name in names:
+            run_as_replica(cluster, name, "replace")
+        directory = cluster.get_state_directory(holder)
+        for source, target in (("ledger.sqlite.abandoned-1", "ledger.sqlite"), ("objects",) * 2):
+            (directory / "archive.replaced-1" / source).rename(directory / target)
+        start_processes(cluster, *names, *banks)
+        run_as_replica(cluster, holder, "recover", "--yes")
+
+        assert_ring_is_intact(cluster, entries)
+        assert list_undone_commands(cluster) == []
+
+
+@pytest.mark.parametrize("restored_index", [0, 1], ids=["surviving disk", "empty disk"])
+def test_older_backup_does_not_replace_the_surviving_ledger(tmp_path, restored_index):
+    with run_paused_ring(tmp_path) as cluster:
+        names, backup = cluster.spec.replica_names, tmp_path / "backup"
+        run_as_replica(cluster, names[0], "backup", backup)
+        train_until_release(cluster)
+        pause_ring(cluster)
+        entries = read_ledger(cluster)
+        stop_processes(cluster, names[0])
+        erase_disks(cluster, *names[1:])
+
+        run_as_replica(cluster, names[restored_index], "restore", backup)
+        run_as_replica(cluster, names[1], "recover", "--yes")
+        start_processes(cluster, *names[1:])
+        wait_for_status_text(cluster, f"{names[0]}: the requested recovery waits")
+        start_processes(cluster, names[0])
+
+        assert_ring_is_intact(cluster, entries)
+
+
+def test_restored_ledger_replaces_a_fork(tmp_path):
+    with run_paused_ring(tmp_path) as cluster:
+        names, banks = cluster.spec.replica_names, list(cluster.bank_configs)
+        backup, state = tmp_path / "backup", get_state(cluster)
+        stop_processes(cluster, *banks)
+        copy_disks(cluster, *names)
+        start_processes(cluster, *names)
+        wait_for(cluster, "healthy")
+        run_as_operator(cluster, "checkpoint", "flag", state.release.id)
+        wait_for(cluster, "healthy")
+        run_as_replica(cluster, names[0], "backup", backup)
+        entries = read_ledger(cluster)
+        roll_disks_back(cluster, *names)
+        record_directory = cluster.kits.operator.with_name("acknowledged-commands")
+        hidden_directory = record_directory.rename(tmp_path / "absent-operator")
+        start_processes(cluster, *names)
+        wait_for(cluster, "healthy")
+        run_as_operator(cluster, "consortium", "set-laps", 1000)
+        shutil.rmtree(record_directory)
+        hidden_directory.rename(record_directory)
+        wait_for_status_text(cluster, "that differs")
+
+        stop_processes(cluster, *names)
+        for name in names:
+            run_as_replica(cluster, name, "replace")
+        run_as_replica(cluster, names[2], "restore", backup)
+        start_processes(cluster, *names, *banks)
+        run_as_replica(cluster, names[2], "recover", "--yes")
+
+        assert_ring_is_intact(cluster, entries)
