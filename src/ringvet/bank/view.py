@@ -67,6 +67,8 @@ class RingView:
         self.context = b""
         self.expert_reviews: dict[str, ExpertReview] = {}
         """The reviews that await this bank's verdict, by the replica that assigned them."""
+        self._senders: set[str] = set()
+        """The replicas that have sent a snapshot and may still lead. Their terms are unordered."""
         self._client = client
         self._data_status = messages.FollowRequest()
         self._has_data, self._data_changes = asyncio.Event(), ChangeNotifier()
@@ -191,6 +193,9 @@ class RingView:
         async for event in events:
             match event.WhichOneof("kind"):
                 case "heartbeat":
+                    if self.leader is None and replica in self._senders:
+                        self.leader = replica
+                        self.changes.notify()
                     await send_request(self._data_status)
                 case "probe":
                     attempt_ids = self._guard.list_stored_versions()
@@ -198,7 +203,7 @@ class RingView:
                     await send_request(messages.FollowRequest(end_layer_versions=versions))
                 case "snapshot":
                     await self._load_snapshot(replica, event.snapshot)
-                case "entry" if replica == self.leader:
+                case "entry" if replica in self._senders:
                     self._fold_entry(LedgerEntry.from_bytes(event.entry))
                 case "expert_review":
                     review = ExpertReview.model_validate_json(event.expert_review)
@@ -236,13 +241,22 @@ class RingView:
             if self._witness.index > last_entry.index:
                 raise ForkedLedgerError(f"{replica} was replaced as leader")
         logger.info("snapshot_loaded", length=state.length, head_hash=state.head_hash)
-        self.leader, self.snapshot_count = replica, self.snapshot_count + 1
+        self._senders.add(replica)
+        # A deposed leader sends snapshots for a moment, even with its successor's entries.
+        self.leader = last_entry.signer if last_entry.signer in self._senders else replica
+        self.snapshot_count += 1
         self._client.prefer_replica(replica)
         self._guard.record_admission()
         self._advance(state, last_entry)
 
     def _fold_entry(self, entry: LedgerEntry) -> None:
+        if self.state and entry.index < self.state.length:
+            return  # Another sender was faster.
         state = fold_entry(self.state, entry)
+        if entry.signer in self._senders:
+            # No other sender's snapshot had this entry, so each of them led before its signer.
+            self.leader, self._senders = entry.signer, {entry.signer}
+            self._client.prefer_replica(entry.signer)
         logger.info(
             "entry_applied", index=entry.index, type=entry.record.type, hash=state.head_hash
         )
@@ -257,6 +271,7 @@ class RingView:
         self.changes.notify()
 
     def _set_idle(self, replica: str, is_disconnected: bool = False) -> None:
+        self._senders.discard(replica)
         if self.leader == replica:
             self.leader, self.has_lost_leader = None, is_disconnected
             self.changes.notify()
