@@ -10,4 +10,7 @@ draw. So the seed with more turns stays: the backup's, unless the disk has more 
 backup has in all. A running bank uses it from its next start, which the command says. Rows that were sent with the
 other seed cannot be recalled.
 
+Only a seed that was derived from the present key is replaced. The first version replaced any, and failed the existing test
+that an intact seed stays.
+
 **Test.** `test_restore_keeps_the_private_seed_with_more_turns`.

@@ -52,6 +52,7 @@ PERMITTED_ROLES = {
     "GetState": set(Role),
     "GetStatus": set(Role),
     "ReadLedger": set(Role),
+    "ListEndLayerVersions": {Role.BANK},
     "SubmitExpert": {Role.BANK},
     "SubmitExpertVerdict": {Role.BANK},
     "StoreExperts": {Role.REPLICA},

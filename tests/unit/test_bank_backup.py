@@ -9,7 +9,7 @@ import pytest
 from ringvet.bank.accepted_data import DataSummary
 from ringvet.bank.backup import BackupError, back_up_end_layers, restore_end_layers
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, EndLayerStore
-from ringvet.bank.private_seed import read_private_seed, store_private_seed
+from ringvet.bank.private_seed import derive_private_seed, read_private_seed, store_private_seed
 from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
 from ringvet.consortium.config import BankConfig, ReplicaAddress
 from ringvet.consortium.local import provision_local_consortium
@@ -18,7 +18,7 @@ from ringvet.protocol.document import compute_digest
 from ringvet.protocol.rules import RingRules
 from tests.unit.test_bank_data_watcher import CENT_ROWS, OLD_ROWS, SCHEMA, SETTINGS
 
-FIRST_SEED, SECOND_SEED = b"1" * 32, b"2" * 32
+FIRST_SEED = b"1" * 32
 
 
 def train_turns(config, rows, attempt_ids):
@@ -101,19 +101,16 @@ def test_restore_adds_a_version_whose_attempt_id_has_another_file(config, tmp_pa
     assert len(list(store.directory.glob("7.*"))) == 2
 
 
-@pytest.mark.parametrize(
-    ("turn_count", "expected"), [(0, FIRST_SEED), (1, FIRST_SEED), (3, SECOND_SEED)]
-)
-def test_restore_keeps_the_private_seed_with_more_turns(config, tmp_path, turn_count, expected):
+@pytest.mark.parametrize(("turn_count", "is_replaced"), [(0, True), (1, True), (3, False)])
+def test_restore_keeps_the_private_seed_with_more_turns(config, tmp_path, turn_count, is_replaced):
     shutil.rmtree(config.state_directory)
     train_turns(config, OLD_ROWS, range(10, 10 + turn_count))
-    store_private_seed(config.state_directory, SECOND_SEED)
+    new_seed = derive_private_seed(config.load_credentials())
+    store_private_seed(config.state_directory, new_seed)
 
-    assert restore_end_layers(config, tmp_path / "backup").is_seed_replaced == (
-        expected == FIRST_SEED
-    )
+    assert restore_end_layers(config, tmp_path / "backup").is_seed_replaced == is_replaced
     assert not restore_end_layers(config, tmp_path / "backup").is_seed_replaced
-    assert read_private_seed(config.state_directory) == expected
+    assert read_private_seed(config.state_directory) == (FIRST_SEED if is_replaced else new_seed)
 
 
 def test_backup_writes_nothing_into_a_used_directory_or_without_state(config, tmp_path):

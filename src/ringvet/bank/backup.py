@@ -12,7 +12,12 @@ from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, get_stem, has_vali
 from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, store_local_model
 from ringvet.bank.privacy_budget import BUDGET_DIRECTORY, ENTRY_PATTERN
 from ringvet.bank.private_files import is_intact
-from ringvet.bank.private_seed import PRIVATE_SEED_FILE, read_private_seed, store_private_seed
+from ringvet.bank.private_seed import (
+    PRIVATE_SEED_FILE,
+    derive_private_seed,
+    read_private_seed,
+    store_private_seed,
+)
 from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore, has_valid_digest
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.documents import load_document, save_document
@@ -136,7 +141,7 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreRes
     stored_stems = set(map(get_stem, _read_versions(directory / END_LAYER_DIRECTORY)[0]))
     is_seed_replaced = False
     if seed := files.get(PRIVATE_SEED_FILE):
-        is_seed_replaced = _restore_seed(directory, seed, stored_stems, manifest.digests)
+        is_seed_replaced = _restore_seed(config, seed, stored_stems, manifest.digests)
     for name in manifest.budget_digests.keys() & files.keys():
         # A name includes its checksum, so this can only repair.
         _write_file(directory / BUDGET_DIRECTORY / name, files[name])
@@ -180,18 +185,19 @@ def _read_verified_files(
 
 
 def _restore_seed(
-    state_directory: Path, seed: bytes, stored_stems: set[str], backup_names: Collection[str]
+    config: BankConfig, seed: bytes, stored_stems: set[str], backup_names: Collection[str]
 ) -> bool:
-    """Return whether seed replaced another one.
+    """Return whether seed replaced one that the bank had derived from its present key.
 
-    The seed with more turns stays, since a replica has seen more rows with its noise.
+    Of those two, the seed with more turns stays, since a replica has seen more rows with its noise.
     """
-    stored_seed = read_private_seed(state_directory)
-    later_turn_count = len(stored_stems - set(map(get_stem, backup_names)))
-    if stored_seed == seed or (stored_seed and later_turn_count > len(backup_names)):
-        return False
-    store_private_seed(state_directory, seed)
-    return stored_seed is not None
+    stored_seed = read_private_seed(config.state_directory)
+    is_replaced = seed != stored_seed == derive_private_seed(config.load_credentials()) and len(
+        stored_stems - set(map(get_stem, backup_names))
+    ) <= len(backup_names)
+    if is_replaced or stored_seed is None:
+        store_private_seed(config.state_directory, seed)
+    return is_replaced
 
 
 def _write_file(path: Path, data: bytes) -> None:

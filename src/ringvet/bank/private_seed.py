@@ -26,6 +26,10 @@ def store_private_seed(state_directory: Path, seed: bytes) -> None:
     write_atomically(state_directory / PRIVATE_SEED_FILE, seed, PRIVATE_FILE_MODE)
 
 
+def derive_private_seed(signer: Signer) -> bytes:
+    return blake3(signer.sign(_SIGNED_MESSAGE)).digest(_SEED_BYTES)
+
+
 def load_private_seed(state_directory: Path, signer: Signer) -> int:
     """Return the stored seed, or else derive it from signer.
 
@@ -33,7 +37,7 @@ def load_private_seed(state_directory: Path, signer: Signer) -> int:
     preserves the seed across a key rotation, and the derivation across the loss of state_directory.
     """
     if (seed := read_private_seed(state_directory)) is None:
-        seed = blake3(signer.sign(_SIGNED_MESSAGE)).digest(_SEED_BYTES)
+        seed = derive_private_seed(signer)
         with suppress(DiskFullError):  # The next start derives the same seed and tries again.
             store_private_seed(state_directory, seed)
     return int.from_bytes(seed)
