@@ -5,6 +5,7 @@ import polars as pl
 import pytest
 
 from ringvet.bank.privacy_budget import SubmissionId
+from ringvet.bank.row_fingerprints import RowFingerprints
 from ringvet.data.schema import NumericColumn, Schema
 from tests.unit import test_bank_privacy_budget as budget_tests
 from tests.unit.test_bank_privacy_budget import NEW_ROWS, OLD_ROWS, Bank
@@ -67,6 +68,22 @@ def test_columns_with_few_values_identify_rows_after_16_others_are_recomputed(
     assert count_trained_rows(bank) == ROW_COUNT
 
     bank.load_rows(edited, generate_rows(1, 30))
+    assert 1.95 * ROW_COUNT < count_trained_rows(bank) <= 2 * ROW_COUNT
+
+
+def test_stored_fingerprints_of_16_columns_are_extended_from_the_data_file(tmp_path, monkeypatch):
+    def keep_16_columns(codes):
+        fingerprints = from_codes(codes)
+        return RowFingerprints(fingerprints.column_indexes[:16], fingerprints.codes[:16])
+
+    use_columns(monkeypatch, 30)
+    bank, old_rows, from_codes = Bank(tmp_path), generate_rows(0, 30), RowFingerprints.from_codes
+    with monkeypatch.context() as patch:
+        patch.setattr(RowFingerprints, "from_codes", keep_16_columns)
+        bank.load_rows(old_rows)
+    bank.load_rows(old_rows, new_rows := generate_rows(1, 30))
+    bank.load_rows(recompute_columns(old_rows, range(16)), new_rows)
+
     assert 1.95 * ROW_COUNT < count_trained_rows(bank) <= 2 * ROW_COUNT
 
 

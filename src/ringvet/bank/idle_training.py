@@ -152,7 +152,8 @@ class IdleTrainer:
             latest = _get_latest_submission(state, self._name)
             budget = await asyncio.to_thread(PrivacyBudget, directory)
             unsent = budget.find_successor(latest)
-            is_migrated = not budget.list_unmigrated_entries()
+            is_partial = budget.has_partial_fingerprints(len(self._settings.data_schema.columns))
+            is_migrated = not (is_partial or budget.list_unmigrated_entries())
             if unsent or (latest.generation and not state.is_expert_decided(self._name)):
                 entry = unsent or budget.find_submitted(latest)
                 if (expert := await self._complete_submission(state, entry)).is_pending:

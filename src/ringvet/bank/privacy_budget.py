@@ -119,6 +119,11 @@ class PrivacyBudget:
             return []
         return [entry for entry in self.entries if entry.spent_share == 1 and len(entry.row_hashes)]
 
+    def has_partial_fingerprints(self, column_count: int) -> bool:
+        """Return whether there are fingerprints, and all have fewer than column_count columns."""
+        fingerprints = filter(None, (entry.fingerprints for entry in self.entries))
+        return 0 < max((len(item.codes) for item in fingerprints), default=0) < column_count
+
     def match_rows(
         self, hashes: NDArray[np.uint64], is_fraud: NDArray[np.bool_], codes: NDArray[np.uint16]
     ) -> MatchedRows:

@@ -67,7 +67,10 @@ def create_budget_entry(
     budget = PrivacyBudget(config.state_directory)
     rows = budget.match_rows(hashes, is_fraud, codes)
     is_complete = budget.is_complete(latest, encoding_key, epoch)
-    if (unmigrated := budget.list_unmigrated_entries()) or not is_complete:
+    is_partial = budget.has_partial_fingerprints(len(schema.columns))
+    can_extend_fingerprints = is_partial and (rows.spent_shares >= 1).any()
+    unmigrated = budget.list_unmigrated_entries()
+    if unmigrated or can_extend_fingerprints or not is_complete:
         # Without fingerprints, any row may be a new version of a spent row that is not on file.
         is_identified = is_complete and all(
             np.isin(entry.row_hashes, rows.row_hashes).all() for entry in unmigrated

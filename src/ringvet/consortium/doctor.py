@@ -77,11 +77,13 @@ def check_state_directory(directory: Path) -> Finding:
 
 
 def check_data(config: BankConfig) -> Finding:
+    from ringvet.data.reading_errors import convert_unexpected_errors
     from ringvet.data.validation import validate_file  # Only banks pay for importing polars.
 
     try:
         schema = load_settings(config.kit_directory).data_schema
-        report = validate_file(config.data_path, schema, config.input)
+        with convert_unexpected_errors(config.data_path):
+            report = validate_file(config.data_path, schema, config.input)
     except (RingvetError, OSError) as error:
         cause = "schema_mismatch" if config.data_path.exists() else "data_missing"
         return Finding.fail("data", cause, str(error))
