@@ -273,3 +273,27 @@ async def test_majority_moves_to_new_addresses_with_a_recovery(tmp_path):
 
         await cluster.append("b")
         await cluster.check_entries(cluster.names)
+
+
+@run_in_event_loop
+async def test_returning_replica_rewinds_before_its_member_starts(tmp_path, monkeypatch):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        cluster.witnesses.clear()
+        await cluster.append("a", 20)
+        await cluster.kill("a")
+        await replace_replicas(cluster, "bc")
+        del cluster.entries[3:]
+        restore_entries(cluster, "b", cluster.entries)
+        await cluster.start("bc")
+        await force_recovery(cluster, "b", "a")
+        await cluster.append("b")
+        await cluster.check_entries("bc")
+
+        with socket.create_server(split_address(cluster.configs["a"].etcd_peer_bind_address)):
+            await cluster.start("a")
+            with pytest.raises(LedgerRewoundError, match="abandoned"):
+                await asyncio.wait_for(cluster.tasks["a"], 60)
+            await cluster.start("a")
+            await cluster.append("b")
+
+        await cluster.check_entries(cluster.names)

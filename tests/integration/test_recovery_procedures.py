@@ -7,12 +7,14 @@ import pytest
 from typer.testing import CliRunner
 
 from ringvet.cli.main import app
+from ringvet.errors import RingvetError
 from ringvet.transport.client import ClusterUnavailableError
 from tests.commands import wait_until
 from tests.live_cluster import (
     TIMEOUT_SECONDS,
     get_state,
     list_log_events,
+    rotate_key,
     run_as_bank,
     run_as_operator,
     wait_for,
@@ -27,6 +29,7 @@ from tests.procedures import (
     start_processes,
     stop_processes,
     train_until_release,
+    wait_for_state,
 )
 
 
@@ -170,3 +173,41 @@ def test_restored_ledger_replaces_a_fork(tmp_path):
         run_as_replica(cluster, names[2], "recover", "--yes")
 
         assert_ring_is_intact(cluster, entries)
+
+
+def test_repeated_flag_of_an_abandoned_checkpoint_is_refused(tmp_path):
+    with run_paused_ring(tmp_path, replica_count=1) as cluster:
+        (name,), backup = cluster.spec.replica_names, tmp_path / "backup"
+        run_as_replica(cluster, name, "backup", backup)
+        train_until_release(cluster)
+        abandoned_id = get_state(cluster).list_updates()[-1]
+        run_as_operator(cluster, "checkpoint", "flag", abandoned_id)
+        erase_disks(cluster, name)
+        run_as_replica(cluster, name, "restore", backup)
+        run_as_replica(cluster, name, "recover", "--yes")
+        start_processes(cluster, name)
+        train_until_release(cluster)
+        wait_for_state(cluster, lambda state: state.length > abandoned_id)
+
+        with pytest.raises(RingvetError, match=f"abandoned the checkpoint {abandoned_id} "):
+            run_as_operator(cluster, "checkpoint", "flag", abandoned_id, "--reason", "again")
+
+        assert "flag_checkpoint" not in [item["type"] for item in list_undone_commands(cluster)]
+
+
+def test_bank_with_a_certificate_that_the_old_disk_lacks_exposes_it(tmp_path):
+    with run_paused_ring(tmp_path, replica_count=1) as cluster:
+        (name,), (bank, *other_banks) = cluster.spec.replica_names, cluster.bank_configs
+        copy_disks(cluster, name)
+        start_processes(cluster, name)
+        stop_processes(cluster, bank)
+        rotate_key(cluster, cluster.kits.banks[bank])
+        start_processes(cluster, bank)
+        train_until_release(cluster)
+        stop_processes(cluster, *other_banks)
+        shutil.rmtree(cluster.kits.operator.with_name("acknowledged-commands"))
+
+        roll_disks_back(cluster, name)
+        start_processes(cluster, name)
+
+        wait_for_status_text(cluster, f"{bank} has seen")

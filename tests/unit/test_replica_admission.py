@@ -149,5 +149,8 @@ def test_members_are_identified_without_a_published_name_or_after_a_move():
 
     assert identify_members(members, {"a": "a:1", "b": "b:1", "c": "c:1"}) == expected
     assert identify_members(members, {"a": "a:1", "b": "b:2", "c": "c:2"}) == expected
-    with pytest.raises(LedgerUnavailableError, match="etcd_peer_address"):
-        identify_members(members, {"a": "a:2", "b": "b:1", "c": "c:2"})
+    for order in (members, members[::-1]):
+        assert identify_members(order, {"c": "c:2", "b": "b:1", "a": "a:2"}) == expected
+    for peer_urls in ({"a": "a:2", "x": "b:2", "c": "c:1"}, {"a": "a:1", "b": "b:1"}):
+        with pytest.raises(LedgerUnavailableError, match="etcd_peer_address"):
+            identify_members(members, peer_urls)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from ringvet.consortium.config import ClientConfig
 from ringvet.errors import RingvetError
-from ringvet.protocol.commands import Action
+from ringvet.protocol.commands import Action, Command, FlagCheckpoint
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied
@@ -56,11 +56,45 @@ async def store_entry(config: ClientConfig, client: RingClient, action: Action) 
         print(f"Warning: the command is applied, but {path} lacks it: {error}", file=sys.stderr)
 
 
-def list_undone_actions(entries: Sequence[LedgerEntry], state: RingState) -> tuple[Action, ...]:
-    """Return the commands among the committed entries that the later state lacks."""
-    commands = [
-        entry.record.command
+async def _is_target_abandoned(client: RingClient, entry: LedgerEntry) -> bool:
+    """Return whether entry flags a checkpoint that a forced recovery abandoned.
+
+    A checkpoint's id is the index of an entry, and the next epoch uses that index again.
+    """
+    assert isinstance(entry.record, CommandApplied)
+    if not isinstance(action := entry.record.command.action, FlagCheckpoint):
+        return False
+    entries = await client.read_entries(action.checkpoint_id, 1)
+    return not entries or entries[0].epoch > entry.epoch
+
+
+async def refuse_reused_id(config: ClientConfig, client: RingClient, action: Action) -> None:
+    """Raise RingvetError if action repeats a flag whose id now names another checkpoint."""
+    if not isinstance(action, FlagCheckpoint):
+        return
+    for entry in load_entries(config):
+        match entry.record:
+            case CommandApplied(command=Command(action=FlagCheckpoint() as flag)) if (
+                flag.checkpoint_id == action.checkpoint_id
+                and await _is_target_abandoned(client, entry)
+            ):
+                raise RingvetError(
+                    f"a forced recovery abandoned the checkpoint {flag.checkpoint_id} that you "
+                    "flagged, so it needs no flag. To flag a newer checkpoint with the same id, "
+                    f"delete {_get_path(config, flag)} first."
+                )
+
+
+async def list_undone_actions(
+    client: RingClient, entries: Sequence[LedgerEntry], state: RingState
+) -> tuple[Action, ...]:
+    """Return the commands among the committed entries that the later state lacks and needs."""
+    actions = [
+        entry.record.command.action
         for entry in entries
-        if isinstance(entry.record, CommandApplied) and entry.run_id == state.run_id
+        if isinstance(entry.record, CommandApplied)
+        and entry.run_id == state.run_id
+        and entry.record.command.command_id not in state.command_ids
+        and not await _is_target_abandoned(client, entry)
     ]
-    return tuple(item.action for item in commands if item.command_id not in state.command_ids)
+    return tuple(actions)

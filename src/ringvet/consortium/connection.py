@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from typing import TypeVar
 
-from ringvet.consortium.acknowledged_commands import load_entries, store_entry
+from ringvet.consortium.acknowledged_commands import load_entries, refuse_reused_id, store_entry
 from ringvet.consortium.config import ClientConfig
 from ringvet.consortium.expiry import RENEWAL_ADVICE, has_expired
 from ringvet.protocol.commands import Action
@@ -57,6 +57,7 @@ def submit_command(
     timeout_seconds = timeout_seconds or COMMAND_TIMEOUT_SECONDS
 
     async def submit_and_store(client: RingClient) -> bool:
+        await refuse_reused_id(config, client, action)
         is_new = await client.submit_command(action, timeout_seconds)
         await store_entry(config, client, action)
         return is_new

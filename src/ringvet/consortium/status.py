@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import Annotated, Literal
 
@@ -177,6 +178,11 @@ async def fetch_status(
     disconnected = (
         set(progress.active_banks) - set(leader.connected_banks) if progress and leader else set()
     )
+    undone_commands: tuple[Action, ...] = ()
+    with suppress(ClusterUnavailableError):
+        undone_commands = (
+            await list_undone_actions(client, acknowledged_entries, state) if state else ()
+        )
     return ClusterStatus(
         phase=_get_phase(state if any(status.is_ready for status in answers) else None, leader),
         progress=progress,
@@ -195,7 +201,7 @@ async def fetch_status(
         expert_blocking_banks=_list_blocking_banks(state, leader.banks_without_legitimate_rows)
         if leader and state and list_pending_experts(state)
         else (),
-        undone_commands=list_undone_actions(acknowledged_entries, state) if state else (),
+        undone_commands=undone_commands,
         expiring_certificates=find_expiring_certificates(state, client.credentials),
     )
 

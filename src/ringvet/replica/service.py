@@ -62,14 +62,17 @@ class RingService(ExpertService):
         return self._replica.coordinator
 
     async def Follow(self, _requests: Any, context: Context) -> None:
-        async with self._serve(context, Role.BANK) as identity:
+        # An old ledger may lack this bank's certificate, and only its entry can expose that.
+        async with self._serve(context, Role.BANK, require_membership=False) as identity:
             if not isinstance(request := await context.read(), messages.FollowRequest):
                 return
             data = limit_size(request.hello.witnessed_entry, MAX_WITNESS_BYTES)
             with self._replica.access.count_processor_time(identity):
-                self._ledger.record_witness(
-                    identity.name, LedgerEntry.from_bytes(data) if data else None
-                )
+                if entry := LedgerEntry.from_bytes(data) if data else None:
+                    self._ledger.record_witness(identity.name, entry)
+        async with self._serve(context, Role.BANK) as identity:
+            if entry is None:  # That a bank has seen nothing counts only if it is a member.
+                self._ledger.record_witness(identity.name, None)
             await start_reply_stream(context)
             await run_session(self._replica, context, identity, request.hello.process_id)
 

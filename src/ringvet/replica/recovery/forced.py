@@ -36,9 +36,15 @@ from ringvet.storage.ledger import LedgerUnavailableError
 logger = structlog.get_logger()
 
 
+class LedgerAbandonedError(LedgerDivergedError):
+    """A forced recovery has given up entries of the local log."""
+
+
 class NextEpoch(NamedTuple):
     number: int
     founder_nonces: tuple[str, ...]
+    is_log_abandoned: bool = False
+    """The local log contradicts the ledger of that epoch."""
 
 
 class ForcedRecovery:
@@ -131,12 +137,15 @@ class ForcedRecovery:
         source = max(later, key=lambda peer: (peer.epoch, is_founder(peer), peer.ledger_length))
         if is_founder(source):  # The local log of any other replica may hold abandoned entries.
             await self._copy_from_peer(source)
-        elif not await self._is_superseded([item for item in later if item.epoch == source.epoch]):
+            return NextEpoch(source.epoch, source.founder_nonces)
+        if not await self._is_superseded([item for item in later if item.epoch == source.epoch]):
             return describe_fork(
                 f"the ledgers of {own.name} (epoch {own.epoch}) and {source.name} "
                 f"(epoch {source.epoch}) do not descend from each other"
             )
-        return NextEpoch(source.epoch, source.founder_nonces)
+        length = min(own.ledger_length, source.ledger_length)
+        is_abandoned = length > 0 and not await self._is_shared(length - 1, own, source)
+        return NextEpoch(source.epoch, source.founder_nonces, is_abandoned)
 
     async def _is_superseded(self, peers: Sequence[PeerStatus]) -> bool:
         """Return whether the epoch of peers began after that of the local log's last entry.

@@ -133,6 +133,9 @@ class ReplicaLedger(ABC):
         logger.warning("epoch_changed", epoch=epoch, ledger_length=self._log.length)
         await asyncio.to_thread(self._layout.save_epoch, epoch)
         self.epoch, self._requested_epoch = epoch, 0
+        await self._remove_request()
+
+    async def _remove_request(self) -> None:
         self._layout.recovery_request_path.unlink(missing_ok=True)
         # A request that came back after a power loss would force a second recovery.
         await asyncio.to_thread(sync_directory, self._layout.directory)

@@ -26,13 +26,18 @@ logger = structlog.get_logger()
 def identify_members(
     members: Sequence[EtcdMember], peer_urls: Mapping[str, str]
 ) -> dict[str, EtcdMember]:
-    """Return each replica's member: by peer URL, else by name, else the only one left."""
+    """Return each replica's member: by peer URL, else by name, else among those that are left.
+
+    Members without a name have never run in this cluster, so they are paired in a fixed order.
+    """
     names = {url: name for name, url in peer_urls.items()}
     identified = {names.get(member.peer_urls[0], member.name): member for member in members}
     identified = {name: member for name, member in identified.items() if name in peer_urls}
     unknown_members = [member for member in members if member not in identified.values()]
-    unknown_names = [name for name in peer_urls if name not in identified]
-    if len(unknown_names) > 1 or len(unknown_members) != len(unknown_names):
+    unknown_members.sort(key=lambda member: member.member_id)
+    unknown_names = sorted(name for name in peer_urls if name not in identified)
+    is_ambiguous = len(unknown_names) > 1 and any(member.name for member in unknown_members)
+    if is_ambiguous or len(unknown_members) != len(unknown_names):
         raise LedgerUnavailableError(
             f"etcd's members {[member.peer_urls[0] for member in members]} do not match the "
             "etcd_peer_address values of [[replicas]]"

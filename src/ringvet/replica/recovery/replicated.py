@@ -17,7 +17,7 @@ from ringvet.replica.recovery.admission import (
     describe_missing_entries,
     format_names,
 )
-from ringvet.replica.recovery.forced import ForcedRecovery
+from ringvet.replica.recovery.forced import ForcedRecovery, LedgerAbandonedError
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import (
     CHECK_INTERVAL_SECONDS,
@@ -169,7 +169,10 @@ class ReplicatedLedger(ReplicaLedger):
 
     async def _handle_divergence(self, error: LedgerDivergedError) -> None:
         """Raise error, which archives the local log, only if a recovery has abandoned that log."""
-        if not self._is_ledger_restored() and await read_last_epoch(self._log) < self.epoch:
+        is_earlier = await read_last_epoch(self._log) < self.epoch
+        if isinstance(error, LedgerAbandonedError) or (
+            is_earlier and not self._is_ledger_restored()
+        ):
             raise error
         self._fork_reason = describe_fork(f"the peers have another ledger ({error})")
         self._close(self._fork_reason)
@@ -215,6 +218,13 @@ class ReplicatedLedger(ReplicaLedger):
             return outcome
         self._recovery.last_entry_epoch = None  # No peer may compare its log with a discarded one.
         await self._startup.leave_epoch(outcome)
+        if outcome.is_log_abandoned and not self._is_ledger_restored():
+            # Peers would wait for these entries if a status reported them in the new epoch.
+            await asyncio.to_thread(self._layout.save_epoch, outcome.number)
+            await self._remove_request()
+            raise LedgerAbandonedError(
+                f"epoch {outcome.number} abandoned entries of {self._log.path}"
+            )
         await self._enter_epoch(outcome.number)
         self._fork_reason = None
         return Start.BOOTSTRAP if self._startup.is_announced else None
