@@ -20,8 +20,10 @@ timing abandons everything that r3 has in addition.
 | Wait for a start, and while the port is open | Chosen. |
 
 **Fix.** A requested recovery probes the port of each absent replica once a second, and goes on after 30 failures in a
-row. A replica binds its port before it opens its ledger, so a long repair or a frozen process counts as present. A TCP
-proxy may accept for ever, so `--without NAME` ends the wait. An empty ledger is never founded while a replica is
+row. A replica binds its port before it opens its ledger, so a long repair or a frozen process counts as present. A
+connection that is closed at once is a failure too: the first version counted every accepted one, and waited for ever
+behind the fault tests' link emulator, as it would behind any TCP proxy. `--without NAME` ends the wait for a hung
+process or proxy. An empty ledger is never founded while a replica is
 absent, and otherwise only with `--allow-empty`, so `recover` before `restore` is harmless.
 
 **What remains.** A replica whose port opens more than 30 s late is absent, and a recovery on another replica that has

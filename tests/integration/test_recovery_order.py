@@ -91,7 +91,9 @@ async def test_recovery_continues_without_a_replica_once_its_port_is_closed(tmp_
             await asyncio.sleep(4)
             assert [ledger.epoch for ledger in cluster.ledgers.values()] == [0, 0]
 
-        await cluster.check_entries("ab")
+        proxy_address = split_address(cluster.configs["c"].bind_address)
+        async with await asyncio.start_server(lambda _, writer: writer.close(), *proxy_address):
+            await cluster.check_entries("ab")
 
 
 @run_in_event_loop

@@ -11,13 +11,19 @@ MAX_FAILED_PROBE_COUNT = 30
 
 
 async def is_port_open(address: str) -> bool:
+    """A proxy accepts a connection for a dead replica too, but then closes it."""
+    writer = None
     try:
         async with asyncio.timeout(PROBE_INTERVAL_SECONDS):
-            _, writer = await asyncio.open_connection(*split_address(address))
+            reader, writer = await asyncio.open_connection(*split_address(address))
+            return bool(await reader.read(1))
+    except TimeoutError:
+        return writer is not None
     except OSError:
         return False
-    writer.close()
-    return True
+    finally:
+        if writer:
+            writer.close()
 
 
 class AbsenceTimer:
