@@ -11,4 +11,7 @@ content of the configured file.
 
 **Test.** `test_rows_of_a_file_that_is_absent_at_the_start_stay_spent`.
 
+The find's script waits for the wrong covering entry before it returns the file, so it now times out. With that wait moved
+after the return, both the held and the absent case cover the second file's rows and train no third generation.
+
 **Cost.** Such a bank logs `idle_training_failed` once a minute while its file is held. Its accepted expert stays.
