@@ -68,7 +68,7 @@ def _compare_with_accepted_data(
             reasons += [finding.message for finding in findings if finding.is_gross]
     if accepted and _is_proper_prefix(path, accepted.get_copy_path(config.state_directory)):
         reasons.append("it is a truncated copy of the previous file")
-    if not reasons and accepted and accepted.has_intact_copy(config.state_directory):
+    if accepted and accepted.has_intact_copy(config.state_directory):
         reasons += _compare_added_units(config, schema, accepted)
     return candidate, reasons
 

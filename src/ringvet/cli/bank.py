@@ -75,7 +75,7 @@ def print_comparison(result: "Evaluation") -> None:
         print_row(
             f"Recall at {100 * point.false_positive_rate:g}% false positives",
             *(point.recall, point.floor_recall, point.local_recall, point.backbone_recall),
-            note=f"  (fraud_score > {point.threshold:.6f})",
+            note=f"  (fraud_score > {point.threshold})",
         )
 
 
@@ -148,7 +148,7 @@ def evaluate_release(
     print(f"PR-AUC  {result.pr_auc:.3f}")
     print(
         f"Recall  {result.recall:.3f} at {100 * false_positive_rate:g}% false positives "
-        f"(fraud_score > {result.threshold:.6f})\n"
+        f"(fraud_score > {result.threshold})\n"
     )
     print_comparison(result)
     print(f"\nThe thresholds hold for this model only. Model ID: {result.model_id}")
