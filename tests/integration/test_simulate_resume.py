@@ -7,7 +7,7 @@ import pytest
 
 from ringvet.data.schema import load_schema, save_schema
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.planning import find_bank_files, plan_simulation
+from ringvet.simulation.planning import find_bank_files, load_stored_options, plan_simulation
 from ringvet.simulation.run import RunError, RunMonitor, run_simulation
 from ringvet.simulation.run_directory import lock_addresses
 from ringvet.transport.client import RingClient
@@ -47,6 +47,7 @@ def copy(original, tmp_path):
 def test_simulate_and_predict_say_which_export_has_no_floor(original):
     directory, output = original
     assert "bank d: the backbone scores alone, with no floor" in output
+    assert "the floor has too few experts" in output
 
     def predict(bank):
         arguments = (f"run/banks/{bank}/model", "banks/a.csv", "--allow-mismatch")
@@ -100,3 +101,12 @@ def test_held_file_does_not_count_as_trained_and_the_lap_count_does_not_fall(cop
     assert "banks/a.csv has changed since the run completed" in output
     assert "--laps above 2" in output
     assert "banks/b.csv has changed" not in output
+
+
+def test_laps_option_takes_precedence_over_the_settings_file(copy):
+    shutil.rmtree(copy / "run")
+    (copy / "laps.toml").write_text(f"{RELEASE_LIMITS_PATH.read_text()}\n[rules]\nlap_count = 2\n")
+
+    simulate(copy, "--settings", "laps.toml", "--laps", "1")
+
+    assert load_stored_options(copy / "run")["lap_count"] == 1

@@ -190,5 +190,5 @@ def store_entry(state_directory: Path, entry: BudgetEntry) -> None:
 
 def compute_encoding_key(options: InputOptions) -> str:
     """Return a digest of the options, such as time_zone, that can change a row's hash."""
-    ignored = {"separator", "fraud_values", "legitimate_values"}
+    ignored = {"separator", "quoting", "clock", "fraud_values", "legitimate_values"}
     return compute_digest(options.model_dump_json(exclude=ignored, exclude_defaults=True).encode())

@@ -13,6 +13,7 @@ from ringvet.data.options import InputOptions, get_flag_name
 _PANEL = "Input format"
 _HELP_TEXTS = {
     "separator": "Field separator, or 'tab'. Default: from the header.",
+    "quoting": "'standard', or 'none' if quotes are ordinary characters. Default: from the rows.",
     "decimal_separator": "'.' or ','. Default: from the values.",
     "encoding": "Text encoding, such as cp1252. Default: UTF-8.",
     "timestamp_format": "A strftime pattern, such as '%d/%m/%Y %H:%M'.",
@@ -20,6 +21,7 @@ _HELP_TEXTS = {
     "offset, and Unix times, are converted to it.",
     "unmarked_time_zone": "The zone of times that state none, such as UTC. Default: --time-zone.",
     "utc_columns": "Take the hour of this timestamp column in UTC, not local time. Repeatable.",
+    "clock": "'24h' confirms that hours from 1 to 12 only have not lost AM or PM.",
     "missing_values": "Another spelling of a missing value. Repeatable.",
     "fraud_values": "The label value that marks fraud. Repeatable. Default: 1, true or yes.",
     "legitimate_values": "The label value of a legitimate row. Repeatable. Default: the one value "

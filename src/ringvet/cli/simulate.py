@@ -141,7 +141,7 @@ def simulate(
     spec = plan_simulation(files, data_schema, input_options=inputs, **options)
     claim_run_directory(output)
     if settings:
-        spec = override_spec(output, spec, settings)
+        spec = override_spec(output, spec, settings, options.get("lap_count"))
     trained_data = bank_files.describe_data(files, spec.rules.lap_count or 0)
     for name in bank_files.list_untrained_banks(output, trained_data):
         print_warnings([UNTRAINED_WARNING.format(path=files[name], laps=spec.rules.lap_count)])

@@ -20,6 +20,10 @@ class InputOptions(Document):
     """The [input] table of a bank's configuration. None means: determine it from the file."""
 
     separator: str | None = Field(default=None, pattern=r"^[\t !#-~]$")
+    # Whether a quote can enclose a field. Stated only if its lines could also be whole rows.
+    quoting: Literal["standard", "none"] | None = Field(
+        default=None, exclude_if=lambda value: value is None
+    )
     decimal_separator: Literal[".", ","] | None = None
     # A Python codec name. The default reads UTF-8 with or without a byte-order mark.
     encoding: str = "utf-8-sig"
@@ -31,6 +35,8 @@ class InputOptions(Document):
     unmarked_time_zone: str | None = None
     # Timestamp columns whose hour and weekday are taken in UTC instead of local time.
     utc_columns: tuple[str, ...] = ()
+    # "24h" confirms that hours which all lie between 1 and 12 have not lost AM or PM.
+    clock: Literal["24h"] | None = Field(default=None, exclude_if=lambda value: value is None)
     # Spellings of a missing value in addition to names.MISSING_SPELLINGS.
     missing_values: tuple[str, ...] = ()
     # Label values that replace the built-in spellings. With fraud_values alone, the label column
@@ -66,7 +72,9 @@ class InputOptions(Document):
 
     def apply_overrides(self, overrides: Self) -> Self:
         """Return these options with each field replaced that was set explicitly in overrides."""
-        return self.model_copy(update=overrides.model_dump(exclude_unset=True))
+        return self.model_copy(
+            update={key: getattr(overrides, key) for key in overrides.model_fields_set}
+        )
 
 
 DEFAULT_INPUT_OPTIONS = InputOptions()

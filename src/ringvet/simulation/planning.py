@@ -120,14 +120,21 @@ def plan_simulation(
     )
 
 
-def override_spec(directory: Path, spec: ClusterSpec, settings_path: Path) -> ClusterSpec:
-    """Apply a settings file to spec. A run to be resumed must have started with the same one."""
+def override_spec(
+    directory: Path, spec: ClusterSpec, settings_path: Path, lap_count: int | None = None
+) -> ClusterSpec:
+    """Apply a settings file to spec. A run to be resumed must have started with the same one.
+
+    lap_count, which is from --laps or the run to be resumed, takes precedence over the file.
+    """
     copy_path, content = directory / "settings.toml", settings_path.read_bytes()
     settings, rules = override_settings(spec.settings, spec.rules, settings_path)
     if not (directory / CHARTER_FILE).exists() and not copy_path.exists():
         write_atomically(copy_path, content)
     elif not copy_path.exists() or copy_path.read_bytes() != content:
         raise RunError(f"{directory} holds a run with other settings. Choose another --output.")
+    if lap_count is not None:
+        rules = rules.model_copy(update={"lap_count": lap_count})
     return replace(spec, settings=settings, rules=rules)
 
 

@@ -12,9 +12,11 @@ from ringvet.data.inference.samples import FileSample, sample_file
 from ringvet.data.inference.vocabulary import VocabularyLimits
 from ringvet.data.names import normalize_level, normalize_name
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
+from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.schema import Schema, validate_schema_size
 from ringvet.data.tables import open_table
 from ringvet.data.tables.base import Table
+from ringvet.data.tables.layout import is_number_or_time
 
 SAMPLE_ROW_COUNT = 200_000
 SAMPLE_CELL_COUNT = 4_000_000
@@ -102,11 +104,16 @@ def infer_schema(
 
 def _reject_data_row_as_header(table: Table, label: str) -> None:
     """Column names enter the schema. Numbered columns are the one header with a label like 0."""
-    is_numbered = all(name.isdigit() or not name for name in table.header)
-    if normalize_level(label) in ("0", "1", "true", "false") and not is_numbered:
+    if table.separator is None or not LabelParser(label, table.options).is_label_value(label):
+        return
+    numbers = [name for name in table.header if is_number_or_time(name)]
+    is_numbered = all(name.isdecimal() and int(name) <= len(table.header) for name in numbers)
+    is_word = normalize_level(label) not in ("0", "1", "true", "false")
+    has_only_numbers = len(numbers) == len(list(filter(None, table.header)))
+    if not (is_numbered and len(set(numbers)) == len(numbers) and (is_word or has_only_numbers)):
         raise DataError(
-            f"{table.path}: --label {quote_text(label)} is a label value, so the first row is data "
-            "and not the column names. Add a header row."
+            f"{table.path}: --label {quote_text(label)} is a label value, in a row that is data "
+            "and not the column names. Add a header row, or pass the name of the label column."
         )
 
 

@@ -19,6 +19,7 @@ from ringvet.data.parsing.text import strip_text
 _MAX_CODE_COUNT = 40
 # Above this share of parsable values, the others are errors, not categories.
 _MIN_PARSABLE_SHARE = 0.8
+_MAX_STRAY_TEXT_SHARE = 0.01
 _MAX_PATTERN_ROW_COUNT = 2000
 _MIN_LONG_IDENTIFIER_DIGITS = 8
 # A 64-bit hash nearly always has this many digits, and a card number usually has 16.
@@ -114,6 +115,11 @@ def _is_mostly_numeric(
     is_numbered_name = others.str.contains("^[a-z]+ [0-9]+$") & ~has_currency
     texts = others.filter(is_numbered_name | ~is_number)
     if not is_varied:
+        if len(texts) == len(others) and not numbers.is_empty():
+            # Codes may mix digits and letters, so without a quantity's name the text must be rare.
+            limit = 1 - _MIN_PARSABLE_SHARE if name.is_quantity else _MAX_STRAY_TEXT_SHARE
+            is_code = name.has_code_suffix if name.is_quantity else name.is_code
+            return len(texts) <= max(1, limit * len(values)) < len(values) / 2 and not is_code
         return texts.is_empty() and (has_currency.all() or name.is_quantity)
     text_share = min(len(texts) / len(values), texts.n_unique() / values.n_unique())
     return text_share <= 1 - _MIN_PARSABLE_SHARE and not (name.is_code and not name.is_quantity)

@@ -75,10 +75,20 @@ def _sample_columns(
                 parts[index] = _compact_rows(part.filter(is_kept))
     if not parts:
         return None
-    rows = pl.concat(parts).filter(is_kept)
-    batch = RawBatch(table.path, rows["fields"].struct.unnest(), rows["row_number"].to_numpy())
+    parts = [part.filter(is_kept) for part in parts]
+    rows = pl.concat(part.drop("fields") for part in parts)
+    frame = _concatenate_frames([part["fields"].struct.unnest() for part in parts])
+    batch = RawBatch(table.path, frame, rows["row_number"].to_numpy())
     row_count, fraud_count = int(class_counts.sum()), int(class_counts[1])
     return FileSample(table, batch, rows["is_fraud"].to_numpy(), row_count, fraud_count)
+
+
+def _concatenate_frames(frames: Sequence[pl.DataFrame]) -> pl.DataFrame:
+    """The parts of a Parquet directory may differ in types. Text keeps the meaning of a time."""
+    has_times = {item.name for frame in frames for item in frame if item.dtype == pl.Datetime}
+    names = [name for name in has_times if len({frame[name].dtype for frame in frames}) > 1]
+    frames = [frame.cast(dict.fromkeys(names, pl.String)) for frame in frames]
+    return pl.concat(frames, how="vertical_relaxed")
 
 
 def _compact_rows(rows: pl.DataFrame) -> pl.DataFrame:

@@ -34,6 +34,10 @@ class LabelParser:
             **dict.fromkeys(map(normalize_level, options.fraud_values), 1.0),
         }
 
+    def is_label_value(self, text: str) -> bool:
+        stated = (*self._options.fraud_values, *self._options.legitimate_values)
+        return normalize_level(text) in {*_BUILT_IN_SPELLINGS, *map(normalize_level, stated)}
+
     def parse_column(self, batch: RawBatch) -> NDArray[np.float32]:
         """Return 1 for fraud and 0 for legitimate; raise DataError for any other value."""
         values = get_values(batch, self._name, DEFAULT_INPUT_OPTIONS).cast(pl.String)

@@ -16,8 +16,8 @@ _ADVICE = "and the schema uses the hour. Export the time as well."
 class LostTimeDetector:
     """Accumulates one column over one pass, since a single batch may lie within one hour."""
 
-    def __init__(self, name: str) -> None:
-        self._name = name
+    def __init__(self, name: str, has_stated_clock: bool) -> None:
+        self._name, self._has_stated_clock = name, has_stated_clock
         self._row_count = self._date_only_count = 0
         self._is_written_midnight = self._is_converted_midnight = True
         self._hours: set[int] = set()
@@ -25,7 +25,12 @@ class LostTimeDetector:
         self._first_date_only_row: RawBatch | None = None
 
     def add_batch(
-        self, batch: RawBatch, written: pl.Series, converted: pl.Series, has_time: pl.Series | None
+        self,
+        batch: RawBatch,
+        written: pl.Series,
+        converted: pl.Series,
+        has_time: pl.Series | None,
+        has_period: bool,
     ) -> None:
         """written and converted are the times before and after conversion to the local zone.
 
@@ -39,12 +44,18 @@ class LostTimeDetector:
             self._date_only_count += int(is_date_only.sum())
             row = self._first_date_only_row or batch.select_first_row(self._name, is_date_only)
             self._first_date_only_row = row
-        self._is_written_midnight = self._is_written_midnight and _is_all_midnight(written)
-        self._is_converted_midnight = self._is_converted_midnight and _is_all_midnight(converted)
+        is_midnight = _match_midnights(written)
+        if batch.frame[self._name].dtype == pl.Datetime:
+            # Unix seconds that were taken as nanoseconds all give 1970-01-01 00:00:01.
+            is_midnight |= written.dt.epoch("s").is_between(0, 59)
+        self._is_written_midnight &= is_midnight.all()
+        self._is_converted_midnight &= _match_midnights(converted).all()
+        self._has_stated_clock |= has_period
         if len(self._hours) <= 12:
-            self._hours.update(written.drop_nulls().dt.hour().unique())
+            # A placeholder or a date alone is at midnight on either clock.
+            self._hours.update(written.filter(~is_midnight).dt.hour().unique())
 
-    def reject_lost_times(self, has_stated_format: bool) -> None:
+    def reject_lost_times(self) -> None:
         """Call after the last batch."""
         count, date_only_count = self._row_count, self._date_only_count
         limit = min(count - 1, max(_MAX_DATE_ONLY_ROW_COUNT, _MAX_DATE_ONLY_SHARE * count))
@@ -58,18 +69,17 @@ class LostTimeDetector:
             cause = f"has no time of day: all {count:,} rows are at midnight, {_ADVICE}"
             raise self._create_error(self._first_row, cause)
         is_twelve_hour = self._hours == set(range(1, 13)) and count >= _MIN_TWELVE_HOUR_ROW_COUNT
-        if is_twelve_hour and not has_stated_format:
+        if is_twelve_hour and not self._has_stated_clock:
             raise self._create_error(
                 self._first_row,
                 f"seems to have lost AM or PM: the hours of all {count:,} rows run from 1 to 12. "
                 "Export 24-hour times or, if they are, confirm it with "
-                f"{describe_option('timestamp_format', '%Y-%m-%d %H:%M:%S')}.",
+                f"{describe_option('clock', '24h')}.",
             )
 
     def _create_error(self, row: RawBatch, cause: str) -> DataError:
         return row.create_error(self._name, pl.Series([True]), cause)
 
 
-def _is_all_midnight(times: pl.Series) -> bool:
-    """Seconds are ignored: Unix seconds taken as nanoseconds all give 1970-01-01 00:00:01."""
-    return (times.dt.truncate("1m") == times.dt.truncate("1d")).all()
+def _match_midnights(times: pl.Series) -> pl.Series:
+    return times == times.dt.truncate("1d")

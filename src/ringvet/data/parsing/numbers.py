@@ -7,6 +7,7 @@ import polars as pl
 
 from ringvet.data.errors import describe_option
 from ringvet.data.names import BOOLEAN_SPELLINGS
+from ringvet.data.options import InputOptions
 from ringvet.data.parsing.currency import CURRENCY_SYMBOL_PATTERN, CurrencyRemover
 from ringvet.data.parsing.text import get_values, map_spellings, strip_text
 from ringvet.data.tables.base import RawBatch, Table
@@ -39,8 +40,12 @@ class NumberParser:
         given = table.options.decimal_separator
         self._separators: dict[str, str] = dict.fromkeys(names, given) if given else {}
         self._currencies = {name: CurrencyRemover() for name in names}
-        missing_values = pl.Series(table.options.missing_values, dtype=pl.String)
-        self._missing_numbers = missing_values.cast(pl.Float64, strict=False).drop_nulls().to_list()
+        stated = strip_text(pl.Series(table.options.missing_values, dtype=pl.String)).drop_nulls()
+        self._missing_texts = stated.to_list()
+        # As a code, 9.999 equals 9999. So such text is compared as it is written, or as a number.
+        spellings = stated.filter(~stated.str.contains(_AMBIGUOUS_PATTERN))
+        self._spelling_options = InputOptions(missing_values=tuple(spellings))
+        self._missing_numbers = {item: _parse_stated_numbers(stated, item) for item in ".,"}
 
     def parse_columns(self, batch: RawBatch) -> list[pl.Series]:
         """Return the columns as Float64; raise DataError for an invalid or ambiguous value."""
@@ -49,7 +54,11 @@ class NumberParser:
         return [self._remove_missing(self._parse_column(batch, values)) for values in columns]
 
     def _prepare_column(self, batch: RawBatch, name: str) -> pl.Series:
-        values = get_values(batch, name, self._table.options)
+        values = batch.frame[name]
+        if not values.dtype.is_numeric():
+            values = self._remove_missing_text(batch, name)
+        elif values.dtype == pl.Float32:  # It holds 999999999 as 1e9.
+            values = self._remove_missing(values)
         values = self._currencies[name].remove_symbol(batch, values)
         # Integers never show a decimal separator, so they would be searched in every batch.
         if name not in self._separators and values.dtype == pl.String:
@@ -58,11 +67,21 @@ class NumberParser:
                 return integers
         return values
 
+    def _remove_missing_text(self, batch: RawBatch, name: str) -> pl.Series:
+        values = get_values(batch, name, self._spelling_options)
+        if not self._missing_texts or batch.frame[name].dtype != pl.String:
+            return values
+        text = strip_text(batch.frame[name]).fill_null("")
+        values = batch.frame[name].zip_with(text.str.contains(_AMBIGUOUS_PATTERN), values)
+        return values.set(text.is_in(self._missing_texts), None)
+
     def _remove_missing(self, numbers: pl.Series) -> pl.Series:
         """The missing value -9999 may be written "-9,999.00" or "($9,999)"."""
-        if not self._missing_numbers:
+        missing = self._missing_numbers[self._separators.get(numbers.name, ".")]
+        if missing.is_empty():
             return numbers
-        return numbers.set(numbers.is_in(self._missing_numbers).fill_null(False), None)
+        is_missing = numbers.is_in(missing.cast(numbers.dtype).implode())
+        return numbers.set(is_missing.fill_null(False), None)
 
     def _parse_column(self, batch: RawBatch, values: pl.Series) -> pl.Series:
         name = values.name
@@ -80,8 +99,7 @@ class NumberParser:
                 return pl.Series(name, truths, dtype=pl.Float64)
             value = text.filter(is_invalid).head(1)
             raise batch.create_error(name, is_invalid, _explain_invalid_number(value, separator))
-        digits = text.str.replace_all(_GROUP_CLASSES[separator], "")
-        return digits.str.replace(",", ".", literal=True).cast(pl.Float64)
+        return _cast_grouped_numbers(text, separator)
 
     def _detect_separators(self, columns: Iterable[pl.Series]) -> None:
         for values in columns:
@@ -138,6 +156,19 @@ def match_numbers_with_units(text: pl.Series) -> pl.Series:
     """Return whether each value of strip_text's result is a number with a currency or unit."""
     bare_text = text.str.replace_all(_UNIT_PATTERN, "").str.strip_chars()
     return text.str.contains(_UNIT_PATTERN) & match_numbers(bare_text)
+
+
+def _parse_stated_numbers(text: pl.Series, separator: str) -> pl.Series:
+    """Return the numbers among text, with the decimal separator of a column where both fit."""
+    other = "." if separator == "," else ","
+    fits, fits_other = (text.str.contains(_NUMBER_PATTERNS[item]) for item in (separator, other))
+    numbers = _cast_grouped_numbers(text.filter(fits), separator)
+    return numbers.append(_cast_grouped_numbers(text.filter(fits_other & ~fits), other))
+
+
+def _cast_grouped_numbers(text: pl.Series, separator: str) -> pl.Series:
+    digits = text.str.replace_all(_GROUP_CLASSES[separator], "")
+    return digits.str.replace(",", ".", literal=True).cast(pl.Float64)
 
 
 def _cast_plain_numbers(values: pl.Series, separator: str) -> pl.Series | None:

@@ -1,13 +1,19 @@
 """Dates and times in text, in the common formats or in the one that timestamp_format states."""
 
 import re
+from datetime import date
 
 import polars as pl
 
 from ringvet.data.errors import DataError, quote_text
-from ringvet.data.options import InputOptions
+from ringvet.data.options import InputOptions, list_time_zones
 from ringvet.data.parsing.numeric_times import UNIX_TIME_FORMAT, convert_epoch_times
-from ringvet.data.parsing.time_zones import TIME_DTYPE, create_offsets, extract_offsets
+from ringvet.data.parsing.time_zones import (
+    TIME_DTYPE,
+    compute_zone_offsets,
+    create_offsets,
+    extract_offsets,
+)
 
 _ISO_FORMATS = ("%Y-%m-%d %H:%M:%S", "%Y-%m-%dT%H:%M:%S")
 _ISO_LENGTH = 19
@@ -23,12 +29,19 @@ _UNAMBIGUOUS_DATE_FORMATS = {
     r"^[0-9]{1,2}-[a-z]+-[0-9]{4}$": "%d-%B-%Y",
     r"^[a-z]+-[0-9]{1,2}-[0-9]{4}$": "%B-%d-%Y",
 }
+SHORT_DATE_PATTERN = r"^[0-9]{2}-(?:[0-9]{1,2}|[a-z]+)-[0-9]{1,2}$"
 _ORDERED_DATE_PATTERN = r"^[0-9]{1,2}-[0-9]{1,2}-(?:[0-9]{2}|[0-9]{4})$"
 _TIMESTAMP_PATTERN = (
     r"^(?P<date>[0-9]{8}|[0-9a-z]{1,9}[-/., ]+[0-9a-z]{1,9}[-/., ]+[0-9]{1,4})?"
     r"(?:(?:^|t|,?\s+)(?P<hour>[01]?[0-9]|2[0-3]):(?P<minute>[0-5][0-9])"
     r"(?::(?P<second>[0-6][0-9])(?:[.,][0-9]+)?)?\s*(?P<period>am|pm)?"
     r"\s*(?P<zone>(?:z|utc|gmt)?(?:[+-][01][0-9](?::?[0-5][0-9])?)?))?$"
+)
+_DIRECTIVE_PATTERN = re.compile(r"(%[-_0#:.]*[0-9]?[a-zA-Z%+])")
+_COMPOSITE_DIRECTIVES = {"%+": "%FT%T%.f%z", "%c": "%a %b %e %T %Y", "%r": "%I:%M:%S %p"}
+_ZONE_PATTERNS = {"%#z": r"\s*([zZ]|(?i:utc)|[+-][0-9]{2}:?(?:[0-9]{2})?)", "%Z": r"\s*(\S+)"}
+_LITERAL_OFFSET_PATTERN = re.compile(
+    r"(?i)(?:(?<![a-z])(?:z|utc|gmt))?[+-][0-9]{1,2}(?::?[0-9]{2})?|(?<![a-z])(?:z|utc|gmt)(?![a-z])"
 )
 _DIGIT_COUNTS = {"%Y": 4, "%j": 3} | dict.fromkeys(("%y", "%m", "%d", "%H", "%M", "%S"), 2)
 
@@ -52,6 +65,8 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     text = values.cast(pl.String).str.strip_chars()
     if timestamp_format == UNIX_TIME_FORMAT:
         return convert_epoch_times(text), create_offsets(text, 0)
+    for directive, expansion in _COMPOSITE_DIRECTIVES.items():
+        timestamp_format = timestamp_format.replace(directive, expansion)
     pattern = re.sub("%:?z", "%#z", timestamp_format).replace(".%f", "%.f")
     directives = re.findall("%.", pattern)
     if "".join(directives) == pattern and set(directives) <= _DIGIT_COUNTS.keys():
@@ -66,17 +81,40 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     except pl.exceptions.PolarsError as error:
         cause = str(error).partition("\n")[0]
         raise DataError(f"timestamp_format {quote_text(timestamp_format)}: {cause}") from error
-    has_zone = re.search(r"(?i)z|utc|gmt|\+", pattern)
-    has_zone_name = "%Z" in directives and "%#z" not in pattern
-    # With a zone name, the day in "2026-01-05 10:00 CET" would be the only match for an offset.
-    zone_text = text.str.replace_all(r"\b-", "") if has_zone_name else text
-    offsets = extract_offsets(zone_text) if has_zone else create_offsets(text, None)
+    offsets = _read_stated_offsets(text, times, pattern)
     if times.dtype != TIME_DTYPE:
         times = times.dt.replace_time_zone(None) + (offsets * 60_000).cast(pl.Duration("ms"))
     # %Y would read the year 26 in 05/01/26.
     if "%Y" in directives:
         times = times.set((times.dt.year() < 100).fill_null(False), None)
     return times, offsets
+
+
+def find_literal_zone(timestamp_format: str) -> str | None:
+    """Return the IANA name that timestamp_format spells out, such as Europe/Zurich."""
+    words = re.findall(r"[A-Za-z][\w/+-]*\w", _DIRECTIVE_PATTERN.sub(" ", timestamp_format))
+    return next((word for word in words if "/" in word and word in list_time_zones()), None)
+
+
+def has_zone_abbreviation(timestamp_format: str) -> bool:
+    literals = _DIRECTIVE_PATTERN.sub(" ", timestamp_format)
+    return "%Z" in timestamp_format or bool(re.search(r"\b[A-Z]{2,4}T\b|\bMES?Z\b", literals))
+
+
+def _read_stated_offsets(text: pl.Series, times: pl.Series, pattern: str) -> pl.Series:
+    """Take the zone from its position in pattern, since the -15 of a date looks like an offset."""
+    tokens = _DIRECTIVE_PATTERN.split(pattern)
+    if directive := next((item for item in _ZONE_PATTERNS if item in tokens), None):
+        parts = [
+            r"\s*\S*?" if index % 2 else r"\s*".join(map(pl.escape_regex, token.split(" ")))
+            for index, token in enumerate(tokens)
+        ]
+        parts[tokens.index(directive)] = _ZONE_PATTERNS[directive]
+        return extract_offsets(text.str.extract(f"^{''.join(parts)}$"))
+    if zone := find_literal_zone(pattern):
+        return compute_zone_offsets(times, zone)
+    match = _LITERAL_OFFSET_PATTERN.search(" ".join(tokens[::2]))
+    return create_offsets(text, extract_offsets(pl.Series([match[0]]))[0] if match else None)
 
 
 def parse_iso_text(values: pl.Series) -> pl.Series | None:
@@ -103,8 +141,8 @@ def combine_fields(fields: pl.DataFrame, date_order: str) -> pl.Series:
     time = pl.time(hour.fill_null(0), minute.fill_null(0), second.fill_null(0).clip(0, 59))
     has_only_time = pl.col("hour").is_not_null() & pl.col("date").is_null()
     dates = parse_dates(fields["date"], date_order)
-    date = pl.when(has_only_time).then(pl.date(1970, 1, 1)).otherwise(dates)
-    return fields.select(date.dt.combine(time, "ms")).to_series()
+    day = pl.when(has_only_time).then(pl.date(1970, 1, 1)).otherwise(dates)
+    return fields.select(day.dt.combine(time, "ms")).to_series()
 
 
 def parse_dates(dates: pl.Series, order: str) -> pl.Series:
@@ -121,6 +159,33 @@ def parse_dates(dates: pl.Series, order: str) -> pl.Series:
     )
     parsed_dates = pl.select(parsed).to_series()
     return dates.replace_strict(distinct_dates, parsed_dates, default=None, return_dtype=pl.Date)
+
+
+def select_short_dates(dates: pl.Series) -> pl.Series:
+    """Return the distinct dates whose first and last field may each be a two-digit year."""
+    return dates.filter(dates.str.contains(SHORT_DATE_PATTERN)).unique()
+
+
+def may_start_with_year(short_dates: pl.Series) -> bool:
+    """Return whether YY-MM-DD explains all of short_dates at least as well as DD-MM-YY."""
+    fields = short_dates.str.split("-")
+    year_first = parse_dates(fields.list.reverse().list.join("-"), "day first")
+    day_first = parse_dates(short_dates, "day first")
+    # A value that is invalid in both orders is reported by itself.
+    if (year_first.is_null() & day_first.is_not_null()).any() or not year_first.count():
+        return False
+    # The dates of a file differ in more days than years.
+    first_count, last_count = fields.list.first().n_unique(), fields.list.last().n_unique()
+    if last_count > first_count:
+        return True
+    today = date.today()
+    year_first_days, day_first_days = (
+        (item - today).dt.total_days().abs().to_numpy().max() for item in (year_first, day_first)
+    )
+    # One day's 17-01-26 is undecided. 17-Jan-26 is customary, unless 26 January 2017 is nearer.
+    is_undecided = last_count == first_count and not short_dates.str.contains("[a-z]").any()
+    is_possible = (year_first.dt.year() <= today.year + 1).all()
+    return bool(year_first_days < day_first_days or (is_undecided and is_possible))
 
 
 def detect_date_order(dates: pl.Series) -> str | None:

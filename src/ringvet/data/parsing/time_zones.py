@@ -1,5 +1,7 @@
 """Conversion of written times to the clock in which the hour and the weekday are taken."""
 
+import re
+
 import polars as pl
 
 from ringvet.data.errors import DataError, describe_option
@@ -10,8 +12,9 @@ from ringvet.data.tables.base import RawBatch
 TIME_DTYPE = pl.Datetime("ms")
 
 _ZONE_HINT = describe_option("time_zone", "America/Chicago")
-_UTC_WORD_PATTERN = r"(?i)(?:^|[^a-z])(?:z|utc|gmt)(?:$|\s)"
-_OFFSET_PATTERN = r"^.*([+-])([01][0-9]):?([0-5][0-9])?(?:$|\s)"
+_UTC_WORD_PATTERN = r"(?i)^[(\[]?(?:z|utc|gmt)[)\]]?$"
+_OFFSET_PATTERN = r"(?i)^[(\[]?(?:z|utc|gmt)?([+-])([01]?[0-9]):?([0-5][0-9])?[)\]]?$"
+_UTC_ZONE_PATTERN = re.compile("(?:Etc/)?(?:UTC|UCT|GMT[+-]?0?|Greenwich|Universal|Zulu)")
 
 
 class UtcTimesError(DataError):
@@ -19,10 +22,7 @@ class UtcTimesError(DataError):
 
 
 def extract_offsets(text: pl.Series) -> pl.Series:
-    """Return the minutes east of UTC that each value states, or null.
-
-    text must not end in a date such as 2026-01-05, whose last part looks like an offset.
-    """
+    """Return the minutes east of UTC of each zone in text, such as Z or GMT+1, or null."""
     sign, hours, minutes = text.str.extract_groups(_OFFSET_PATTERN).struct.unnest()
     magnitudes = hours.cast(pl.Int64) * 60 + minutes.cast(pl.Int64).fill_null(0)
     offsets = magnitudes * (1 - 2 * (sign == "-").cast(pl.Int64))
@@ -37,12 +37,27 @@ def split_zoned_times(values: pl.Series) -> tuple[pl.Series, pl.Series]:
     return times, (values.dt.base_utc_offset() + values.dt.dst_offset()).dt.total_minutes()
 
 
+def is_local_zone(zone: str | None) -> bool:
+    """Return whether zone names a place, whose offset of 0 in winter does not mean UTC."""
+    return zone is not None and not _UTC_ZONE_PATTERN.fullmatch(zone)
+
+
+def compute_zone_offsets(times: pl.Series, zone: str) -> pl.Series:
+    """Return the minutes east of UTC of wall-clock times in zone."""
+    return (times - _convert_zone(times, zone, "UTC")).dt.total_minutes()
+
+
 def create_offsets(times: pl.Series, minutes: int | None) -> pl.Series:
     return pl.repeat(minutes, len(times), dtype=pl.Int64, eager=True)
 
 
 def convert_times(
-    batch: RawBatch, name: str, times: pl.Series, offsets: pl.Series, options: InputOptions
+    batch: RawBatch,
+    name: str,
+    times: pl.Series,
+    offsets: pl.Series,
+    options: InputOptions,
+    has_local_zone: bool,
 ) -> pl.Series:
     """Return wall-clock times with offsets as local times or, for one of utc_columns, in UTC."""
     is_utc_column = normalize_name(name) in map(normalize_name, options.utc_columns)
@@ -57,7 +72,7 @@ def convert_times(
         batch.reject_values(name, is_unmarked, cause)
     if target_zone is None:
         is_utc = times.is_not_null() & (offsets == 0)
-        if is_utc.any():
+        if is_utc.any() and not has_local_zone:
             cause = (
                 f"is a time in UTC, and the model needs the bank's local hour. Set {_ZONE_HINT}, "
                 'or "UTC" if the bank has always used UTC hours.'
@@ -88,7 +103,9 @@ def reject_foreign_abbreviations(
     pattern = f"(?i)(?:^|[^a-z])(?:{'|'.join(abbreviations)})(?:$|[^a-z])"
     batch.reject_values(
         name,
-        times.is_not_null() & offsets.is_null() & ~batch.frame[name].str.contains(pattern),
+        times.is_not_null()
+        & offsets.is_null()
+        & ~batch.frame[name].cast(pl.String).str.contains(pattern),
         f"has a zone abbreviation that is not that of {zone}. Name the zone that it stands for "
         f"with {describe_option('unmarked_time_zone', 'America/Chicago')}, or export UTC offsets.",
     )

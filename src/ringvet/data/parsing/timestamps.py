@@ -1,7 +1,7 @@
 """Timestamp columns, read as the bank's local time."""
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 import polars as pl
@@ -16,17 +16,23 @@ from ringvet.data.parsing.numeric_times import (
 )
 from ringvet.data.parsing.text import get_values, strip_text
 from ringvet.data.parsing.time_text import (
+    SHORT_DATE_PATTERN,
     combine_fields,
     detect_date_order,
+    find_literal_zone,
+    has_zone_abbreviation,
+    may_start_with_year,
     parse_dates,
     parse_iso_text,
     parse_stated_format,
+    select_short_dates,
     split_timestamps,
 )
 from ringvet.data.parsing.time_zones import (
     convert_times,
     create_offsets,
     extract_offsets,
+    is_local_zone,
     reject_foreign_abbreviations,
     split_zoned_times,
 )
@@ -44,6 +50,9 @@ class _WrittenTimes:
     has_date: pl.Series | None = None
     has_time: pl.Series | None = None
     is_unix_time: bool = False
+    has_local_zone: bool = False
+    has_period: bool = False
+    """True if a value states AM or PM."""
 
 
 class TimestampParser:
@@ -60,12 +69,12 @@ class TimestampParser:
         self._name = name
         self._parts = parts
         self._date_order: str | None = None
-        self._has_matched_format = False
+        self._has_matched_format = self._has_checked_year_order = False
         options = table.options
         has_zone = options.time_zone or options.unmarked_time_zone or options.utc_columns
         self._assumes_utc = allow_utc_unix_time and not has_zone
         self.has_assumed_utc = False
-        self._lost_times = LostTimeDetector(name)
+        self._lost_times = LostTimeDetector(name, has_stated_clock=options.clock is not None)
         self._unix_times = UnixTimeValidator(table, name)
 
     def parse_column(self, batch: RawBatch) -> pl.Series:
@@ -76,20 +85,31 @@ class TimestampParser:
         if written.is_unix_time and self._assumes_utc:
             self.has_assumed_utc = True
         elif self._parts:
-            times = convert_times(batch, name, times, written.offset_minutes, options)
+            # A date is the same day in every zone. Many programs write it as that day's midnight.
+            is_date = (times == times.dt.truncate("1d")).fill_null(False)
+            if "hour" in self._parts:
+                is_date &= False if written.has_time is None else ~written.has_time
+            instants, offsets = times.set(is_date, None), written.offset_minutes
+            instants = convert_times(
+                batch, name, instants, offsets, options, written.has_local_zone
+            )
+            times = times.zip_with(is_date, instants)
             if written.has_date is not None:
                 self._require_dates(batch, written.has_date, is_converted=times != written.times)
         if "hour" in self._parts:
-            self._lost_times.add_batch(batch, written.times, times, written.has_time)
+            self._lost_times.add_batch(
+                batch, written.times, times, written.has_time, written.has_period
+            )
         return times.alias(name)
 
     def reject_lost_times(self) -> None:
         """Call after the last batch. Raise DataError if the column has no real times of day."""
-        self._lost_times.reject_lost_times(self._has_matched_format)
+        self._lost_times.reject_lost_times()
 
     def _parse_values(self, batch: RawBatch, values: pl.Series) -> _WrittenTimes:
         if values.dtype == pl.Datetime:
-            return _WrittenTimes(*split_zoned_times(values))
+            has_local_zone = is_local_zone(getattr(values.dtype, "time_zone", None))
+            return _WrittenTimes(*split_zoned_times(values), has_local_zone=has_local_zone)
         if written := self._parse_stated_format(batch, values):
             return written
         if (times := parse_iso_text(values)) is not None:
@@ -116,13 +136,19 @@ class TimestampParser:
             strip_text(values).is_not_null() & times.is_null(),
             f'does not match timestamp_format "{timestamp_format}".',
         )
-        if "%Z" in timestamp_format and self._parts:
+        if has_zone_abbreviation(timestamp_format) and self._parts:
             reject_foreign_abbreviations(batch, self._name, times, offsets, self._table.options)
         # polars fills in the year 1 for a format without one, which gives a wrong weekday.
         has_date = times.dt.year() > 1
         has_time = times.is_not_null() & bool(re.search("%-?[HIklTRrXcs+]", timestamp_format))
         return _WrittenTimes(
-            times, offsets, has_date, has_time, timestamp_format == UNIX_TIME_FORMAT
+            times,
+            offsets,
+            has_date,
+            has_time,
+            timestamp_format == UNIX_TIME_FORMAT,
+            is_local_zone(find_literal_zone(timestamp_format)),
+            has_period=bool(re.search("%[pPr]", timestamp_format)),
         )
 
     def _parse_numbers(self, batch: RawBatch, text: pl.Series) -> _WrittenTimes | None:
@@ -146,7 +172,13 @@ class TimestampParser:
             zones, extract_offsets(zones), default=None, return_dtype=pl.Int64
         )
         has_date = fields["date"].is_not_null() | times.is_null()
-        return _WrittenTimes(times, offsets, has_date, fields["hour"].is_not_null())
+        return _WrittenTimes(
+            times,
+            offsets,
+            has_date,
+            fields["hour"].is_not_null(),
+            has_period=bool(fields["period"].count()),
+        )
 
     def _require_dates(self, batch: RawBatch, has_date: pl.Series, is_converted: pl.Series) -> None:
         advice = "Export the date as well, with its year."
@@ -157,12 +189,19 @@ class TimestampParser:
         batch.reject_values(self._name, ~has_date & is_converted, cause)
 
     def _reject_leading_short_years(self, batch: RawBatch, dates: pl.Series) -> None:
-        """Reject YY-MM-DD, which parses as DD-MM-YY: its "year" varies more than its "day"."""
-        is_short = dates.str.contains("^[0-9]{2}-[0-9]{2}-[0-9]{2}$")
-        short_dates = dates.filter(is_short)
-        if short_dates.str.tail(2).n_unique() > max(2, short_dates.str.head(2).n_unique()):
+        """Reject YY-MM-DD, which parses as DD-MM-YY. The whole column decides."""
+        is_short = dates.str.contains(SHORT_DATE_PATTERN)
+        if self._has_checked_year_order or not is_short.any():
+            return
+        self._has_checked_year_order = True
+        if may_start_with_year(pl.concat(map(select_short_dates, self._iterate_dates()))):
             cause = f"is ambiguous: the year may be first or last. Set {_FORMAT_HINT}."
             raise batch.create_error(self._name, is_short, cause)
+
+    def _iterate_dates(self) -> Iterator[pl.Series]:
+        for batch in self._table.iterate_batches([self._name]):
+            values = get_values(batch, self._name, self._table.options)
+            yield split_timestamps(strip_text(values))["date"]
 
     def _get_date_order(self, batch: RawBatch, dates: pl.Series) -> str:
         """Return the order of day and month, reading ahead in the table if dates allow both."""
@@ -172,8 +211,7 @@ class TimestampParser:
         is_ambiguous = parse_dates(dates, "day first") != parse_dates(dates, "month first")
         if not is_ambiguous.any():
             return "day first"
-        for other_batch in self._table.iterate_batches([self._name]):
-            other_dates = split_timestamps(strip_text(other_batch.frame[self._name]))["date"]
+        for other_dates in self._iterate_dates():
             if order := detect_date_order(other_dates):
                 self._date_order = order
                 return order

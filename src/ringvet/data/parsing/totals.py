@@ -42,7 +42,7 @@ class TotalRowDetector:
 
     def _reject_sum(self, batch: RawBatch, row: pl.DataFrame, other_row: pl.DataFrame) -> None:
         # A transfer that empties an account is also a sum, but has a time and its other fields.
-        if pl.Datetime in row.dtypes and None not in row.row(0):
+        if pl.Datetime in row.dtypes and not any(values.has_nulls() for values in row):
             return
         for index, name in enumerate(self._names):
             value, other = row[name][0], other_row[name].fill_nan(0)[0] or 0

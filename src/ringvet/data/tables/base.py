@@ -36,7 +36,10 @@ class RawBatch:
         """Return the error that reject_values raises; is_invalid must contain a true value."""
         index = is_invalid.arg_true()[0]
         row_number = int(self.row_numbers[index])
-        return create_cell_error(self.path, name, row_number, self.frame[name][index], cause)
+        values = self.frame[name][[index]]
+        if values.dtype == pl.Datetime:  # Python has no year 0.
+            values = values.dt.to_string("%F %T%.f")
+        return create_cell_error(self.path, name, row_number, values[0], cause)
 
     def select_first_row(self, name: str, is_selected: pl.Series) -> "RawBatch | None":
         """Return column name of the first row at which is_selected is true, for a later error."""

@@ -6,7 +6,7 @@ goes to the strict csv module, because polars pads short rows and gives no line 
 
 import csv
 from collections.abc import Collection, Iterator, Sequence
-from itertools import chain, islice
+from itertools import chain, islice, tee
 from pathlib import Path
 
 import numpy as np
@@ -26,6 +26,7 @@ from ringvet.data.tables.text_file import (
 
 BLOCK_CHARACTER_COUNT = 4 << 20
 _LAYOUT_LINE_COUNT = 50
+_NO_QUOTING_HINT = f"If quotes are ordinary characters, set {describe_option('quoting', 'none')}."
 
 csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_CHARACTER_COUNT))
 
@@ -46,6 +47,12 @@ class DelimitedTable(Table):
             raise DataError(
                 f"{path}: the header {quote_text(layout.header[0])} has one column. Set the field "
                 f"separator, for example {describe_option('separator', ';')}."
+            )
+        if layout.skipped_row_number and layout.matched_name_count:
+            raise DataError(
+                f"{path}: row {layout.skipped_row_number} looks like a transaction, but the column "
+                f"names were found below it, in row {layout.header_line_number}. Check the names "
+                "that were given, such as --label, or move the header to the top."
             )
         validate_column_count(layout.field_count, path)
         self._layout = layout
@@ -75,7 +82,8 @@ class DelimitedTable(Table):
                 validate_line_length(lines.str.len_chars().to_numpy().max(), self.path)
                 is_record = self._classifier.match_records(lines, text)
                 is_blank = self._classifier.match_blanks(lines)
-                if (is_record | is_blank).all():
+                has_literal_quotes = self.options.quoting == "none" and '"' in text
+                if (is_record | is_blank).all() and not has_literal_quotes:
                     is_kept = is_record if keep_empty_rows else ~is_blank
                     if not is_kept.all():
                         text = lines.filter(is_kept).str.join("\n").item()
@@ -119,8 +127,10 @@ class DelimitedTable(Table):
         keep_empty_rows: bool,
     ) -> tuple[RawBatch, int]:
         """Parse lines, and as many of following_lines as the last quoted field spans."""
+        parsed_lines, raw_lines = tee(chain(lines + "\n", following_lines))
         reader = csv.reader(
-            chain(lines + "\n", following_lines),
+            parsed_lines,
+            quoting=csv.QUOTE_NONE if self.options.quoting == "none" else csv.QUOTE_MINIMAL,
             delimiter=self._layout.separator,
             skipinitialspace=True,
             strict=True,
@@ -133,8 +143,10 @@ class DelimitedTable(Table):
             except csv.Error as error:
                 raise DataError(
                     f"{self.path}: row {row_number:,}: malformed quoting ({error}). Close the "
-                    'quoted field, and write a quote inside it as "".'
+                    f'quoted field, and write a quote inside it as "". {_NO_QUOTING_HINT}'
                 ) from error
+            record_lines = list(islice(raw_lines, line_count + reader.line_num + 1 - row_number))
+            self._reject_merged_rows(record_lines, row_number)
             is_kept_empty = keep_empty_rows and len(fields) == self._layout.field_count
             if is_kept_empty or "".join(fields).replace(END_OF_FILE_MARK, "").strip():
                 self._validate_field_count(fields, row_number)
@@ -143,6 +155,18 @@ class DelimitedTable(Table):
         frame = pl.DataFrame(records, dict.fromkeys(indexes, pl.String), orient="row")
         batch = RawBatch(self.path, frame, np.array(row_numbers, dtype=np.int64))
         return batch, line_count + reader.line_num
+
+    def _reject_merged_rows(self, lines: list[str], row_number: int) -> None:
+        """Two stray quotes make one valid record of all the rows between them."""
+        if len(lines) == 1 or self.options.quoting:
+            return
+        counts = [line.count(self._layout.separator) + 1 for line in lines if line.strip()]
+        if len(counts) > 1 and set(counts) == {self._layout.field_count}:
+            raise DataError(
+                f"{self.path}: row {row_number:,}: a quoted field spans {len(lines):,} lines, each "
+                f"of which is also a whole row. {_NO_QUOTING_HINT} If it is one field, set it to "
+                '"standard".'
+            )
 
     def _validate_field_count(self, fields: list[str], row_number: int) -> None:
         header_count = len(self.header)

@@ -1,6 +1,7 @@
 """Finding the separator and the header among the first lines of a delimited file."""
 
 import csv
+import re
 from collections import Counter
 from collections.abc import Collection, Sequence
 from contextlib import suppress
@@ -20,6 +21,8 @@ class Layout:
     header_line_number: int
     field_count: int
     matched_name_count: int
+    skipped_row_number: int | None
+    """The line of a row above the header that has numbers where a data row has them."""
 
 
 def detect_layout(
@@ -58,4 +61,14 @@ def _find_header(lines: Sequence[str], separator: str, keys: set[str]) -> Layout
         header.pop()
     matched_name_count = rank_record((line_number, fields))[0]
     field_count = max(field_count, len(header))
-    return Layout(separator, tuple(header), line_number, field_count, matched_name_count)
+    shapes = {number: list(map(is_number_or_time, row)) for number, row in records}
+    row_shapes = [shape for number, shape in shapes.items() if number > line_number and any(shape)]
+    skipped = (number for number in shapes if number < line_number and shapes[number] in row_shapes)
+    return Layout(
+        separator, tuple(header), line_number, field_count, matched_name_count, next(skipped, None)
+    )
+
+
+def is_number_or_time(text: str) -> bool:
+    """Return whether text has a digit, and no letter but those of an ISO 8601 time."""
+    return bool(re.search(r"\d", text)) and not re.search(r"[^\W\dTZ]", text)

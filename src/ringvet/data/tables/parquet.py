@@ -10,6 +10,8 @@ from urllib.parse import unquote
 
 import numpy as np
 import polars as pl
+from pyarrow import ArrowException
+from pyarrow.parquet import ParquetFile
 
 from ringvet.data.errors import DataError, quote_text
 from ringvet.data.options import InputOptions, list_time_zones
@@ -34,6 +36,7 @@ class ParquetTable(Table):
         self.options = options
         self.separator = None
         self._scans = {part: _scan_part(part, path) for part in list_source_files(path)}
+        self._verified_columns: dict[Path, set[str]] = {part: set() for part in self._scans}
         first_part, *other_parts = self._scans
         self.header = self._scans[first_part].collect_schema().names()
         for part in other_parts:
@@ -51,18 +54,16 @@ class ParquetTable(Table):
         self, names: Sequence[str], keep_empty_rows: bool = False
     ) -> Iterator[RawBatch]:
         sources = [self.header[index] for index in self.find_columns(names)]
-        selections = {
-            part: _select_columns(scan, dict(zip(names, sources, strict=True)))
-            for part, scan in self._scans.items()
-        }
-        with _translate_errors(self.path):
-            # A column may be integer in one part and float or all null in another.
-            dtypes = pl.concat(selections.values(), how="vertical_relaxed").collect_schema()
         batch_row_count, row_count = max(1, _BATCH_CELL_COUNT // len(names)), 0
-        for part, selection in selections.items():
+        for part, scan in self._scans.items():
+            # Each part keeps its types: a common one would turn local times into Unix times.
+            selection = _select_columns(scan, dict(zip(names, sources, strict=True)))
+            if unverified := set(sources) - self._verified_columns[part]:
+                _verify_checksums(part, unverified)
+                self._verified_columns[part] |= unverified
             for start in range(0, self._count_part_rows(part), batch_row_count):
                 with _translate_errors(part):
-                    frame = selection.slice(start, batch_row_count).cast(dtypes).collect()
+                    frame = selection.slice(start, batch_row_count).collect()
                 batch = RawBatch(self.path, frame, np.arange(frame.height) + row_count + 1)
                 _reject_impossible_times(batch)
                 yield batch
@@ -91,6 +92,14 @@ def _scan_part(part: Path, root: Path) -> pl.LazyFrame:
         if mark and key not in dtypes:
             columns[key] = pl.lit(None if value == _NULL_PARTITION_VALUE else value, pl.String)
     return scan.with_columns(column.alias(name) for name, column in columns.items())
+
+
+def _verify_checksums(part: Path, names: set[str]) -> None:
+    """polars ignores the checksums of pages, so pyarrow reads the columns once before it."""
+    with _translate_errors(part), ParquetFile(part, page_checksum_verification=True) as file:
+        columns = [name for name in file.schema_arrow.names if name in names]
+        for _ in file.iter_batches(columns=columns, use_threads=False):
+            pass
 
 
 def _select_columns(scan: pl.LazyFrame, sources: dict[str, str]) -> pl.LazyFrame:
@@ -157,7 +166,13 @@ def _reject_impossible_times(batch: RawBatch) -> None:
 def _translate_errors(path: Path) -> Iterator[None]:
     try:
         yield
-    except (pl.exceptions.PolarsError, pl.exceptions.PanicException, OSError, ValueError) as error:
+    except (
+        pl.exceptions.PolarsError,
+        pl.exceptions.PanicException,
+        ArrowException,
+        OSError,
+        ValueError,
+    ) as error:
         cause = str(error).partition("\n")[0]
         raise DataError(
             f"{path}: not a readable Parquet file: {cause}. Export it again."

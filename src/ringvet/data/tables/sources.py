@@ -5,12 +5,14 @@ import gzip
 import lzma
 import re
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
 from blake3 import blake3
 
 from ringvet.data.errors import DataError
+from ringvet.data.tables.concatenated_streams import open_streams
 
 PARQUET_SUFFIXES = (".parquet", ".pq")
 SIGNATURE_BYTE_COUNT = 512
@@ -20,8 +22,13 @@ SourceStatus = list[tuple[Path, int, int, int]]
 _PARQUET_SIGNATURE = b"PAR1\x15"
 _DECOMPRESSORS: dict[bytes, Callable[[Path], Any]] = {
     rb"\x1f\x8b": gzip.open,
-    rb"BZh[1-9](?:1AY&SY|\x17rE8P\x90)": bz2.open,
-    rb"\xfd7zXZ\x00": lzma.open,
+    rb"BZh[1-9](?:1AY&SY|\x17rE8P\x90)": partial(open_streams, bz2.BZ2Decompressor),
+    rb"\xfd7zXZ\x00": partial(open_streams, partial(lzma.LZMADecompressor, lzma.FORMAT_XZ)),
+}
+_TABLE_LOG_PATTERNS = {
+    "_delta_log": "a Delta",
+    ".hoodie": "a Hudi",
+    "../metadata/*.metadata.json": "an Iceberg",
 }
 _EXPORT_ADVICE = "Export the rows as CSV or Parquet."
 _UNSUPPORTED_SIGNATURES = {
@@ -46,8 +53,9 @@ def list_source_files(path: Path) -> list[Path]:
     if not path.is_dir():
         cause = "not a regular file" if path.exists() else "no such file"
         raise DataError(f"{path}: {cause}. Pass a CSV file, or a Parquet file or directory.")
-    if (path / "_delta_log").exists():
-        raise DataError(f"{path}: a Delta table may still hold deleted rows. {_EXPORT_ADVICE}")
+    partition = path.resolve()
+    while "=" in partition.name:
+        _reject_versioned_table(partition := partition.parent)
     parts = _list_visible_files(path)
     if other := next((part for part in parts if not is_parquet_file(part)), None):
         raise DataError(
@@ -99,12 +107,21 @@ def compute_source_digest(path: Path) -> str:
     return hasher.hexdigest()
 
 
+def _reject_versioned_table(directory: Path) -> None:
+    for pattern, name in _TABLE_LOG_PATTERNS.items():
+        if any(directory.glob(pattern)):
+            raise DataError(
+                f"{directory}: {name} table may still hold deleted rows. {_EXPORT_ADVICE}"
+            )
+
+
 def _list_visible_files(directory: Path) -> list[Path]:
     """Writers mark bookkeeping files, such as _SUCCESS, with a leading underscore or dot."""
+    _reject_versioned_table(directory)
     entries = [
         entry
         for entry in directory.iterdir()
-        if not entry.name.startswith((".", "_")) or "=" in entry.name
+        if not entry.name.startswith((".", "_")) or re.match("_[^.]*=", entry.name)
     ]
     return [
         file

@@ -35,7 +35,7 @@ def open_text(path: Path, encoding: str) -> Iterator[TextIO]:
             reject_unsupported_format(path, head)
             if "\0" in head.decode(encoding, errors="ignore"):
                 raise UnicodeError("it contains NUL characters")
-            file.seek(0)
+        with open_decompressed(path) as file:
             yield io.TextIOWrapper(file, encoding)
     except UnicodeError as error:
         raise DataError(f"{path}: {_explain_decoding_error(error, encoding, head)}") from error
