@@ -1,6 +1,7 @@
 """Membership commands with an outdated copy of authority/, a restored ledger or a lost kit."""
 
 import shutil
+import time
 
 import pytest
 
@@ -10,6 +11,7 @@ from ringvet.consortium.connection import fetch_state
 from ringvet.protocol.records import CommandApplied
 from ringvet.transport.client import RequestRefusedError
 from ringvet.transport.credentials import Credentials
+from tests.commands import wait_until
 from tests.live_cluster import (
     create_cluster,
     get_state,
@@ -86,6 +88,8 @@ def test_earlier_request_is_refused_with_another_copy(cluster, copy_options, tmp
     rotate_key(cluster, kit)
     old_request = shutil.copy(get_request_path(kit), tmp_path)
     rotate_key(cluster, kit)
+    # Only then does the copy issue a higher generation.
+    wait_until(lambda: time.time() > Credentials.load(kit).identity.generation + 1)
 
     with pytest.raises(RequestRefusedError, match="replaced by newer ones"):
         run_as_operator(cluster, "member", "rotate", old_request, *copy_options)

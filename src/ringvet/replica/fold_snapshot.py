@@ -10,6 +10,7 @@ import os
 import pickle
 import subprocess
 import sys
+from collections import Counter, OrderedDict, defaultdict, deque
 from pathlib import Path
 from typing import Any, cast
 
@@ -39,6 +40,7 @@ FOLD_SOURCE_PATTERNS = (
     "replica/object_index.py",
     "vetting/evidence.py",
 )
+BUILTIN_CLASSES = (Counter, OrderedDict, defaultdict, deque, dict, float, int, list, set, tuple)
 
 
 class UnusableSnapshotError(Exception):
@@ -55,8 +57,9 @@ def compute_code_digest() -> bytes:
     return blake3(b"\0".join([versions, *map(Path.read_bytes, list_fold_sources())])).digest()
 
 
+FOLD_SOURCES = frozenset(list_fold_sources())
 CODE_DIGEST = compute_code_digest()
-"""Keys the checksum, so only the code that pickled a snapshot ever unpickles it."""
+"""Keys the checksum, so that a snapshot from other code is ignored."""
 
 
 class SharingPickler(pickle.Pickler):
@@ -80,18 +83,33 @@ class SharingPickler(pickle.Pickler):
         return create, arguments, {**state, "__dict__": fields, "__pydantic_fields_set__": names}
 
 
+class FoldUnpickler(pickle.Unpickler):
+    """Loads only classes that hold data. CODE_DIGEST is public, so it proves no authorship."""
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = vars(sys.modules[module]).get(name) if module in sys.modules else None
+        is_fold_class = (
+            isinstance(found, type)
+            and found.__module__ == module != __name__
+            and Path(getattr(sys.modules[module], "__file__", "")) in FOLD_SOURCES
+        )
+        if not (is_fold_class or any(found is item for item in BUILTIN_CLASSES)):
+            raise UnusableSnapshotError(f"it refers to {module}.{name}, which is not in the fold")
+        return found
+
+
 def get_snapshot_path(ledger_path: Path) -> Path:
     return ledger_path.with_name("fold") / "snapshot"
 
 
 def read_snapshot(ledger_path: Path) -> ReplicaFold:
-    content = memoryview(get_snapshot_path(ledger_path).read_bytes())
-    checksum, data = content[:CHECKSUM_BYTES], content[CHECKSUM_BYTES:]
+    with get_snapshot_path(ledger_path).open("rb") as file:
+        checksum, data = file.read(CHECKSUM_BYTES), file.read()
     if checksum != blake3(data, key=CODE_DIGEST).digest():
         raise UnusableSnapshotError("it is corrupt, or another version wrote it")
     gc.disable()  # Collections during the load would traverse millions of live objects.
     try:
-        fold: ReplicaFold = pickle.loads(data)
+        fold: ReplicaFold = FoldUnpickler(io.BytesIO(data)).load()
         gc.freeze()
     finally:
         gc.enable()

@@ -32,7 +32,7 @@ from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
 from ringvet.transport.client import LEDGER_PAGE_SIZE
-from ringvet.transport.decoding import DecodingInterceptor
+from ringvet.transport.decoding import MAX_REQUEST_BYTES, DecodingInterceptor
 from ringvet.transport.download import ObjectSender
 from ringvet.transport.echo import create_echo_handler
 from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
@@ -201,7 +201,13 @@ async def run_replica(config: ReplicaConfig) -> None:
 async def serve_replica(replica: Replica) -> None:
     config, log = replica.config, replica.log
     credentials, access = replica.credentials, replica.access
-    server = create_server(config.bind_address, credentials, [DecodingInterceptor()])
+    max_byte_counts = {
+        "Follow": MAX_WITNESS_BYTES + MAX_REQUEST_BYTES,
+        "SubmitExpert": log.charter.rules.max_expert_bytes + MAX_REQUEST_BYTES,
+        "Train": MAX_MESSAGE_BYTES,
+    }
+    interceptor = DecodingInterceptor(access, max_byte_counts, {"PlanCommand": Role.OPERATOR})
+    server = create_server(config.bind_address, credentials, [interceptor])
 
     def get_state() -> RingState | None:
         return log.state if log.length else None

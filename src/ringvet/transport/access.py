@@ -49,7 +49,7 @@ class _Peer:
     downloads: TokenBucket
     next_warning_time: float = 0.0
     calls: "dict[asyncio.Task[Any], Context | None]" = field(default_factory=dict)
-    """The context is None for a call that is open to non-members."""
+    """The context is None for a call that has not required membership."""
 
 
 _parse_peer_certificate = lru_cache(maxsize=4096)(parse_certificate)
@@ -107,19 +107,21 @@ class AccessControl:
                 TokenBucket(limits.requests_per_second, limits.burst_request_count),
                 TokenBucket(limits.download_bytes_per_second, limits.burst_download_bytes),
             )
-        await self.count_request(context, identity)
-        if require_membership:
-            await self.require_member(context, identity)
-        if not self._is_unlimited(identity) and len(peer.calls) >= limits.max_stream_count:
-            await context.abort(
-                grpc.StatusCode.RESOURCE_EXHAUSTED,
-                f"{identity.name!r} exceeds max_stream_count = {limits.max_stream_count}",
-            )
         task = asyncio.current_task()
         assert task is not None
-        peer.calls[task] = context if require_membership else None
-        # The task outlives the handler until the peer has read the reply, which stays in memory.
-        task.add_done_callback(lambda _: peer.calls.pop(task, None))
+        if task not in peer.calls:  # DecodingInterceptor has already counted a unary call.
+            await self.count_request(context, identity)
+            if not self._is_unlimited(identity) and len(peer.calls) >= limits.max_stream_count:
+                await context.abort(
+                    grpc.StatusCode.RESOURCE_EXHAUSTED,
+                    f"{identity.name!r} exceeds max_stream_count = {limits.max_stream_count}",
+                )
+            peer.calls[task] = None
+            # The task outlives the handler until the peer has read the reply, which is in memory.
+            task.add_done_callback(lambda _: peer.calls.pop(task, None))
+        if require_membership:
+            await self.require_member(context, identity)
+            peer.calls[task] = context
         yield identity
 
     @contextmanager

@@ -44,6 +44,8 @@ _SERVER_OPTIONS = _COMMON_OPTIONS | {
     "grpc.keepalive_permit_without_calls": 1,
     "grpc.http2.min_ping_interval_without_data_ms": _KEEPALIVE_INTERVAL_MS // 2,
     "grpc.max_concurrent_streams": 256,
+    # Only "none". A compressed request of 16 kB would take 16 MB before any limit applies.
+    "grpc.compression_enabled_algorithms_bitset": 1,
     "grpc.server_handshake_timeout_ms": 20_000,
 }
 

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 import grpc
@@ -32,12 +31,17 @@ def create_echo_handler(access: AccessControl) -> grpc.GenericRpcHandler:
         async with access.authorize(context, *Role):
             return b""
 
-    async def echo(requests: AsyncIterator[bytes], context: Context) -> AsyncIterator[bytes]:
+    async def echo(_requests: object, context: Context) -> None:
         async with access.authorize(context, *Role) as identity:
-            async for data in requests:
+            while isinstance(data := await context.read(), bytes):
                 await access.count_request(context, identity)
+                if len(data) > _CHUNK_BYTES:
+                    await context.abort(
+                        grpc.StatusCode.RESOURCE_EXHAUSTED,
+                        f"the message has {len(data):,} bytes; the limit is {_CHUNK_BYTES:,}",
+                    )
                 await access.count_download(identity, len(data))
-                yield data
+                await context.write(data)
 
     handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
         "Ping": grpc.unary_unary_rpc_method_handler(ping),

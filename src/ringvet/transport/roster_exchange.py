@@ -23,7 +23,7 @@ _MINORITY_TIMEOUT_SECONDS = 0.5
 
 
 def create_roster_handler(access: AccessControl, roster: ReplicaRoster) -> grpc.GenericRpcHandler:
-    async def watch(_request: bytes, context: Context) -> None:
+    async def watch(_requests: object, context: Context) -> None:
         # A replica that is behind cannot tell who is a member, and the certificates are public.
         async with access.authorize(context, *Role, require_membership=False):
             while True:
@@ -31,7 +31,7 @@ def create_roster_handler(access: AccessControl, roster: ReplicaRoster) -> grpc.
                 await roster.changes.wait_until(lambda: roster.to_bytes() != data)
 
     handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
-        "Watch": grpc.unary_stream_rpc_method_handler(watch)
+        "Watch": grpc.stream_stream_rpc_method_handler(watch)  # The request is never read.
     }
     return grpc.method_handlers_generic_handler(_SERVICE, handlers)
 
