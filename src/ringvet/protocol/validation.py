@@ -344,7 +344,7 @@ def validate_new_key(state: RingState, identity: Identity) -> None:
 def describe_replaced_key(identity: Identity) -> str:
     return (
         f"the keys of this request were replaced by newer ones of {identity.name!r}. Ask the "
-        "member for a new request, made after deleting any kit/pending-keys.pem."
+        "member for a new request."
     )
 
 
