@@ -1,11 +1,21 @@
 """A forged fold snapshot with a valid checksum runs no code."""
 
+import gc
+import lzma
 import pickle
+from pathlib import Path
 
 import pytest
 from blake3 import blake3
 
-from ringvet.replica.fold_snapshot import CODE_DIGEST, get_snapshot_path, load_fold
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.replica.fold_snapshot import (
+    CODE_DIGEST,
+    advance_snapshot,
+    get_snapshot_path,
+    load_fold,
+)
+from tests.unit.test_replica_fold_snapshot import write_ledger
 
 
 @pytest.mark.parametrize(
@@ -25,3 +35,16 @@ def test_snapshot_that_calls_a_function_is_ignored(tmp_path, module, name):
 
     assert load_fold(ledger_path).length == 0
     assert not output_path.exists()
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_snapshot_of_a_stored_ledger_with_experts_is_loaded(tmp_path, version):
+    stored_path = Path(__file__).parents[1] / "stored" / f"version-{version}" / "ledger.jsonl.xz"
+    lines = lzma.decompress(stored_path.read_bytes()).splitlines()
+    path = write_ledger(tmp_path, map(LedgerEntry.from_bytes, lines))
+    try:
+        for length in [*range(1, len(lines), 11), len(lines)]:
+            advance_snapshot(path, length)
+            assert load_fold(path).length == length
+    finally:
+        gc.unfreeze()

@@ -11,6 +11,7 @@ import pickle
 import subprocess
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
+from enum import Enum
 from pathlib import Path
 from typing import Any, cast
 
@@ -70,6 +71,8 @@ class SharingPickler(pickle.Pickler):
         self._name_sets: dict[tuple[type, frozenset[str]], set[str]] = {}
 
     def reducer_override(self, model: Any) -> Any:
+        if isinstance(model, Enum):  # Some Python versions use getattr, which is refused.
+            return type(model), (model.value,)
         if not isinstance(model, pydantic.BaseModel):
             return NotImplemented
         create, arguments, state, *_ = cast(Any, model).__reduce_ex__(pickle.HIGHEST_PROTOCOL)
