@@ -29,6 +29,7 @@ for the whole server, so a method's limit applies only after receipt. 512 calls 
 `traceback.clear_frames` was the first idea for the cycle. It would also close a suspended coroutine that is in
 the traceback, so it was dropped. Checking the size after decoding would leave the peak and the processor time.
 
-**Test.** `tests/integration/test_request_memory.py`.
+**Test.** `tests/integration/test_request_memory.py`. The find's script names protocol version 2, so a replica
+refuses its calls as `UNIMPLEMENTED` whatever the fix does. It was run with version 3, plain and compressed.
 
 **Cost.** A unary call reads its caller's certificate twice, and takes one more pass of the event loop. Not measured.
