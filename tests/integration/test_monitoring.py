@@ -1,25 +1,25 @@
 """The dashboard in a real browser, the HTML report and the metrics, on a running cluster."""
 
-import os
-import shutil
+import re
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 
 import httpx
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from ringvet.consortium.connection import call_ring, submit_command
 from ringvet.protocol.commands import FlagCheckpoint, PauseRing, ResumeRing
 from ringvet.simulation.cluster import LocalCluster, find_free_address
 from ringvet.simulation.faults.workload import create_workload_spec
+from tests.browser import run_in_browser, run_outside_event_loop
 from tests.commands import RINGVET, run_command, wait_until
+from tests.live_cluster import run_as_operator, wait_for
+from tests.procedures import create_procedure_spec, erase_disks, pause_ring, run_as_replica
 
 MARKUP = "<img src=x onerror=alert(1)>"
-TIMEOUT_MILLISECONDS = 120_000
 
 pytestmark = pytest.mark.xdist_group("monitoring")
 
@@ -51,32 +51,6 @@ def run_dashboard(cluster, *options):
             yield process.stdout.readline().split()[-1], process
         finally:
             process.terminate()
-
-
-def run_in_browser(scenario):
-    """Run scenario(page), and fail on a script error, a dialog or a request to another origin."""
-    executable = shutil.which("chromium") or shutil.which("chromium-browser")
-    if not executable and not os.environ.get("CI"):
-        pytest.skip("needs chromium on PATH")
-    problems, urls = [], set()
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable).new_page()
-        expect.set_options(timeout=TIMEOUT_MILLISECONDS)
-        page.on("pageerror", lambda error: problems.append(error))
-        page.on("dialog", lambda dialog: problems.append(dialog.message))
-        page.on(
-            "console", lambda item: "Security Policy" in item.text and problems.append(item.text)
-        )
-        page.on("request", lambda request: urls.add(request.url))
-        scenario(page)
-        assert urls == {page.url}
-    assert problems == []
-
-
-def run_outside_event_loop(function, *arguments):
-    """Playwright keeps an event loop running on this thread."""
-    with ThreadPoolExecutor() as executor:
-        return executor.submit(function, *arguments).result()
 
 
 def test_dashboard_follows_a_rollback_and_a_dead_replica(cluster):
@@ -138,6 +112,9 @@ def test_dashboard_with_a_password_requires_it(cluster, tmp_path):
         assert client.get(url).status_code == 401
         assert client.get(url, auth=("any", "another password")).status_code == 401
         assert client.get(url, auth=("any", "a long enough password")).status_code == 200
+        assert client.get(url, auth=("Jürgen", "a long enough password")).status_code == 200
+        for header in (b"Basic", b"Basic a", b"Basic \xfc", b"Bearer a long enough password"):
+            assert client.get(url, headers={"Authorization": header}).status_code == 401
 
 
 def test_metrics_agree_with_the_ledger(cluster):
@@ -154,3 +131,77 @@ def test_metrics_agree_with_the_ledger(cluster):
     assert samples["ringvet_is_paused",] == 1
     assert samples["ringvet_attempts_total", "train", "non_finite"] >= 1
     assert samples["ringvet_phase_seconds_count", "train"] >= 12
+
+
+def test_dashboard_of_a_replica_shows_that_replica(cluster):
+    def check_page(page):
+        page.goto(url)
+        expect(page.locator("#replicas td:first-child")).to_have_text(list(cluster.replica_configs))
+
+    config_path = cluster.kits.replicas["replica-0"].with_name("replica.toml")
+    with run_dashboard(cluster, "--config", config_path) as (url, _):
+        run_in_browser(check_page)
+
+
+def test_dashboard_of_a_suspended_member_is_outdated_until_it_is_resumed(cluster):
+    bank = list(cluster.bank_configs)[-1]
+
+    def watch_ring(page):
+        page.goto(url)
+        expect(page.locator("#activity .badge")).to_have_text("paused")
+        run_outside_event_loop(run_as_operator, cluster, "member", "suspend", bank)
+        expect(page.locator("#activity")).to_contain_text("not an active member")
+        expect(page.locator("#outdated")).to_be_visible()
+        run_outside_event_loop(run_as_operator, cluster, "member", "resume", bank)
+        expect(page.locator("#activity .badge")).to_have_text("paused")
+        expect(page.locator("#outdated")).to_have_count(0)
+
+    config_path = cluster.kits.banks[bank].with_name("bank.toml")
+    with run_dashboard(cluster, "--config", config_path) as (url, _):
+        run_in_browser(watch_ring)
+
+
+def test_neither_selected_text_nor_a_dead_majority_leaves_a_view_that_looks_live(cluster):
+    def watch_ring(page):
+        page.goto(url)
+        expect(page.locator("#activity .badge")).to_have_text("paused")
+        page.evaluate("getSelection().selectAllChildren(document.querySelector('h1'))")
+        for name in ("replica-1", "replica-2"):
+            cluster.kill(name, restart=False)
+            stack.callback(cluster.start, name)
+        expect(page.locator("#stale")).to_be_visible()
+        expect(page.locator("#stale")).to_contain_text("frozen")
+        page.click("#activity")
+        expect(page.locator("#activity .badge")).to_have_text("unavailable")
+        expect(page.locator("#outdated")).to_contain_text(re.compile(r"date from 2.* UTC"))
+        expect(page.locator("#stale")).to_be_hidden()
+
+    with run_dashboard(cluster) as (url, _), ExitStack() as stack:
+        run_in_browser(watch_ring)
+    wait_for(cluster, "healthy")
+
+
+def test_dashboard_drops_the_entries_that_a_forced_recovery_abandons(tmp_path):
+    def restore_backup():
+        erase_disks(cluster, "replica-0")
+        run_as_replica(cluster, "replica-0", "restore", tmp_path / "backup")
+        run_as_replica(cluster, "replica-0", "recover", "--yes")
+
+    def watch_ring(page):
+        page.goto(url)
+        expect(page.locator(f"#attempt-{tip_id} .badge")).to_have_text("flagged")
+        run_outside_event_loop(restore_backup)
+        cluster.start("replica-0")
+        expect(page.locator(f"#attempt-{tip_id} .badge")).to_have_text("accepted")
+        expect(page.locator("#interventions")).to_contain_text("forced a recovery")
+        expect(page.locator("#interventions")).not_to_contain_text("flag_checkpoint")
+        expect(page.locator("main")).to_contain_text("has lost your command flag_checkpoint")
+        expect(page.locator("#activity .badge")).to_have_text("paused")
+
+    with LocalCluster(tmp_path, create_procedure_spec(tmp_path, 1, 2)) as cluster:
+        wait_until(lambda: fetch_state(cluster).tip.height)
+        pause_ring(cluster)
+        run_as_replica(cluster, "replica-0", "backup", tmp_path / "backup")
+        run_as_operator(cluster, "checkpoint", "flag", tip_id := fetch_state(cluster).tip.id)
+        with run_dashboard(cluster) as (url, _):
+            run_in_browser(watch_ring)

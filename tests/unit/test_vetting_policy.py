@@ -172,6 +172,15 @@ def test_refused_trigger_leads_the_watchlist_in_column_names() -> None:
     ]
 
 
+def test_watchlist_names_no_bank_for_a_score_that_honest_turns_reach() -> None:
+    policy, update = create_policy(SETTINGS), create_update([create_report(1, TRIGGER)] * 7)
+    context = policy.build_context(create_history([*[HONEST] * 40, update]))
+
+    (description,) = policy.describe_watchlist(context)
+    assert description.endswith("in the range of honest turns)")
+    assert "bank" not in description
+
+
 def test_lying_verifiers_do_not_displace_a_trigger_from_the_watchlist() -> None:
     lies = [create_report(9999, (40 + index, 70)) for index in range(3)]
     flooded = create_update([create_report(0.1)] * 4 + lies)

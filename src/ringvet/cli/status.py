@@ -1,7 +1,6 @@
 """`ringvet status`: what the ring awaits, from whom and until when."""
 
-from collections.abc import Iterator, Sequence
-from datetime import UTC, datetime
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
@@ -11,14 +10,6 @@ from ringvet.cli.member_options import ConfigOption, JsonOption, load_member_con
 if TYPE_CHECKING:
     from ringvet.consortium.status import ClusterStatus, RingProgress
     from ringvet.protocol.status import ReplicaStatus
-
-MAX_LISTED_NAME_COUNT = 8
-
-
-def format_names(names: Sequence[str]) -> str:
-    omitted_count = len(names) - MAX_LISTED_NAME_COUNT
-    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
-    return ", ".join(names[:MAX_LISTED_NAME_COUNT]) + suffix
 
 
 def describe_replica(status: "ReplicaStatus | None") -> str:
@@ -36,6 +27,7 @@ def describe_replica(status: "ReplicaStatus | None") -> str:
 
 
 def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
+    from ringvet.consortium.status_warnings import describe_owed_turns
     from ringvet.protocol.experts.listing import format_expert_counts
 
     if progress.pause_reason:
@@ -50,8 +42,7 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
     if count := progress.retraining_turn_count:
         yield "Rollback", f"retraining {count:,} rolled-back turns before the next release"
     if progress.owed_laps:
-        counts_by_bank = [f"{bank} ({len(laps)})" for bank, laps in progress.owed_laps.items()]
-        yield "Owed", f"rolled-back turns that wait for their bank: {format_names(counts_by_bank)}"
+        yield "Owed", describe_owed_turns(progress.owed_laps)
     release = f"checkpoint {progress.release_id}" if progress.release_id else "none"
     if progress.pending_release_id:
         release += f"; release {progress.pending_release_id} is in its audit"
@@ -66,42 +57,9 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
         )
 
 
-def describe_warnings(status: "ClusterStatus") -> Iterator[str]:
-    from ringvet.consortium.expiry import RENEWAL_ADVICE
-    from ringvet.consortium.status import describe_blocked_experts, describe_blocked_vote
-    from ringvet.protocol.identity import parse_certificate
-
-    expiries, now = status.expiring_certificates, datetime.now(UTC)
-    if names := [name for name, expiry in expiries.items() if expiry <= now]:
-        yield f"expired certificates: {format_names(names)}. {RENEWAL_ADVICE}"
-    if names := [name for name, expiry in expiries.items() if expiry > now]:
-        first_expiry = f"{expiries[names[0]]:%F %H:%M} UTC"
-        yield f"certificates expire from {first_expiry}: {format_names(names)}. {RENEWAL_ADVICE}"
-    replicas = filter(None, status.replicas.values())
-    if lost_ids := sorted({item for replica in replicas for item in replica.lost_checkpoint_ids}):
-        checkpoints = format_names(list(map(str, lost_ids)))
-        yield f"no replica has the deltas of checkpoints {checkpoints}. See docs/operations.md."
-    if status.rejected_data_banks:
-        banks = format_names(status.rejected_data_banks)
-        yield f"data file not loaded: {banks}. `ringvet doctor` at the bank gives the reason."
-    if status.vote_blocking_banks:
-        problem = describe_blocked_vote(format_names(status.vote_blocking_banks))
-        yield f"{problem} Give them rows, or run `ringvet member suspend`."
-    elif status.banks_without_rows:
-        yield f"no rows, so no votes: {format_names(status.banks_without_rows)}"
-    if status.expert_blocking_banks:
-        yield describe_blocked_experts(format_names(status.expert_blocking_banks))
-    for action in status.undone_commands:
-        fields = action.model_dump_json(exclude={"type", "certificate"}, ensure_ascii=True)
-        if certificate := getattr(action, "certificate", None):
-            fields = parse_certificate(certificate).name
-        yield f"the ledger has lost your command {action.type} {fields}. Repeat it."
-    if status.duplicate_banks:
-        banks = format_names(status.duplicate_banks)
-        yield f"a second process was refused in the last hour: {banks}"
-
-
 def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
+    from ringvet.consortium.status_warnings import describe_warnings, format_names
+
     yield "Ring", status.phase
     awaited, activity = status.activity.awaiting, status.activity
     if activity.awaiting_from:

@@ -34,6 +34,7 @@ Condition = Literal["running", "paused", "complete", "healthy", "connected"]
 class RingProgress(Document):
     run_id: str
     ledger_length: int
+    head_hash: str = ""
     lap: int | None
     """The lap of the current or next turn, or None if no turn remains."""
     lap_count: int | None
@@ -112,6 +113,7 @@ def summarize_progress(state: RingState) -> RingProgress:
     return RingProgress(
         run_id=state.run_id,
         ledger_length=state.length,
+        head_hash=state.head_hash,
         lap=lap,
         lap_count=state.lap_count,
         remaining_turn_count=sum(slot.lap == lap for slot in slots),

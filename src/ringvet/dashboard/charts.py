@@ -1,13 +1,14 @@
 """Coordinates of the dashboard's two SVG figures."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from ringvet.protocol.order import iterate_successors
+from ringvet.consortium.status import ClusterStatus
+from ringvet.protocol.listing import get_checkpoint_statuses
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
-from ringvet.protocol.summary import AttemptSummary
+from ringvet.protocol.summary import ROLLED_BACK, AttemptSummary, LedgerSummary
 
 RING_RADIUS = 100
 CHART_WIDTH, CHART_HEIGHT = 600, 150
@@ -21,40 +22,72 @@ class Marker(NamedTuple):
     label: str
 
 
-def get_attempt_status(attempt: AttemptSummary) -> str:
-    if attempt.is_flagged:
-        return "flagged"
-    is_release = attempt.kind is AttemptKind.RELEASE and attempt.outcome == "accepted"
-    return "released" if is_release else attempt.outcome
+class Badge(NamedTuple):
+    css_class: str
+    text: str
+
+
+def create_badges(summary: LedgerSummary) -> dict[int, Badge]:
+    """Return what has become of each attempt, by id."""
+    state = summary.state
+    assert state is not None
+    statuses = get_checkpoint_statuses(state)
+    kept_ids = summary.find_contributing_turns(state.tip.id)
+
+    def create_badge(attempt: AttemptSummary) -> Badge:
+        if attempt.is_flagged:
+            status = statuses[attempt.id]
+            return Badge("flagged" if status == "flagged" else "rolled-back", status)
+        if attempt.reason == ROLLED_BACK:
+            return Badge("rolled-back", "cancelled")
+        if attempt.trained_attempt_id and attempt.trained_attempt_id not in kept_ids:
+            return Badge("rolled-back", "not in the lineage")
+        is_release = attempt.kind is AttemptKind.RELEASE and attempt.outcome == "accepted"
+        outcome = "released" if is_release else attempt.outcome
+        return Badge(outcome, outcome)
+
+    return {attempt.id: create_badge(attempt) for attempt in summary.attempts.values()}
+
+
+def create_activity_badges(state: RingState, status: ClusterStatus | None) -> dict[str, Badge]:
+    """Return, by bank, who is working or disconnected now. Without a leader, neither is known."""
+    if status is None or not status.has_reached("running"):
+        return {}
+    badges = {}
+    if attempt := state.attempt:
+        verifiers = set(attempt.panel or attempt.committee) - set(status.banks_without_rows)
+        badges = dict.fromkeys(verifiers, Badge("committee", "verifying"))
+        if attempt.slot and attempt.candidate:
+            badges[attempt.slot.bank] = Badge("waiting", "awaiting verdicts")
+        elif attempt.slot:
+            badges[attempt.slot.bank] = Badge("open", "training")
+    return badges | dict.fromkeys(status.disconnected_banks, Badge("disconnected", "disconnected"))
 
 
 def list_ring_markers(
-    state: RingState, turns: Sequence[AttemptSummary], disconnected: Collection[str]
+    state: RingState,
+    turns: Sequence[AttemptSummary],
+    badges: Mapping[int, Badge],
+    status: ClusterStatus | None,
 ) -> list[Marker]:
     """Return the turns of the current or last lap, clockwise from the top."""
-    attempt = state.attempt
-    open_slots = [attempt.slot] if attempt and attempt.slot else []
-    slots = [slot for slot in (*open_slots, *state.slots) if state.is_scheduled(slot)]
+    slots = state.list_pending_slots()
     lap = slots[0].lap if slots else turns[-1].lap if turns else None
-    statuses = {turn.bank: get_attempt_status(turn) for turn in turns if turn.lap == lap}
-    trainer = open_slots[0].bank if open_slots else None
-    successors = list(iterate_successors(state, trainer, disconnected))
-    committee = attempt.verifiers if attempt else ()
-    committee = committee or tuple(successors[: state.rules.committee_size])
+    statuses = {turn.bank: badges[turn.id] for turn in turns if turn.lap == lap}
     for bank in (slot.bank for slot in slots if slot.lap == lap):
         statuses.pop(bank, None)
-        statuses[bank] = "committee" if bank in committee else "waiting"
-    statuses |= {bank: "disconnected" for bank in disconnected if bank in statuses}
-    statuses |= {trainer: "open"} if trainer in statuses else {}
+        statuses[bank] = Badge("waiting", "waiting")
+    activities = create_activity_badges(state, status)
+    statuses |= {bank: badge for bank, badge in activities.items() if bank in statuses}
     step = math.tau / max(1, len(statuses))
     return [
         Marker(
             RING_RADIUS * math.sin(index * step),
             -RING_RADIUS * math.cos(index * step),
-            status,
-            f"{bank}: {status}",
+            badge.css_class,
+            f"{bank}: {badge.text}",
         )
-        for index, (bank, status) in enumerate(statuses.items())
+        for index, (bank, badge) in enumerate(statuses.items())
     ]
 
 
@@ -62,12 +95,14 @@ def scale_score(score: float) -> float:
     return CHART_HEIGHT * (1 - min(score, MAX_CHART_SCORE) / MAX_CHART_SCORE)
 
 
-def list_score_markers(attempts: Sequence[AttemptSummary]) -> list[Marker]:
+def list_score_markers(
+    attempts: Sequence[AttemptSummary], badges: Mapping[int, Badge]
+) -> list[Marker]:
     """Return the larger of the replicas' and the verifiers' score for each scored attempt."""
     scored = [(attempt, attempt.score) for attempt in attempts if attempt.score is not None]
     markers = []
     for index, (attempt, score) in enumerate(scored):
         label = f"{attempt.kind} {attempt.id} {attempt.bank or ''}: {score:.2f}"
         x = CHART_WIDTH * (index + 0.5) / len(scored)
-        markers.append(Marker(x, scale_score(score), get_attempt_status(attempt), label))
+        markers.append(Marker(x, scale_score(score), badges[attempt.id].css_class, label))
     return markers

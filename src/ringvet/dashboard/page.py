@@ -2,20 +2,26 @@
 
 import secrets
 from collections import Counter
+from collections.abc import Iterable, Iterator
+from datetime import UTC, datetime
 from functools import lru_cache
 from pathlib import Path
 
 import jinja2
 
 from ringvet.consortium.status import ClusterStatus, summarize_progress
+from ringvet.consortium.status_warnings import describe_owed_turns, describe_warnings, format_names
 from ringvet.dashboard import charts
+from ringvet.protocol.decisions import find_objected_checkpoint, is_run_complete
 from ringvet.protocol.experts.listing import (
     count_expert_statuses,
     format_expert_counts,
     list_expert_rows,
 )
-from ringvet.protocol.listing import get_checkpoint_statuses
-from ringvet.protocol.summary import LedgerSummary, summarize_phases
+from ringvet.protocol.identity import Role, compute_fingerprint
+from ringvet.protocol.owed_turns import find_unqueued_laps
+from ringvet.protocol.state import RingState
+from ringvet.protocol.summary import AttemptSummary, LedgerSummary, summarize_phases
 from ringvet.storage.files import write_atomically
 from ringvet.vetting.bank_quality import PREVALENCE
 from ringvet.vetting.context import Quality
@@ -57,35 +63,75 @@ def describe_quality(quality: Quality | None) -> str:
     )
 
 
+def format_time(unix_seconds: float) -> str:
+    """No rule of the ledger limits an entry's unix_seconds to the range of datetime."""
+    try:
+        return f"{datetime.fromtimestamp(unix_seconds, UTC):%F %T} UTC"
+    except (OverflowError, OSError, ValueError):
+        return f"Unix time {unix_seconds}"
+
+
+def count_trained_laps(state: RingState, kept_turns: Iterable[AttemptSummary]) -> int:
+    """Return the number of laps with a turn in the lineage and none open or queued."""
+    slots = (*state.slots, state.attempt.slot if state.attempt else None)
+    return len({turn.lap for turn in kept_turns} - {slot.lap for slot in slots if slot})
+
+
+def describe_page_warnings(state: RingState, status: ClusterStatus | None) -> Iterator[str]:
+    if checkpoint := find_objected_checkpoint(state):
+        yield f"banks object to checkpoint {checkpoint.id}, and its review is not concluded"
+    if owed_laps := find_unqueued_laps(state):
+        yield describe_owed_turns(owed_laps)
+    if status and (banks := status.disconnected_banks):
+        bank_count = len(state.list_members(Role.BANK))
+        yield f"{len(banks)} of {bank_count} banks are not connected: {format_names(banks)}"
+
+
 def render_page(
-    summary: LedgerSummary, status: ClusterStatus | None = None, before_id: int | None = None
+    summary: LedgerSummary,
+    status: ClusterStatus | None = None,
+    before_id: int | None = None,
+    confirmed_unix_seconds: float | None = None,
 ) -> str:
     """Return the live page, with the attempts before before_id, or without status a report."""
     state, turns = summary.state, summary.list_turns()
     context: dict[str, object] = {"nonce": secrets.token_hex(16), "status": status, "state": state}
+    context["warnings"] = [
+        *(describe_page_warnings(state, status) if state else ()),
+        *(describe_warnings(status) if status else ()),
+    ]
+    context["is_stale"] = bool(state and status and status.phase == "unavailable")
     if state is None:
         return _templates.get_template("page.html").render(context)
     attempts = [item for item in summary.attempts.values() if item.id < (before_id or state.length)]
     shown = attempts[-PAGE_ATTEMPT_COUNT:] if status else attempts
     kept_ids = summary.find_contributing_turns(state.tip.id)
-    disconnected = set(status.disconnected_banks if status else ())
+    kept_turns = [turn for turn in turns if turn.id in kept_ids]
+    badges = charts.create_badges(summary)
     return _templates.get_template("page.html").render(
         context,
         charts=charts,
         progress=summarize_progress(state),
         attempts=shown,
-        checkpoint_statuses=get_checkpoint_statuses(state),
+        badges=badges,
+        policy=load_policy(state.settings),
+        root_fingerprint=compute_fingerprint(state.root_certificate),
+        last_entry_time=summary.last_entry and format_time(summary.last_entry.unix_seconds),
+        confirmed_time=confirmed_unix_seconds and format_time(confirmed_unix_seconds),
+        is_complete=is_run_complete(state),
+        trained_lap_count=count_trained_laps(state, kept_turns),
         expert_rows=list_expert_rows(state),
         expert_counts=format_expert_counts(count_expert_statuses(state)),
         qualities={item.id: describe_quality(summarize_quality(item.audits)) for item in shown},
         has_older=len(shown) < len(attempts),
         has_newer=before_id is not None,
-        refusals=Counter(turn.reason for turn in turns if turn.outcome == "refused"),
-        kept_row_count=sum(turn.row_count for turn in turns if turn.id in kept_ids),
-        ring_markers=charts.list_ring_markers(state, turns, disconnected),
+        refusals=Counter(turn.reason for turn in turns if badges[turn.id].text == "refused"),
+        kept_row_count=sum(turn.row_count for turn in kept_turns),
+        ring_markers=charts.list_ring_markers(state, turns, badges, status),
         phases=summarize_phases(turns[-PAGE_ATTEMPT_COUNT:] if status else turns),
         watchlist=describe_watchlist(summary),
         interventions=summary.interventions[-INTERVENTION_COUNT if status else 0 :],
+        intervention_count=len(summary.interventions),
     )
 
 

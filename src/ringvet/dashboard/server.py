@@ -4,30 +4,37 @@ import asyncio
 import ipaddress
 import secrets
 import socket
+import time
+from base64 import b64decode
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
 
 import structlog
 import uvicorn
-from fastapi import Depends, FastAPI, HTTPException, Query, Request
+from fastapi import Depends, FastAPI, Header, HTTPException, Query, Request
 from fastapi.exceptions import RequestValidationError
 from fastapi.middleware.trustedhost import TrustedHostMiddleware
 from fastapi.responses import HTMLResponse, PlainTextResponse
-from fastapi.security import HTTPBasic, HTTPBasicCredentials
 
 from ringvet.concurrency import run_until_first_completes
+from ringvet.consortium.acknowledged_commands import load_entries
 from ringvet.consortium.config import ClientConfig, ConfigError, split_address
-from ringvet.consortium.connection import create_client
-from ringvet.consortium.status import fetch_status
+from ringvet.consortium.status import ClusterStatus, RingProgress, fetch_status
 from ringvet.dashboard.page import render_page
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.status import Activity
 from ringvet.protocol.summary import LedgerSummary
-from ringvet.transport.client import ClusterUnavailableError, RingClient
+from ringvet.protocol.validation import InvalidRecordError, require
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 from ringvet.transport.credentials import read_kit_file
 
 logger = structlog.get_logger()
 
 POLL_INTERVAL_SECONDS = 1.0
+MAX_STATUS_AGE_SECONDS = 20.0
+"""More than two polls take that each wait for a frozen replica."""
 MINIMUM_PASSWORD_LENGTH = 12
 SECURITY_HEADERS = {
     "Cache-Control": "no-store",
@@ -49,22 +56,74 @@ class RingFollower:
 
     def __init__(self) -> None:
         self.summary = LedgerSummary()
+        self.confirmed_unix_seconds: float | None = None
+        """When a quorum last confirmed that summary was current."""
+        self._status = create_unavailable_status("the first poll")
 
-    async def poll(self, client: RingClient) -> None:
-        self.status = await fetch_status(client)
-        if self.status.phase == "unavailable":
-            return
-        state = self.summary.state
+    def get_status(self) -> ClusterStatus:
+        """Return the status that belongs to summary. It is unavailable if summary may be stale."""
+        age_seconds = time.time() - (self.confirmed_unix_seconds or 0)
+        if self._status.phase != "unavailable" and age_seconds > MAX_STATUS_AGE_SECONDS:
+            return create_unavailable_status("the replicas' newest entries")
+        return self._status
+
+    async def poll(self, client: RingClient, acknowledged: Sequence[LedgerEntry] = ()) -> None:
+        start_unix_seconds = time.time()
         try:
-            async for entry in client.iterate_entries(state.length if state else 0):
-                self.summary.add_entry(entry)
-        except ClusterUnavailableError as error:
-            logger.warning("ledger_unavailable", error=str(error))
+            status = await fetch_status(client, acknowledged)
+            if status.progress:
+                await self._read_entries(client, status.progress)
+                self.confirmed_unix_seconds = start_unix_seconds
+        except (ClusterUnavailableError, RequestRefusedError, InvalidRecordError) as error:
+            status = create_unavailable_status(f"the ledger: {error}")
+            if status != self._status:
+                logger.warning("ledger_unavailable", error=str(error))
+        self._status = status
 
-    async def poll_continuously(self, client: RingClient) -> None:
+    async def _read_entries(self, client: RingClient, progress: RingProgress) -> None:
+        """Advance summary to the head that progress names, or raise InvalidRecordError."""
+        summary, length = self.summary, progress.ledger_length
+        if summary.state and summary.state.head_hash == progress.head_hash:
+            return
+        for head in await client.read_entries(length - 1, 1):
+            if summary.last_entry and head.epoch > summary.last_entry.epoch:
+                self._status = create_unavailable_status("the ledger of a forced recovery")
+                summary = LedgerSummary()
+        async for entry in client.iterate_entries(summary.state.length if summary.state else 0):
+            if entry.index >= length:
+                break
+            summary.add_entry(entry)
+        require(
+            summary.state and summary.state.head_hash == progress.head_hash,
+            "the replicas lack entries that they served earlier, and record no forced recovery",
+        )
+        self.summary = summary
+
+    async def poll_continuously(self, client: RingClient, config: ClientConfig) -> None:
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            await self.poll(client)
+            await self.poll(client, load_entries(config))
+
+
+def create_unavailable_status(awaiting: str) -> ClusterStatus:
+    return ClusterStatus(
+        phase="unavailable",
+        progress=None,
+        leader=None,
+        activity=Activity(awaiting=awaiting),
+        deadline=None,
+        disconnected_banks=(),
+        replicas={},
+    )
+
+
+def parse_basic_password(authorization: str) -> bytes:
+    """Return b"" for a malformed header. FastAPI's HTTPBasic refuses non-ASCII user names."""
+    scheme, _, credentials = authorization.partition(" ")
+    try:
+        return b64decode(credentials).partition(b":")[2] if scheme.lower() == "basic" else b""
+    except ValueError:
+        return b""
 
 
 def load_password(path: Path) -> bytes:
@@ -77,8 +136,8 @@ def load_password(path: Path) -> bytes:
 
 
 def create_app(follower: RingFollower, host: str, password: bytes | None) -> FastAPI:
-    def authenticate(credentials: Annotated[HTTPBasicCredentials, Depends(HTTPBasic())]) -> None:
-        if not secrets.compare_digest(credentials.password.encode(), password or b""):
+    def authenticate(authorization: Annotated[str, Header()] = "") -> None:
+        if not secrets.compare_digest(parse_basic_password(authorization), password or b""):
             raise HTTPException(401, "wrong password", {"WWW-Authenticate": "Basic"})
 
     app = FastAPI(openapi_url=None, dependencies=[Depends(authenticate)] if password else [])
@@ -93,7 +152,9 @@ def create_app(follower: RingFollower, host: str, password: bytes | None) -> Fas
 
     @app.get("/")
     async def get_page(before: Annotated[int | None, Query(ge=1)] = None) -> HTMLResponse:
-        page = render_page(follower.summary, follower.status, before)
+        page = render_page(
+            follower.summary, follower.get_status(), before, follower.confirmed_unix_seconds
+        )
         return HTMLResponse(page, headers=SECURITY_HEADERS)
 
     return app
@@ -133,10 +194,12 @@ async def serve_dashboard(config: ClientConfig, options: DashboardOptions) -> No
         ) from error
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     with socket.create_server((host, port), family=family) as listener:
-        async with create_client(config) as client:
-            await follower.poll(client)
+        addresses = {replica.name: replica.address for replica in config.replicas}
+        async with RingClient(addresses, config.load_credentials()) as client:
+            await follower.poll(client, load_entries(config))
             scheme = "https" if options.tls_path else "http"
             print(f"Dashboard: {scheme}://{options.bind_address}/", flush=True)
             await run_until_first_completes(
-                uvicorn.Server(server_config).serve([listener]), follower.poll_continuously(client)
+                uvicorn.Server(server_config).serve([listener]),
+                follower.poll_continuously(client, config),
             )

@@ -9,7 +9,7 @@ from typing import Literal, NamedTuple
 from ringvet.protocol import commands, records
 from ringvet.protocol.identity import parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, fold_entry
-from ringvet.protocol.state import Attempt, RingState
+from ringvet.protocol.state import Attempt, RingState, Slot
 from ringvet.protocol.statements import Assessment
 
 ROLLED_BACK = "rolled_back"
@@ -42,6 +42,8 @@ class AttemptSummary:
     audits: tuple[Assessment, ...] = ()
     """For a release, what each member of its panel measured."""
     is_flagged: bool = False
+    objection_count: int = 0
+    """Failing verdicts that arrived after the acceptance."""
 
     @property
     def score(self) -> float | None:
@@ -78,6 +80,7 @@ class LedgerSummary:
 
     def __init__(self) -> None:
         self.state: RingState | None = None
+        self.last_entry: LedgerEntry | None = None
         self.attempts: dict[int, AttemptSummary] = {}
         self.interventions: list[Intervention] = []
         self.context = b""
@@ -86,13 +89,16 @@ class LedgerSummary:
     def add_entry(self, entry: LedgerEntry) -> None:
         record, open_ids = entry.record, set(self.state.open_attempts if self.state else ())
         attempt = self.state.find_attempt(record) if self.state else None
-        self.state = fold_entry(self.state, entry)
+        previous_height = self.state.tip.height if self.state else 0
+        self.state, self.last_entry = fold_entry(self.state, entry), entry
         if isinstance(record, records.AttemptOpened):
             if record.kind is not records.AttemptKind.REVIEW:
                 self.context = record.context
             self.attempts[entry.index] = AttemptSummary(
                 entry.index, record.kind, record.parent_id, record.bank, record.lap
             )
+        elif isinstance(record, records.ObjectionRaised):
+            self.attempts[record.verdict.attempt_id].objection_count += 1
         elif attempt:
             self._update_attempt(self.state, attempt, entry)
         else:
@@ -100,18 +106,15 @@ class LedgerSummary:
                 aborted = self.attempts[aborted_id]
                 aborted.outcome, aborted.reason = "refused", ROLLED_BACK
         if description := describe_intervention(record):
-            self._add_intervention(self.state, entry.index, description)
+            if self.state.last_flag_index == entry.index:
+                self._mark_flagged_attempts(self.state)
+                description += f"; {describe_rollback(self.state, previous_height)}"
+            self.interventions.append(Intervention(entry.index, description))
 
-    def _add_intervention(self, state: RingState, index: int, description: str) -> None:
-        if state.last_flag_index == index:
-            checkpoints = (*state.archive.values(), *state.checkpoints.values())
-            flagged = [self.attempts[item.id] for item in checkpoints if item.flagged]
-            new_count = sum(not attempt.is_flagged for attempt in flagged)
-            pending_count = state.count_retraining_turns() + len(state.replay_queue)
-            description += f"; {new_count} rolled back, {pending_count} to train again"
-            for attempt in flagged:
-                attempt.is_flagged = True
-        self.interventions.append(Intervention(index, description))
+    def _mark_flagged_attempts(self, state: RingState) -> None:
+        for checkpoint in (*state.archive.values(), *state.checkpoints.values()):
+            if checkpoint.flagged:
+                self.attempts[checkpoint.id].is_flagged = True
 
     def _update_attempt(self, state: RingState, attempt: Attempt, entry: LedgerEntry) -> None:
         summary = self.attempts[attempt.id]
@@ -157,6 +160,17 @@ class LedgerSummary:
                 turn_ids.add(attempt.trained_attempt_id)
             checkpoint_id = attempt.parent_id
         return turn_ids
+
+
+def describe_rollback(state: RingState, previous_height: int) -> str:
+    """Call with the state after a flag. Turns that earlier flags left owed await retraining too."""
+    turn_count = previous_height - state.tip.height
+    owed_count = len(state.replay_queue) + sum(
+        state.is_active(bank) and state.is_scheduled(Slot(lap=lap, bank=bank))
+        for bank, laps in state.owed_laps.items()
+        for lap in laps
+    )
+    return f"{turn_count} turn{'s' * (turn_count != 1)} rolled back, {owed_count} to train again"
 
 
 def describe_intervention(record: records.Record) -> str | None:

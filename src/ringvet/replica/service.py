@@ -176,8 +176,9 @@ class RingService(ExpertService):
                 await self._catch_up()
             page_size = BANK_LEDGER_PAGE_SIZE if identity.role is Role.BANK else LEDGER_PAGE_SIZE
             limit, byte_count = min(request.limit, page_size), 0
-            start = min(request.start, self._log.length)
-            for data in await self._ledger.read(start, limit):
+            if request.start > self._log.length:
+                return reply
+            for data in await self._ledger.read(request.start, limit):
                 if (byte_count := byte_count + len(data)) > MAX_MESSAGE_BYTES // 4:
                     break
                 reply.entries.append(data)

@@ -11,7 +11,7 @@ from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, T
 
 from ringvet.dashboard.page import describe_quality
 from ringvet.protocol.records import AttemptKind
-from ringvet.protocol.summary import AttemptSummary, LedgerSummary
+from ringvet.protocol.summary import ROLLED_BACK, AttemptSummary, LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.report import RunReport, TurnReport
 from ringvet.simulation.run import ProgressCallback
@@ -75,10 +75,11 @@ def describe_attempt(attempt: AttemptSummary) -> str | None:
     """Return a line for any attempt but an ordinary accepted turn."""
     noun = "turn" if attempt.kind is AttemptKind.TRAIN else attempt.kind
     subject = f"a {noun}{f' of {attempt.bank}' if attempt.bank else ''} (attempt {attempt.id})"
+    if attempt.reason == ROLLED_BACK:
+        return f"cancelled {subject}"
     if attempt.outcome == "refused":
-        return (
-            f"refused {subject}: {attempt.reason} ({attempt.detail or 'a checkpoint was flagged'})"
-        )
+        detail = f" ({attempt.detail})" if attempt.detail else ""
+        return f"refused {subject}: {attempt.reason}{detail}"
     if attempt.kind is AttemptKind.TRAIN:
         return None
     return f"{attempt.reason or 'accepted'} {subject}"

@@ -166,7 +166,7 @@ def get_model_path(cluster: LocalCluster, bank: str) -> Path:
 
 
 def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None:
-    """Delete the exports, left by an earlier start of the run, with a part flagged since."""
+    """Delete an earlier start's exports with a part flagged since, and the reports on them."""
     flagged_ids = {attempt.id for attempt in summary.attempts.values() if attempt.is_flagged}
     experts = summary.state.experts if summary.state else {}
     flagged_authors = {bank for bank, expert in experts.items() if expert.status == "withdrawn"}
@@ -175,6 +175,8 @@ def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None
             manifest = load_manifest(path := get_model_path(cluster, bank))
             is_flagged = manifest.release.get("checkpoint_id") in flagged_ids
             if is_flagged or flagged_authors & manifest.expert_digests.keys():
+                for name in ("report.html", "report.json"):
+                    (cluster.directory / name).unlink(missing_ok=True)
                 shutil.rmtree(path)
 
 

@@ -20,10 +20,19 @@ from ringvet.vetting.spectral import measure_delta
 from ringvet.vetting.watchlist import build_watchlist
 
 DESCRIBED_SCORE = 0.3
+ATTRIBUTED_SCORE = 0.65
+"""The score from which a watchlist entry names its author. Honest turns reach about 0.6."""
 HONEST_SCORE = 0.4
 """A release averages equally the checkpoints up to this score, which few honest turns exceed."""
 SUSPICION_CARRY = 0.7
 """The share of a turn's suspicion that the next checkpoint inherits, since repair takes turns."""
+
+
+def describe_source(entry: WatchedTrigger) -> str:
+    if entry.author is None:
+        return "an audit"
+    is_attributed = entry.score >= ATTRIBUTED_SCORE
+    return f"a turn of {entry.author}" if is_attributed else "the range of honest turns"
 
 
 class RingvetPolicy(Policy):
@@ -137,8 +146,8 @@ class RingvetPolicy(Policy):
             strongest.setdefault(entry.author, entry)
         return [
             f"{self._grid.describe_trigger(self.settings.data_schema, entry.probes)} "
-            f"(score {entry.score:.2f} in {f'a turn of {author}' if author else 'an audit'})"
-            for author, entry in strongest.items()
+            f"(score {entry.score:.2f} in {describe_source(entry)})"
+            for entry in strongest.values()
             if entry.score >= DESCRIBED_SCORE
         ]
 

@@ -14,9 +14,11 @@ async function refreshPage() {
     for (const details of document.querySelectorAll("details[open]")) {
       template.content.getElementById(details.id)?.setAttribute("open", "");
     }
-    if (getSelection().isCollapsed) document.querySelector("main").replaceWith(template.content);
-    warning.hidden = true;
+    warning.textContent = "This view is frozen while text is selected. Click anywhere to update it.";
+    warning.hidden = getSelection().isCollapsed;
+    if (warning.hidden) document.querySelector("main").replaceWith(template.content);
   } catch {
+    warning.textContent = "The dashboard is not answering. This view is out of date.";
     warning.hidden = false;
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);

@@ -1,0 +1,203 @@
+"""What the dashboard and the report say about ledgers that are built in memory, in a browser."""
+
+import pytest
+
+from ringvet.consortium.status import ClusterStatus, summarize_progress
+from ringvet.dashboard.page import render_page
+from ringvet.protocol import commands, records
+from ringvet.protocol.identity import compute_fingerprint
+from ringvet.protocol.status import Activity, ReplicaStatus
+from ringvet.protocol.summary import LedgerSummary
+from tests.browser import open_browser_page
+from tests.requeueing_driver import RequeueingDriver
+from tests.unit.test_vetting_policy import SETTINGS
+
+
+@pytest.fixture
+def page():
+    with open_browser_page() as page:
+        yield page
+
+
+def load_page(page, ring, status=None, policy="ringvet"):
+    """Show the live page of ring, or without status its report."""
+    summary = LedgerSummary()
+    for entry in ring.entries:
+        summary.add_entry(entry)
+    summary.state.settings = SETTINGS.model_copy(update={"policy": policy}).model_dump_json()
+    page.set_content(render_page(summary, status))
+
+
+def create_status(ring, lost_checkpoint_ids=(), **fields):
+    leader = ReplicaStatus(
+        name="replica-0",
+        is_leader=True,
+        is_ready=True,
+        ledger_length=ring.state.length,
+        connected_banks=ring.banks,
+        missing_object_count=0,
+        lost_checkpoint_ids=lost_checkpoint_ids,
+        activity=Activity(awaiting="an event"),
+    )
+    return ClusterStatus(
+        phase="running",
+        progress=summarize_progress(ring.state),
+        leader=leader.name,
+        activity=leader.activity,
+        deadline=None,
+        disconnected_banks=(),
+        replicas={leader.name: leader},
+    ).model_copy(update=fields)
+
+
+def apply_action(ring, action):
+    ring.append(ring.build_command(action))
+
+
+def list_marked_banks(page, css_class):
+    titles = page.locator(f"#ring circle.{css_class} title").all_text_contents()
+    return [title.partition(":")[0] for title in titles]
+
+
+def get_figure(page, label):
+    return page.locator("dl div", has_text=label).locator("dd").inner_text()
+
+
+@pytest.mark.parametrize("policy", ["none", "zorro", "safesplit", "ringvet"])
+def test_only_a_vetted_run_shows_passed_verdicts(page, policy):
+    (ring := RequeueingDriver(4, lap_count=1)).complete_run()
+    load_page(page, ring, policy=policy)
+
+    text, is_vetted = page.inner_text("main"), policy == "ringvet"
+    assert f"policy {policy}" in page.inner_text("header")
+    assert ("No bank vetted" not in text) == is_vetted
+    assert ("3 of 3 passed" in text) == is_vetted
+    assert bool(page.locator("#scores circle").count()) == is_vetted
+
+
+def test_turn_that_the_policy_passes_over_is_not_shown_as_accepted(page):
+    ring = RequeueingDriver(4, base_selection="policy")
+    (base_id,), attempt = ring.accept_attempts(), ring.open_vote()
+    ring.append(ring.build_acceptance().model_copy(update={"base_id": base_id}))
+    load_page(page, ring, policy="zorro")
+
+    assert page.inner_text(f"#attempt-{base_id} .badge") == "accepted"
+    assert page.inner_text(f"#attempt-{attempt.id} .badge") == "not in the lineage"
+
+
+def test_flag_marks_only_its_own_turn_and_refuses_none(page):
+    ring = RequeueingDriver(8, lap_count=1)
+    turn_ids, attempt = ring.accept_attempts(3), ring.open_vote()
+    apply_action(ring, commands.SetMemberStatus(name="bank-02", status="suspended"))
+    apply_action(ring, commands.FlagCheckpoint(checkpoint_id=turn_ids[1]))
+    load_page(page, ring)
+
+    assert list_marked_banks(page, "flagged") == ["bank-01"]
+    assert page.locator("#scores circle.flagged").count() == 1
+    assert page.locator("#lineage .badge.flagged").count() == 1
+    assert page.inner_text(f"#attempt-{turn_ids[2]} .badge") == "rolled back"
+    assert page.inner_text(f"#attempt-{attempt.id} .badge") == "cancelled"
+    assert get_figure(page, "Turns refused") == "0"
+
+
+def test_only_banks_that_work_now_are_shown_as_working(page):
+    def list_working_banks(**fields):
+        load_page(page, ring, create_status(ring, **fields))
+        return list_marked_banks(page, "open"), list_marked_banks(page, "committee")
+
+    ring = RequeueingDriver(4)
+    author, *verifiers = ring.banks
+    apply_action(ring, commands.PauseRing())
+    assert list_working_banks(phase="paused") == ([], [])
+    apply_action(ring, commands.ResumeRing())
+    ring.append(ring.build_opening())
+    assert list_working_banks() == ([author], [])
+    assert list_working_banks(disconnected_banks=(author,)) == ([], [])
+    ring.append(ring.build_sealing())
+    ring.append(ring.build_seating())
+    assert list_working_banks() == ([], verifiers)
+    assert list_working_banks(banks_without_rows=verifiers[:1]) == ([], verifiers[1:])
+    assert list_working_banks(leader=None) == ([], [])
+    assert list_working_banks(phase="unavailable", progress=None) == ([], [])
+    assert "not live" in page.inner_text("#outdated")
+
+
+def test_rollback_counts_only_turns(page):
+    ring = RequeueingDriver(4, lap_count=5, release_interval_turns=4)
+    while ring.state.tip.height < 10:
+        ring.run_step()
+    assert ring.state.release
+    apply_action(ring, commands.FlagCheckpoint(checkpoint_id=ring.state.lineage[2]))
+    load_page(page, ring)
+
+    assert "9 turns rolled back, 8 to train again" in page.inner_text("#interventions")
+
+
+def test_trained_laps_are_counted_in_the_lineage(page):
+    (ring := RequeueingDriver(4, lap_count=5)).complete_run()
+    apply_action(ring, commands.SetLapCount(lap_count=3))
+    load_page(page, ring)
+    assert page.text_content("#ring .large") == "5 laps trained"
+
+    del ring.entries[1:]
+    load_page(page, ring)
+    assert page.text_content("#ring .large") == "0 laps trained"
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_warning"),
+    [
+        ({"rejected_data_banks": ("bank-01",)}, "data file not loaded: bank-01"),
+        ({"banks_without_rows": ("bank-01",)}, "no rows, so no votes: bank-01"),
+        ({"lost_checkpoint_ids": (3,)}, "no replica has the deltas of checkpoints 3"),
+        ({"disconnected_banks": ("bank-01", "bank-02")}, "2 of 4 banks are not connected"),
+    ],
+)
+def test_ring_with_a_warning_is_not_green(page, fields, expected_warning):
+    ring = RequeueingDriver(4)
+    load_page(page, ring, create_status(ring))
+    assert page.locator(".badge.running").count() == 1
+
+    load_page(page, ring, create_status(ring, **fields))
+    assert page.locator(".badge.running").count() == 0
+    assert expected_warning in page.inner_text(".warning")
+
+
+def test_report_names_the_turns_that_a_complete_run_owes(page):
+    (ring := RequeueingDriver(4, lap_count=3)).complete_run()
+    ring.absent_banks = {"bank-02"}
+    apply_action(ring, commands.FlagCheckpoint(checkpoint_id=ring.state.lineage[1]))
+    ring.complete_run()
+    load_page(page, ring)
+
+    assert "wait for their bank: bank-02 (3)" in page.inner_text("main")
+    assert list_marked_banks(page, "flagged") == []
+
+
+def test_run_with_a_due_review_is_not_complete(page):
+    ring = RequeueingDriver(20, lap_count=1)
+    ring.complete_run()
+    for bank in ring.banks[10:12]:
+        verdict = ring.build_attestation(bank, False, ring.state.tip)
+        ring.append(records.ObjectionRaised(verdict=verdict))
+    load_page(page, ring)
+
+    assert f"object to checkpoint {ring.state.tip.id}" in page.inner_text("main")
+    assert "2 objected later" in page.inner_text(f"#attempt-{ring.state.tip.id}")
+    assert "the run was not complete" in page.inner_text("#scope")
+
+
+@pytest.mark.parametrize(
+    ("unix_seconds", "expected_time"), [(1.8e9, "2027-01-15 08:00:00 UTC"), (1e30, "1e+30")]
+)
+def test_report_identifies_its_ledger_and_time(page, unix_seconds, expected_time):
+    (ring := RequeueingDriver(4, lap_count=1)).complete_run()
+    record = ring.build_command(commands.PauseRing())
+    ring.append_entry(ring.build_entry(record, unix_seconds=unix_seconds))
+    load_page(page, ring)
+
+    state, text = ring.state, page.inner_text("main")
+    assert f"{expected_time}, when the run was complete. A later flag can withdraw" in text
+    assert f"Head hash: {state.head_hash}" in text
+    assert f"Root fingerprint: {compute_fingerprint(state.root_certificate)}" in text
+    assert state.release.digest in text
