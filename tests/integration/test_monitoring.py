@@ -195,7 +195,7 @@ def test_dashboard_drops_the_entries_that_a_forced_recovery_abandons(tmp_path):
         expect(page.locator(f"#attempt-{tip_id} .badge")).to_have_text("accepted")
         expect(page.locator("#interventions")).to_contain_text("forced a recovery")
         expect(page.locator("#interventions")).not_to_contain_text("flag_checkpoint")
-        expect(page.locator("main")).to_contain_text("has lost your command flag_checkpoint")
+        expect(page.locator("main")).to_contain_text("of this operator: flag_checkpoint")
         expect(page.locator("#activity .badge")).to_have_text("paused")
 
     with LocalCluster(tmp_path, create_procedure_spec(tmp_path, 1, 2)) as cluster:

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from ringvet.data.schema import load_schema, save_schema
+from ringvet.protocol.commands import FlagBanks
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.planning import find_bank_files, load_stored_options, plan_simulation
 from ringvet.simulation.run import RunError, RunMonitor, run_simulation
@@ -72,6 +73,19 @@ def test_interrupted_resume_keeps_the_whole_ledger(copy, monkeypatch):
         run_simulation(copy / "run", plan_run(copy), interrupt)
 
     assert (copy / "run/ledger.jsonl").read_bytes() == expected
+
+
+def test_interrupted_flag_leaves_no_report_of_the_withdrawn_release(copy):
+    def interrupt_after_flag(summary):
+        if not summary.state.is_active("b"):
+            raise KeyboardInterrupt
+
+    assert len(list(copy.glob("run/report.*"))) == 2
+    with pytest.raises(RunError, match="interrupted"):
+        actions = [FlagBanks(names=("b",))]
+        run_simulation(copy / "run", plan_run(copy), interrupt_after_flag, actions=actions)
+
+    assert list(copy.glob("run/report.*")) == []
 
 
 def test_copy_does_not_command_the_running_original(original, copy):

@@ -85,6 +85,9 @@ def describe_page_warnings(state: RingState, status: ClusterStatus | None) -> It
     if status and (banks := status.disconnected_banks):
         bank_count = len(state.list_members(Role.BANK))
         yield f"{len(banks)} of {bank_count} banks are not connected: {format_names(banks)}"
+    if status and status.undone_commands:
+        types = format_names([action.type for action in status.undone_commands])
+        yield f"the ledger has lost commands of this operator: {types}. See `ringvet status`."
 
 
 def render_page(
@@ -96,9 +99,10 @@ def render_page(
     """Return the live page, with the attempts before before_id, or without status a report."""
     state, turns = summary.state, summary.list_turns()
     context: dict[str, object] = {"nonce": secrets.token_hex(16), "status": status, "state": state}
+    # A viewer need not be the operator whom describe_warnings asks to repeat undone_commands.
     context["warnings"] = [
         *(describe_page_warnings(state, status) if state else ()),
-        *(describe_warnings(status) if status else ()),
+        *(describe_warnings(status.model_copy(update={"undone_commands": ()})) if status else ()),
     ]
     context["is_stale"] = bool(state and status and status.phase == "unavailable")
     if state is None:
