@@ -72,6 +72,34 @@ async def test_release_with_an_objected_turn_is_proposed_again_after_the_review(
     assert is_run_complete(ring.state)
 
 
+def open_split_review():
+    ring = RingDriver(10, lap_count=1)
+    raise_objections(ring, ring.accept_attempts(3)[-1])
+    panel = ring.open_vote().panel
+    return ring, {bank: index < 4 for index, bank in enumerate(panel[:8])}
+
+
+@run_in_event_loop
+async def test_split_review_waits_for_its_deciding_verdict():
+    ring, votes = open_split_review()
+    runner, _ = create_runner(ring, verdict_timeout_seconds=0.1)
+
+    record = await decide_attempt(ring, runner, votes, lambda bank: None if bank in votes else 1)
+
+    assert isinstance(record, records.ReviewConcluded) and len(record.verdicts) == 9
+
+
+@run_in_event_loop
+async def test_split_review_concludes_once_its_silent_bank_is_suspended():
+    ring, votes = open_split_review()
+    ring.append(
+        ring.build_command(commands.SetMemberStatus(name=ring.attempt.panel[8], status="suspended"))
+    )
+    runner, _ = create_runner(ring, verdict_timeout_seconds=0.1)
+
+    assert isinstance(await decide_attempt(ring, runner, votes), records.ReviewConcluded)
+
+
 def test_objections_to_a_turn_after_a_release_do_not_delay_it():
     ring = RingDriver(BANK_COUNT)
     ring.accept_attempts(2)

@@ -63,6 +63,8 @@ def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict])
 
 def is_vote_split(state: RingState, attempt: Attempt, verdicts: Sequence[Verdict]) -> bool:
     """Return whether a majority of the seats has voted, on both sides, without a decision."""
+    if attempt.opening.kind is AttemptKind.REVIEW and state.version >= 4:
+        return False  # Its turn is accepted already, so a refusal would count silence as a pass.
     seats = attempt.panel or attempt.committee
     votes = [vote for name, vote in get_votes(verdicts).items() if name in seats]
     return (
