@@ -53,6 +53,7 @@ class LedgerCluster:
         """Every entry whose append returned."""
         self.witnesses: dict[str, LedgerEntry | None] = dict.fromkeys(BANK_NAMES)
         """The newest entry that each connected bank has seen."""
+        self.names_without_banks: set[str] = set()
 
     def configure(self, addresses: dict[str, str]) -> None:
         for name, kit in self.kits.replicas.items():
@@ -73,7 +74,13 @@ class LedgerCluster:
         server, access = create_server(config.bind_address, credentials), AccessControl(bool)
         try:
             async with open_ledger(
-                config, credentials, self.charter, server, access, lambda: None
+                config,
+                credentials,
+                self.charter,
+                server,
+                access,
+                get_state=lambda: None,
+                has_bank_quorum=lambda: name not in self.names_without_banks,
             ) as ledger:
                 await server.start()
                 self.ledgers[name] = ledger

@@ -213,7 +213,9 @@ async def serve_replica(replica: Replica) -> None:
     def get_state() -> RingState | None:
         return log.state if log.length else None
 
-    async with open_ledger(config, credentials, log.charter, server, access, get_state) as ledger:
+    async with open_ledger(
+        config, credentials, log.charter, server, access, get_state, replica.sessions.has_quorum
+    ) as ledger:
         add_RingServicer_to_server(RingService(replica, ledger), server)  # type: ignore[arg-type]
         server.add_generic_rpc_handlers(
             [create_echo_handler(access), create_roster_handler(access, credentials.roster)]

@@ -10,7 +10,7 @@ import structlog
 
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.order import iterate_successors
+from ringvet.protocol.order import get_max_unavailable_count, iterate_successors
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.log import RingLog
@@ -132,6 +132,17 @@ class SessionRegistry:
 
     def list_non_voting_banks(self) -> list[str]:
         return [*filterfalse(self.can_vote, self._log.state.list_members(Role.BANK))]
+
+    def has_quorum(self) -> bool:
+        """Return whether enough banks are connected to this replica to vote on a turn.
+
+        Missed heartbeats are ignored: only the leader sends any, so followers would seem healthier.
+        """
+        if not self._log.length:
+            return False
+        sessions = map(self._sessions.get, self.list_non_voting_banks())
+        absent_count = sum(session is None or self._is_responsive(session) for session in sessions)
+        return absent_count <= get_max_unavailable_count(self._log.state)
 
     def list_banks_without_rows(self) -> list[str]:
         """Return the connected banks that cannot vote on turns and releases."""

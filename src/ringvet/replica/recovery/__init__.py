@@ -1,7 +1,7 @@
 """Opening a replica's ledger safely, whatever has happened to its disk. See docs/storage.md."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 
 import grpc
@@ -93,6 +93,7 @@ async def open_ledger(
     server: grpc.aio.Server,
     access: AccessControl,
     get_state: StateGetter,
+    has_bank_quorum: Callable[[], bool],
 ) -> AsyncIterator[ReplicaLedger]:
     """Yield the ledger at once. It stays closed until get_wait_reason returns None.
 
@@ -122,6 +123,7 @@ async def open_ledger(
                         settings,
                         clients,
                         channels,
+                        has_bank_quorum,
                     )
                     ledger.peers.add_to_server(server, access)
                 server.add_generic_rpc_handlers(

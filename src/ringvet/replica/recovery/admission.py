@@ -58,6 +58,8 @@ class PeerStatus(Document):
     """The replica removed the Raft log when nothing depended on it, so its absence is no loss."""
     term: Term | None = None
     reachable_peers: tuple[str, ...] = ()
+    is_impaired: bool = False
+    """The replica could not do a leader's work. See HealthMonitor.find_impairment."""
 
 
 class Start(Enum):

@@ -51,6 +51,8 @@ class _Peer:
     """When the last call that has ended, with or without an answer, began."""
     inbound_status: PeerStatus | None = None
     """The status in the peer's last request, which is of unknown age."""
+    inbound_time: float = 0.0
+    """When that request arrived."""
     failure_count: int = 0
 
     def get_status(self, since: float) -> PeerStatus | None:
@@ -91,6 +93,20 @@ class Peers:
         statuses = filter(None, (peer.get_status(since) for peer in peers))
         return [status for status in statuses if epoch in (None, status.epoch)]
 
+    def list_latest_statuses(self) -> list[PeerStatus]:
+        """Return each reachable peer's last status, whether from its reply or its request."""
+        peers = [self._peers[name] for name in self.list_reachable_names()]
+        statuses = (
+            peer.inbound_status if peer.inbound_time > peer.request_time else peer.status
+            for peer in peers
+        )
+        return [*filter(None, statuses)]
+
+    def list_disconnected_names(self, timeout_seconds: float) -> list[str]:
+        """Return the peers that have not both answered and called within timeout_seconds."""
+        since, peers = time.monotonic() - timeout_seconds, self._peers.items()
+        return [name for name, peer in peers if min(peer.request_time, peer.inbound_time) < since]
+
     def is_poll_pending(self, since: float) -> bool:
         """Return whether some peer has neither answered nor failed a call made after since."""
         return any(peer.attempt_time < since for peer in self._peers.values())
@@ -119,7 +135,7 @@ class Peers:
             async with access.authorize(context, Role.REPLICA) as identity:
                 if peer := self._peers.get(identity.name):
                     peer.inbound_status = PeerStatus.model_validate_json(request)
-                    peer.failure_count = 0
+                    peer.inbound_time, peer.failure_count = time.monotonic(), 0
                 return self._get_own_status()
 
         async def read_entries(request: bytes, context: Context) -> EntryPage:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import grpc
 import structlog
@@ -18,6 +18,7 @@ from ringvet.replica.recovery.admission import (
     format_names,
 )
 from ringvet.replica.recovery.forced import ForcedRecovery, LedgerAbandonedError
+from ringvet.replica.recovery.health import HealthMonitor
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import (
     CHECK_INTERVAL_SECONDS,
@@ -59,6 +60,7 @@ class ReplicatedLedger(ReplicaLedger):
         settings: EtcdSettings,
         clients: Mapping[str, EtcdClient],
         peer_channels: Mapping[str, grpc.aio.Channel],
+        has_bank_quorum: Callable[[], bool],
     ) -> None:
         super().__init__(identity, StateLayout(config.state_directory), log, witnesses)
         self._run_id = run_id
@@ -66,6 +68,9 @@ class ReplicatedLedger(ReplicaLedger):
         self._timeout_seconds = config.timeouts.heartbeat_timeout_seconds
         self._member = Member(settings, clients)
         self.peers = Peers(peer_channels, log, self._get_status, self._timeout_seconds)
+        self._health = HealthMonitor(
+            identity.name, len(clients), log, self.peers, has_bank_quorum, self._timeout_seconds
+        )
         client = clients[identity.name]
         peer_clients = [item for item in clients.values() if item is not client]
         self._backend = EtcdLedger(
@@ -90,6 +95,8 @@ class ReplicatedLedger(ReplicaLedger):
         reason = reason and (self._recovery.find_awaited_replicas() or reason)
         if reason and not reason.startswith("an operator") and is_disk_full(self._member.settings):
             return f"an operator: {self._layout.directory}: {DISK_FULL_MESSAGE}; then {reason}"
+        if not reason and self._health.has_healthier_peer():
+            return self._health.find_impairment()
         return reason
 
     def _get_status(self) -> PeerStatus:
@@ -114,6 +121,7 @@ class ReplicatedLedger(ReplicaLedger):
             is_log_discarded=self._startup.is_log_discarded,
             term=leadership.term if leadership else None,
             reachable_peers=self.peers.list_reachable_names(),
+            is_impaired=self._health.find_impairment() is not None,
         )
 
     def _list_peer_statuses(self) -> list[PeerStatus]:
@@ -141,15 +149,27 @@ class ReplicatedLedger(ReplicaLedger):
         self._backend.end_term(reason)
 
     def _may_take_over(self, term: Term | None, since: float) -> bool:
-        if self._wait_reason or not self._has_quorum:
+        if self._wait_reason or not self._has_quorum or self._health.is_disk_blocked:
             return False
         if term is None or term.replica == self._identity.name:
             return True
-        return self.peers.is_term_abandoned(term, since)
+        is_healthier = self._health.is_healthier_than(term.replica)
+        return is_healthier or self.peers.is_term_abandoned(term, since)
+
+    async def _detect_takeover(self) -> None:
+        """End a replaced term, which _monitor_member cannot notice while it waits for the disk."""
+        while True:
+            if self._health.is_disk_blocked and any(
+                peer.term and not peer.is_impaired for peer in self._list_peer_statuses()
+            ):
+                self._end_term("another replica took over")
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     async def _supervise_backend(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.peers.poll_continuously())
+            tasks.create_task(self._health.check_continuously())
+            tasks.create_task(self._detect_takeover())
             tasks.create_task(self._recovery.absence_timer.probe_continuously())
             tasks.create_task(self._backend.copy_continuously())
             tasks.create_task(self._quota_guard.check_continuously())

@@ -1,0 +1,81 @@
+"""Compares this replica with its peers, to find one that runs but cannot do a leader's work."""
+
+import asyncio
+from collections.abc import Callable
+
+from ringvet.concurrency import run_until_first_completes
+from ringvet.replica.recovery.admission import compute_quorum, format_names
+from ringvet.replica.recovery.peers import POLL_INTERVAL_SECONDS, Peers
+from ringvet.storage.entry_log import EntryLog
+
+IMPAIRMENT_TIMEOUT_FACTOR = 3
+"""For how many heartbeat timeouts one replica must be impaired, and another not, in every check."""
+
+
+class HealthMonitor:
+    """Affects only who leads and what status shows. Admission and appends never consult it."""
+
+    def __init__(
+        self,
+        name: str,
+        replica_count: int,
+        log: EntryLog,
+        peers: Peers,
+        has_bank_quorum: Callable[[], bool],
+        timeout_seconds: float,
+    ) -> None:
+        self.is_disk_blocked = False
+        self._name, self._replica_count, self._log, self._peers = name, replica_count, log, peers
+        self._has_bank_quorum, self._timeout_seconds = has_bank_quorum, timeout_seconds
+        # Counting checks, not seconds, keeps a pause of this process from counting as evidence.
+        self._required_count = IMPAIRMENT_TIMEOUT_FACTOR * timeout_seconds / POLL_INTERVAL_SECONDS
+        self._check_counts: dict[tuple[str, str], int] = {}
+        """By (healthy replica, impaired replica), the consecutive checks that found them so."""
+
+    def find_impairment(self) -> str | None:
+        """Return what this replica would await as the leader, or None if it could lead."""
+        if self.is_disk_blocked:
+            return f"its disk: an operation on {self._log.path} does not complete"
+        names = self._peers.list_disconnected_names(self._timeout_seconds)
+        if self._replica_count - len(names) < compute_quorum(self._replica_count):
+            return f"connections both to and from {format_names(names)}"
+        return None if self._has_bank_quorum() else "connections from the banks"
+
+    def is_healthier_than(self, peer_name: str) -> bool:
+        return (self._name, peer_name) in self._list_confirmed_pairs()
+
+    def has_healthier_peer(self) -> bool:
+        return any(impaired == self._name for _, impaired in self._list_confirmed_pairs())
+
+    def _list_confirmed_pairs(self) -> list[tuple[str, str]]:
+        return [pair for pair, count in self._check_counts.items() if count >= self._required_count]
+
+    def compare_replicas(self) -> None:
+        statuses = self._peers.list_latest_statuses()
+        is_impaired = {status.name: status.is_impaired for status in statuses}
+        is_impaired[self._name] = self.find_impairment() is not None
+        self._check_counts = {
+            (healthy, impaired): self._check_counts.get((healthy, impaired), 0) + 1
+            for healthy in is_impaired
+            for impaired in is_impaired
+            if is_impaired[impaired] and not is_impaired[healthy]
+        }
+
+    async def check_continuously(self) -> None:
+        await run_until_first_completes(self._compare_continuously(), self._probe_disk())
+
+    async def _compare_continuously(self) -> None:
+        while True:
+            self.compare_replicas()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _probe_disk(self) -> None:
+        async def report_timeout() -> None:
+            await asyncio.sleep(self._timeout_seconds)
+            self.is_disk_blocked = True
+            await asyncio.Event().wait()
+
+        while True:
+            await run_until_first_completes(self._log.flush(), report_timeout())
+            self.is_disk_blocked = False
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
