@@ -11,8 +11,10 @@ import psutil
 import pytest
 
 from ringvet.replica.recovery import replicated, watchdog
+from ringvet.replica.recovery.member import Member
 from ringvet.storage import entry_log, etcd_process
 from ringvet.storage.etcd_client import EtcdClient
+from ringvet.storage.files import DiskFullError
 from ringvet.storage.ledger import LedgerUnavailableError
 from tests.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 
@@ -113,3 +115,47 @@ async def test_outdated_status_does_not_stop_a_member_that_the_quorum_needs(tmp_
 
         await cluster.append("b")
         assert cluster.get_etcd_pid("b") == etcd_pid
+
+
+@run_in_event_loop
+async def test_member_resumes_if_its_disk_filled_before_a_peer_went_down(tmp_path, monkeypatch):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 5)
+        with monkeypatch.context() as patch:
+            for module in (replicated, etcd_process):
+                patch.setattr(module, "is_disk_full", lambda settings: settings.name == "b")
+            patch.setattr(Member, "prepare_join", raise_disk_full)
+            psutil.Process(cluster.get_etcd_pid("b")).rlimit(psutil.RLIMIT_FSIZE, (0, 0))
+            await cluster.append("a")
+            await cluster.wait_until(lambda: cluster.ledgers["b"]._member.full_disk_position)
+            await cluster.append("a")
+            await asyncio.sleep(3 * replicated.FAILURE_RETRY_SECONDS)
+            await cluster.kill("c")
+            await cluster.wait_until(
+                lambda: cluster.ledgers["b"].peers.list_reachable_names() == ("a",)
+            )
+
+        await cluster.append("b")
+        await cluster.check_entries("ab")
+
+
+async def raise_disk_full(*_):
+    raise DiskFullError("no space left on device")
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@run_in_event_loop
+async def test_rotation_of_etcd_log_does_not_stop_the_member(tmp_path, is_deleted):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.kill("c")
+        etcd_pid, path = (
+            cluster.get_etcd_pid("b"),
+            cluster.configs["b"].state_directory / "etcd.log",
+        )
+
+        path.unlink() if is_deleted else path.rename(f"{path}.1")
+        await asyncio.sleep(1)
+
+        assert cluster.get_etcd_pid("b") == etcd_pid
+        await cluster.append("b")
+        await cluster.check_entries("ab")

@@ -82,6 +82,13 @@ def format_crash(first_line, function):
         (format_crash("panic: not implemented", "go.etcd.io/etcd/etcdserver.apply"), "not", False),
         (format_event("panic", "failed to open database", "cannot allocate memory"), "all", False),
         (format_event("fatal", "failed to read WAL", "input/output error"), "input", False),
+        (format_event("fatal", "failed", "open /s/member/wal: permission denied"), "wal", False),
+        (format_event("fatal", "failed", "open /s/0-0.snap: too many open files"), "many", False),
+        (
+            format_event("fatal", "failed", "proto:\xa0cannot parse invalid wire-format"),
+            "wire",
+            True,
+        ),
         (format_event("warn", "failed to verify flags", "timeout is too long"), "too long", False),
         (format_event("warn", "a peer failed", "snap: crc mismatch"), "a peer failed", False),
         ("flag provided but not defined: -x\nUsage:\n  etcd [flags]", "-x", False),

@@ -22,6 +22,7 @@ from ringvet.replica.coordinator import Coordinator
 from ringvet.replica.downloads import DownloadServer
 from ringvet.replica.experts.service import ExpertService
 from ringvet.replica.following import run_session
+from ringvet.replica.full_disk import wait_for_space
 from ringvet.replica.handlers import limit_size
 from ringvet.replica.metrics import export_metrics
 from ringvet.replica.node import Replica
@@ -191,6 +192,7 @@ async def run_replica(config: ReplicaConfig) -> None:
     while True:
         try:
             replica = Replica(config)
+            await wait_for_space(config.state_directory, config.bind_address, replica.credentials)
             # This fetches the peers' rosters, before any caller can connect with a rotated key.
             async with replica.peers:
                 await serve_replica(replica)

@@ -1,6 +1,7 @@
 """A durable local sequence of committed ledger entries in SQLite."""
 
 import asyncio
+import os
 import sqlite3
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +26,17 @@ WATCH_BATCH_SIZE = 64
 VERIFIED_TAIL_LENGTH = 4096
 """The newest entries, whose checksums are verified before the log opens."""
 SCRUB_INTERVAL_SECONDS = 0.01
-_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+MAX_FORMAT_VERSION = 255
+"""Any other user_version is damage, and not the format of a later release."""
+# The statements are fixed, so only a damaged header or schema makes one invalid.
+_CORRUPTION_CODES = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_CONSTRAINT,
+)
+_DATABASE_ERRORS = (sqlite3.Error, CorruptEntryError, UnicodeDecodeError)
+"""SQLite quotes a damaged schema in its message, which Python then fails to decode."""
 
 Result = TypeVar("Result")
 
@@ -50,6 +61,8 @@ def connect_database(path: Path) -> sqlite3.Connection:
                 f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
             )
             sync_directory(path.parent)
+        elif not 0 < version <= MAX_FORMAT_VERSION:
+            raise CorruptEntryError(f"{path} has the invalid format version {version}")
         elif version != FORMAT_VERSION:
             raise EntryLogError(
                 f"{path} has format version {version}; this release reads {FORMAT_VERSION}"
@@ -100,15 +113,29 @@ def get_incomplete_marker_path(path: Path) -> Path:
     return Path(f"{path}.incomplete")
 
 
-def _is_corruption(error: sqlite3.Error | CorruptEntryError) -> bool:
-    return not isinstance(error, sqlite3.Error) or (
-        getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES
-    )
+def _is_corruption(error: Exception, path: Path) -> bool:
+    """Return whether the content of the file at path caused error, and not its environment."""
+    if not isinstance(error, sqlite3.Error):
+        return True
+    code = getattr(error, "sqlite_errorcode", 0)
+    # One byte of the header marks a database as read-only.
+    is_marked_read_only = code == sqlite3.SQLITE_READONLY and os.access(path, os.W_OK)
+    return code & 0xFF in _CORRUPTION_CODES or is_marked_read_only
 
 
 def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
-    with suppress(EntryLogError, CorruptEntryError):
+    with suppress(EntryLogError, *_DATABASE_ERRORS):
         yield from iterate_entries(path)
+
+
+def _replace_database(path: Path, cause: str) -> int:
+    """Replace the closed, corrupt database at path by its intact prefix, and return its length."""
+    write_atomically(get_incomplete_marker_path(path), b"")
+    archive_path = archive_database(path, "corrupt")
+    logger.error("ledger_file_corrupt", error=cause, archive_path=str(archive_path))
+    with closing(connect_database(path)) as connection:
+        insert_entries(connection, 0, _iterate_intact_prefix(archive_path))
+        return connection.total_changes
 
 
 def _count_entries(path: Path, tail_length: int) -> int:
@@ -118,15 +145,11 @@ def _count_entries(path: Path, tail_length: int) -> int:
             (last_index,) = connection.execute("SELECT max(entry_index) FROM entries").fetchone()
             start = max(0, (last_index or 0) - tail_length)
             return start + sum(1 for _ in select_entries(connection, start))
-    except (sqlite3.DatabaseError, CorruptEntryError) as error:
-        if not _is_corruption(error):
+    except _DATABASE_ERRORS as error:
+        if not _is_corruption(error, path):
             raise
-        write_atomically(get_incomplete_marker_path(path), b"")
-        archive_path = archive_database(path, "corrupt")
-        logger.error("ledger_file_corrupt", error=str(error), archive_path=str(archive_path))
-    with closing(connect_database(path)) as connection:
-        insert_entries(connection, 0, _iterate_intact_prefix(archive_path))
-        return connection.total_changes
+        cause = str(error)
+    return _replace_database(path, cause)
 
 
 class EntryLog:
@@ -139,6 +162,7 @@ class EntryLog:
         """Why the last append failed, until one succeeds."""
         self.corruption_found = asyncio.Event()
         """Once it is set, close the log, which keeps the intact prefix, and open it again."""
+        self._corruption_cause = ""
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="entry-log")
         self._connection: sqlite3.Connection
         self._changes = ChangeNotifier()
@@ -200,8 +224,9 @@ class EntryLog:
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except (sqlite3.Error, CorruptEntryError) as error:
-            if _is_corruption(error):
+        except _DATABASE_ERRORS as error:
+            if _is_corruption(error, self.path):
+                self._corruption_cause = str(error)
                 self.corruption_found.set()
             raise EntryLogError(f"{self.path}: {error}") from error
 
@@ -213,7 +238,7 @@ class EntryLog:
         if hasattr(self, "_connection"):
             self._connection.close()
         if self.corruption_found.is_set():
-            _count_entries(self.path, self.length)
+            _replace_database(self.path, self._corruption_cause)  # A read may not show the damage.
 
 
 @asynccontextmanager

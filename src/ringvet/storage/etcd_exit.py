@@ -7,7 +7,9 @@ from dataclasses import dataclass
 MAX_MESSAGE_LENGTH = 400
 # Collected by damaging the files of real members; see journal/etcd-versions.md.
 _CORRUPTION_PATTERN = re.compile(
-    r"\b(wal|walpb|snap|proto): |invalid database|checksum error|cannot use none as id"
+    # Not the end of a path in an error of the system. Go's protobuf may use a no-break space.
+    r"(?<![\w/.])(wal|walpb|snap|proto):[ \xa0]"
+    r"|invalid database|checksum error|cannot use none as id"
     r"|failed to unmarshal mvccpb|read WAL.*unexpected EOF"
     r"|does not match with snapshot|of the backend is missing"
 )

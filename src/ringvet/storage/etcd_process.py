@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+import weakref
 from ipaddress import ip_address
 
 from ringvet.storage import exec_child
@@ -43,17 +44,21 @@ class EtcdProcess:
         """etcd reads these certificates once, at its start."""
         settings.trusted_certificates_path.write_bytes(self.trusted_pem)
         launcher = exec_child.build_launcher_arguments()
-        with settings.log_path.open("ab") as log_file:
-            self._log_offset = log_file.tell()
-            self._process = subprocess.Popen(
-                [*launcher, *settings.build_arguments(cluster_token, is_new_cluster)],
-                env=build_environment(),
-                stdin=subprocess.DEVNULL,
-                stdout=log_file,
-                stderr=log_file,
-                # Ctrl-C must reach only the replica, which then stops its member.
-                process_group=0,
-            )
+        # The descriptor stays valid if log rotation renames or deletes the file.
+        self._log_descriptor = os.open(
+            settings.log_path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o644
+        )
+        weakref.finalize(self, os.close, self._log_descriptor)
+        self._log_offset = os.fstat(self._log_descriptor).st_size
+        self._process = subprocess.Popen(
+            [*launcher, *settings.build_arguments(cluster_token, is_new_cluster)],
+            env=build_environment(),
+            stdin=subprocess.DEVNULL,
+            stdout=self._log_descriptor,
+            stderr=self._log_descriptor,
+            # Ctrl-C must reach only the replica, which then stops its member.
+            process_group=0,
+        )
 
     @property
     def exit_code(self) -> int | None:
@@ -72,17 +77,18 @@ class EtcdProcess:
         write_atomically(self._settings.pid_path, b"%d\n" % self._process.pid)
 
     def limit_log_file(self) -> None:
-        if self._settings.log_path.stat().st_size > MAX_LOG_FILE_BYTES:
-            os.truncate(self._settings.log_path, 0)
+        size = os.fstat(self._log_descriptor).st_size
+        if size > MAX_LOG_FILE_BYTES:
+            os.ftruncate(self._log_descriptor, 0)
+        if not self._log_offset <= size <= MAX_LOG_FILE_BYTES:
             self._log_offset = 0
 
     def read_exit_cause(self) -> ExitCause:
         # On a full disk etcd cannot log, and a write to its memory map looks like a damaged page.
         if is_disk_full(self._settings):
             return ExitCause(DISK_FULL_MESSAGE)
-        with self._settings.log_path.open("rb") as log_file:
-            log_file.seek(self._log_offset)
-            return parse_exit_cause(log_file.read().decode(errors="replace"))
+        output = os.pread(self._log_descriptor, MAX_LOG_FILE_BYTES, self._log_offset)
+        return parse_exit_cause(output.decode(errors="replace"))
 
     async def stop(self) -> None:
         """SIGTERM lets a Raft leader hand over. Without a quorum that hangs, hence SIGKILL."""

@@ -218,15 +218,18 @@ class ReplicatedLedger(ReplicaLedger):
         """Return whether a member that exited on a full disk may continue without admission.
 
         It is reported as running meanwhile, so with an unchanged log it equals a paused member.
-        Once no replica is absent, admission needs no operator and takes over.
+        While no replica is absent, admission needs no operator. It takes over once there is space,
+        or if a peer's member is stopped, since a running member may keep that one from starting.
         """
         position = self._member.full_disk_position
         while position and position.raft_index and not self._recovery.is_pending():
             await asyncio.sleep(FAILURE_RETRY_SECONDS)
             has_space = not is_disk_full(self._member.settings)
             await self._startup.read_position()
-            are_all_present = len(self._list_peer_statuses()) + 1 == len(self._replica_names)
-            if are_all_present or self._member.position != position:
+            peers = self._list_peer_statuses()
+            are_all_present = len(peers) + 1 == len(self._replica_names)
+            is_admission_due = has_space or not all(peer.is_member_running for peer in peers)
+            if (are_all_present and is_admission_due) or self._member.position != position:
                 return False
             if has_space:
                 return True

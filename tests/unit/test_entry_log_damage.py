@@ -1,0 +1,70 @@
+"""Whatever byte of ledger.sqlite is damaged, the log opens with a prefix and accepts appends."""
+
+import asyncio
+import sqlite3
+from contextlib import closing, suppress
+
+import pytest
+
+from ringvet.storage import entry_log
+from ringvet.storage.entry_log import (
+    EntryLogError,
+    connect_database,
+    insert_entries,
+    open_entry_log,
+)
+
+ENTRIES = [bytes([index]) * 3000 for index in range(12)]
+STORED_COUNT = 6
+PAGE_BYTES = 4096
+LOW_VERSION_BYTE = 63
+
+
+def create_database(path):
+    with closing(connect_database(path)) as connection:
+        insert_entries(connection, 0, ENTRIES[:STORED_COUNT])
+    return path.read_bytes()
+
+
+async def complete_log(path):
+    """Do as a replica does: copy what is missing, and open the log again once after an error."""
+    for _ in range(2):
+        with suppress(EntryLogError):
+            async with open_entry_log(path) as log:
+                await log.append(log.length, ENTRIES[log.length :])
+                return await log.read(0, len(ENTRIES) + 1)
+    return None
+
+
+@pytest.mark.parametrize("bit", [0x02, 0x80])
+def test_any_flipped_bit_in_the_headers_or_the_schema_is_repaired(tmp_path, bit):
+    data = create_database(tmp_path / "ledger.sqlite")
+    offsets = {*range(112), *range(PAGE_BYTES - 110, PAGE_BYTES + 16)} - {LOW_VERSION_BYTE}
+    unrepaired_offsets = []
+
+    for offset in sorted(offsets):
+        path = tmp_path / f"{offset}.sqlite"
+        path.write_bytes(data[:offset] + bytes([data[offset] ^ bit]) + data[offset + 1 :])
+        if asyncio.run(complete_log(path)) != ENTRIES:
+            unrepaired_offsets.append(offset)
+
+    assert unrepaired_offsets == []
+
+
+def test_later_format_and_full_disk_are_no_damage(tmp_path, monkeypatch):
+    path = tmp_path / "ledger.sqlite"
+    create_database(path)
+
+    def connect_with_limit(path):
+        connection = connect_database(path)
+        connection.execute("PRAGMA max_page_count = 1")
+        return connection
+
+    with monkeypatch.context() as patch:
+        patch.setattr(entry_log, "connect_database", connect_with_limit)
+        assert asyncio.run(complete_log(path)) is None
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    assert asyncio.run(complete_log(path)) is None
+
+    assert [item.name for item in tmp_path.iterdir()] == ["ledger.sqlite"]
