@@ -1,0 +1,160 @@
+# The state of each known bug
+
+The bugs and leads that were known in 0.3.0, and those found since. Names are those of independent tests' scripts, and K numbers
+are from a review of the project's records.
+
+- **Fixed:** the linked entry has the cause and the test.
+- **Open:** it is in the README's [known issues](../README.md#known-issues), and the named file has its strict expected failure.
+- **Not tried:** the journal records no fix, and no expected failure shows it.
+
+| Bug | State | Evidence |
+|---|---|---|
+| `operator-backup-omits-turn`, `review-backup-omits-audited-release` | Fixed | [backup-omits-accepted-deltas](backup-omits-accepted-deltas.md) |
+| `operator-healthy-before-copy`, `ledger-healthy-before-objects` | Fixed | [healthy-before-copy](healthy-before-copy.md) |
+| `operator-recover-before-restored-replica` | Fixed | [recovery-before-restored-replica](recovery-before-restored-replica.md); a replica that is over 30 s late still counts as absent |
+| `operator-restored-ledger-discarded` | Fixed | [restored-ledger-discarded](restored-ledger-discarded.md) |
+| `ledger-etcd-bit-flip-second-leader` | Fixed | [etcd-head-damage](etcd-head-damage.md) |
+| `ledger-epoch-number-reused` | Fixed | [epoch-number-reused](epoch-number-reused.md) |
+| `operator-overlapping-backups` | Fixed | [overlapping-backups](overlapping-backups.md) |
+| `operator-backup-fails-after-lost-delta` | Fixed | [backup-after-lost-delta](backup-after-lost-delta.md) |
+| `operator-lost-delta-wrong-checkpoint` | Fixed | [lost-delta-wrong-checkpoint](lost-delta-wrong-checkpoint.md) |
+| `operator-simulate-overwrites-authority`, K1: outputs replace inputs | Fixed | [outputs-overwrite-inputs](outputs-overwrite-inputs.md) |
+| `operator-interrupted-resume-truncates-ledger` | Fixed | [interrupted-resume](interrupted-resume.md) |
+| `operator-copied-run-commands-original` | Fixed | [copied-run](copied-run.md) |
+| `bank-old-backup-ignored` | Fixed | [bank-old-backup-ignored](bank-old-backup-ignored.md) |
+| `bank-abandoned-end-layers` | Fixed | [bank-abandoned-end-layers](bank-abandoned-end-layers.md) |
+| `bank-restore-keeps-corrupt-files` | Fixed | [bank-restore-keeps-corrupt-files](bank-restore-keeps-corrupt-files.md) |
+| `known-retraining-drops-turns`, K4 | Fixed | [owed-turns](owed-turns.md) |
+| `ring-lower-lap-count-drops-rolled-back-turns` | Fixed | [lower-lap-count](lower-lap-count.md) |
+| `data-full-disk-loses-turn` | Fixed | [full-disk-at-first-load](full-disk-at-first-load.md) |
+| `known-single-replica-old-disk`, K2, K3, K5: old disks and forced recoveries lose commands | Open | `test_losses_beyond_the_bound.py`. The operator's next call now exposes the loss: [old-disks](old-disks.md) |
+| `review-verifier-without-rows-passes`; lead: the same for experts | Fixed | [verifier-without-rows](verifier-without-rows.md) |
+| `ring-no-review-after-final-release`, `review-objections-ignored-when-complete` | Fixed | [review-at-the-end-of-a-run](review-at-the-end-of-a-run.md) |
+| `operator-rotate-old-request` | Fixed | [replaced-key-returned](replaced-key-returned.md) |
+| `ring-removed-bank-exhausts-replica-memory`; lead: `end_layer_versions` | Fixed | [request-memory](request-memory.md) |
+| `bank-old-disk-double-spend` | Fixed | [bank-old-disk-double-spend](bank-old-disk-double-spend.md) |
+| `data-label-value-leaks-row` | Fixed | [label-value-leaks-row](label-value-leaks-row.md) |
+| `data-sentinel-hides-unit`, `data-drift-hides-swapped-columns` | Not tried |  |
+| `bank-stale-profile` | Fixed | [bank-stale-profile](bank-stale-profile.md) |
+| `data-stated-format-hides-lost-pm` | Fixed | [stated-format-hides-lost-pm](stated-format-hides-lost-pm.md) |
+| `data-day-read-as-utc-offset` | Fixed | [day-read-as-offset](day-read-as-offset.md) |
+| `data-year-first-date-misread` | Fixed | [year-first-dates](year-first-dates.md) |
+| `data-date-column-loses-a-day` | Fixed | [date-loses-a-day](date-loses-a-day.md) |
+| `data-parquet-parts-shift-times` | Fixed | [parquet-parts-shift-times](parquet-parts-shift-times.md) |
+| `data-delta-partition-reads-removed-rows` | Fixed | [delta-partition](delta-partition.md) |
+| `data-unescaped-quote-merges-rows` | Fixed | [stray-quotes](stray-quotes.md) |
+| `data-missing-value-matches-wrong-numbers` | Fixed | [missing-value-numbers](missing-value-numbers.md) |
+| `data-text-makes-count-categorical` | Fixed | [text-cell-in-count](text-cell-in-count.md) |
+| `data-zero-malicious-fraction-drops-experts`, `review-zero-malicious-fraction-drops-experts` | Fixed | [zero-malicious-fraction](zero-malicious-fraction.md) |
+| `bank-read-only-state-drops-floor` | Fixed | [bank-read-only-state-drops-floor](bank-read-only-state-drops-floor.md) |
+| `bank-stale-confirmation` | Fixed | [bank-stale-confirmation](bank-stale-confirmation.md) |
+| `bank-predict-overwrites-local-model` | Fixed | [bank-predict-overwrites-local-model](bank-predict-overwrites-local-model.md) |
+| `data-backbone-alone-without-warning`, K12: no warning without a floor | Fixed | [export-warnings](export-warnings.md); a floor that is weak because banks are small gives none |
+| `data-held-file-recorded-as-trained` | Fixed | [simulate-held-file](simulate-held-file.md) |
+| `data-first-minute-refused` | Fixed | [first-minute-refused](first-minute-refused.md) |
+| `data-parquet-zone-refused-in-winter` | Fixed | [london-winter-refused](london-winter-refused.md) |
+| `data-simulate-refuses-valid-file` | Fixed | [simulate-refuses-valid-file](simulate-refuses-valid-file.md) |
+| `bank-export-replaced-during-load` | Fixed | [bank-export-replaced-during-load](bank-export-replaced-during-load.md) |
+| `operator-admit-removed-member` | Fixed | [admit-removed-member](admit-removed-member.md) |
+| `dashboard-false-statements`, K25, K26, K27 | Fixed | [dashboard-false-statements](dashboard-false-statements.md) |
+| `review-dashboard-after-forced-recovery` | Fixed | [dashboard-after-forced-recovery](dashboard-after-forced-recovery.md) |
+| `ledger-deposed-leader-snapshot` | Fixed | [deposed-leader-snapshot](deposed-leader-snapshot.md) |
+| `ledger-leader-cut-from-banks`, `ledger-leader-disk-hang`, `ledger-leader-one-way-link` | Fixed | [impaired-leader](impaired-leader.md) |
+| `ledger-full-disk-then-replica-down` | Fixed | [full-disk-then-replica-down](full-disk-then-replica-down.md) |
+| `ledger-sqlite-corruption-not-repaired` | Fixed | [sqlite-damage](sqlite-damage.md), except for one byte of `user_version` |
+| `ledger-etcd-log-rename-stops-ring`; lead: `_CORRUPTION_PATTERN` | Fixed | [etcd-log-rotation](etcd-log-rotation.md) |
+| `ledger-start-on-full-disk` | Fixed | [replica-start-on-full-disk](replica-start-on-full-disk.md) |
+| `operator-locked-out-after-restore`; lead: a lost operator kit | Fixed | [operator-locked-out](operator-locked-out.md) |
+| `operator-renewal-stuck-after-expiry` | Fixed | [renewal-stuck-after-expiry](renewal-stuck-after-expiry.md) |
+| `review-frame-exceeds-message-limit`; leads: a large `rollback_horizon` or `micro_batch_count` | Fixed | [settings-beyond-limits](settings-beyond-limits.md) |
+| `bank-profile-rewrite-stall` | Fixed | [bank-profile-rewrite-stall](bank-profile-rewrite-stall.md) |
+| Lead: end layers after a second recovery | Fixed | [bank-abandoned-end-layers](bank-abandoned-end-layers.md) |
+| Lead: a stale backup on a locked-out replica | Fixed | [stale-backup](stale-backup.md) |
+| Lead: `bank restore` keeps a new `private.seed` | Fixed | [bank-restore-keeps-new-seed](bank-restore-keeps-new-seed.md) |
+| Leads: `data generate` overwrites a schema, and a schema's write is not atomic | Fixed | [outputs-overwrite-inputs](outputs-overwrite-inputs.md) |
+| Lead: Parquet page checksums | Fixed | [parquet-page-checksums](parquet-page-checksums.md) |
+| Lead: rows above a header | Fixed | [rows-above-header](rows-above-header.md) |
+| Lead: `ceil(0.1 * 30)` is 4 | Not a bug | It is 3. The result is exact for 0.1 at 1 to 1,000 banks. With 0.07 it can be one too high, which is safe. |
+| Lead: a review's limits and rollback count | Fixed | [review-limits](review-limits.md) |
+| Lead: the fold snapshot is a pickle | Fixed | [fold-snapshot-pickle](fold-snapshot-pickle.md) |
+| Lead: a reconnecting bank holds the final release | Fixed | [reconnecting-bank](reconnecting-bank.md) |
+| Lead: a backup holds the ledger in memory twice | Fixed | [backup-omits-accepted-deltas](backup-omits-accepted-deltas.md) |
+| Lead: `replica restore` on a full disk | Fixed | [replica-commands-overwrite](replica-commands-overwrite.md) |
+| Lead: a resumed `simulate` accepts a lower `--laps` | Fixed | [simulate-lap-count](simulate-lap-count.md) |
+| Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Not tried |  |
+| Leads on replicas: `start-times.txt` is not atomic; a failed etcd check parses 128 MB; a rollback to checkpoint 0 repeats the start-up wait; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
+| Leads on banks: concurrent commands use up 32 streams; the roster task ends silently; a killed job server; a restart or export on a full disk; `.partial` files | Not tried |  |
+| K6: gaps in the no-loss proof | Not tried | Neither reproduced nor closed: [old-disks](old-disks.md) |
+| K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
+| K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. No fix tried. |
+| K9, K30: one unexplained routed rollback; two fault runs of low quality | Not tried | No reproduction, so no test |
+| K10, K11, K43, K44: the release check misses losses, and liars decide it | Open | `test_release_check.py`. No fix tried. |
+| K13: an export scores with flagged parts without a warning | Not tried |  |
+| K14, K15: half-written replacement files, and a few added rows in cents | Not tried |  |
+| K16, K19: scoring checks miss corrupt input and refuse valid files | Not tried |  |
+| K17, K18, K20: SAS times, subtotals, unnamed codes | Open | `test_input_files.py`, [sas-times](sas-times.md), [subtotals](subtotals.md), [unnamed-codes](unnamed-codes.md) |
+| K21, K22: provisional labels and new rows lose their privacy budget | Not tried |  |
+| K23, K24: unreported fraud weakens the floor; out-of-range fraud with a trigger | Not tried |  |
+| K28: `compute_scores` accepts an unencoded tensor | Not tried |  |
+| K29: joining lowers a bank's quality | Open | `test_score_limits.py`. No fix tried. |
+| K31, K32, K33: the leader reads labels, features and routes; one end-layer seed | Open | `test_privacy_leaks.py`. No fix tried. |
+| K34, K37, K40, K41: backdoors pass vetting and the audit | Open | `test_vetting_errors.py`, `test_score_limits.py`. No fix tried. |
+| K35, K36, K42: evasive triggers, and flooding backbones and experts | Open | `test_score_limits.py`. No fix tried. |
+| K38: a trigger hides routed fraud without poison | Not a bug | It overwrites columns that the patterns use. No promise covers that. |
+| K39, K71: heavy poison is accepted, depending on the seed | Open | `test_vetting_errors.py` and `test_vetting_ring.py`, for short turns only. No fix tried. |
+| K45, K46: rows spend their budget again | Open | `test_bank_edited_rows.py`, [unrecognised-spent-rows](unrecognised-spent-rows.md) |
+| K47: leaks outside epsilon | Open | `test_privacy_leaks.py`, for the fraud count only. No fix tried. |
+| K48: a member trusts a replaced key | Open | `test_unknown_rotation.py`. Fixed for read-only kits: [read-only-kit-roster](read-only-kit-roster.md) |
+| K49: 7 adjacent colluders in fixed order | Open | `test_vetting_errors.py`. No fix tried. |
+| K50: the accepted copy holds ignored columns | Open | `test_bank_accepted_copy.py`, [accepted-copy-holds-ignored-columns](accepted-copy-holds-ignored-columns.md) |
+| K51: the ring waits although a majority is up | Open | `test_replica_limits.py`. The wait is what makes an old disk safe: [acknowledged-entries](acknowledged-entries.md) |
+| K52, K69, K72: audits against old figures pause an honest ring, so tests relax the release limits | Open | `test_release_check.py`. No fix tried. |
+| K53: no progress at a load average of 160 | Not tried |  |
+| K54: every flag cancels the pending release | Fixed | [flags-and-pending-releases](flags-and-pending-releases.md), for later turns. A flag within the release must cancel it. |
+| K55: a flag blocks replicas on a long ledger | Open | `test_protocol_flag_scope.py`, [flags-and-pending-releases](flags-and-pending-releases.md) |
+| K56: one bank slows the ring, or stops a ring of 2 or 3 | Not tried |  |
+| K57: disks and memory only grow | Open | `test_replica_limits.py`, for memory. Deltas are promised to be kept. |
+| K58, K66: an overloaded leader is slow; dead banks cost 12% instead of 10% | Not a bug | Missed speed targets, with no wrong answer |
+| K59: two hangs, each seen once | Not tried |  |
+| K60: requirements and errors in a deployment | Fixed | [deployment-errors](deployment-errors.md) |
+| K61: a returned key locks a replica out | Fixed | [replaced-key-returned](replaced-key-returned.md), unless it runs with the returned key, which must stay refused |
+| K62, K68: CUDA, etcd 3.6 and 3.7, and whole attacked laps at 60M are untested | Not tried | No failure is known |
+| K63, K64, K67: the documents misstate the score, rollback quality and the fault runs | Fixed | docs/quality.md, docs/floor.md, docs/rollback.md, README.md |
+| K65: old releases, removed banks and complete rings | Not a bug | Each is documented behaviour; anything more is a feature |
+| K70: an expected failure that could not fail | Fixed | It is strict; see below |
+| K73, K74, K75: gaps of the history checker | Not tried |  |
+| K76: a fraud count is compared to within 45% | Not a bug | The count is noisy by design |
+| K77, K78, K79: a repair limit for one data set, skipped tests, speed figures without a margin | Not tried |  |
+| New: a confirmation omits a reason | Fixed | [bank-confirmation-omits-reason](bank-confirmation-omits-reason.md) |
+| New: duplicate rows or a wide schema hide edits | Fixed | [bank-duplicate-rows-double-spend](bank-duplicate-rows-double-spend.md), [bank-wide-schema-double-spend](bank-wide-schema-double-spend.md) |
+| New: a rounded threshold | Fixed | [bank-evaluate-threshold-rounded](bank-evaluate-threshold-rounded.md) |
+| New: a time in the year 0 | Fixed | [bank-zero-time-crash-loop](bank-zero-time-crash-loop.md), [time-in-year-zero](time-in-year-zero.md) |
+| New: later compressed streams are dropped | Fixed | [compressed-streams](compressed-streams.md) |
+| New: enrolment and replica commands overwrite files | Fixed | [enrolment-overwrites](enrolment-overwrites.md), [replica-commands-overwrite](replica-commands-overwrite.md) |
+| New: a repeated flag removes another turn | Fixed | [flag-of-reused-id](flag-of-reused-id.md) |
+| New: a flagged release is released again | Fixed | [flagged-release-released-again](flagged-release-released-again.md) |
+| New: two moved replicas never join | Fixed | [members-without-names](members-without-names.md) |
+| New: a returning replica stops the ring | Fixed | [returning-replica-stops-ring](returning-replica-stops-ring.md) |
+| New: stolen pending keys are certified | Fixed | [stolen-pending-keys](stolen-pending-keys.md) |
+| New: a renewed bank is no witness | Fixed | [witness-with-unknown-certificate](witness-with-unknown-certificate.md) |
+| New: a silent bank dismisses a review | Fixed | [undecided-review](undecided-review.md) |
+
+## The margins of the expected failures
+
+A statistical bug needs a case that fails on every processor. `BROKEN_PROMISE` expects only the assertion of the promise, so a
+failed set-up fails the test.
+
+| Case | Measured | The test would pass at |
+|---|---|---|
+| Heavy poison, 16 and 32 steps | Scores of 0.43 and 0.45 | 1 |
+| `hidden_wide`, a poisoned file | Scores of 0.24 and 0.19 | 1 |
+| An honest bank with four columns shifted by 3 standard deviations | Scores of 3.0 to 4.1 in three of its four turns | 1 |
+| Such a bank's `fraud_score` | PR-AUC 0.47 | 0.76, that of its local model |
+| A silenced backbone, flooding experts, a flooding backbone, an evasive trigger | 46, 48, 100 and 100% hidden | 20% |
+| Labels, features from known rows, a level from its route | 100, 99.96 and 98% | 50, 50 and 60% |
+
+K70's own case scores 0.95, too near the limit for a strict mark. Its test keeps that ring and assertion, and adds the seed that
+scores 0.45. Splitting generated rows among 6 banks by one column refused no honest turn, on four columns; the highest score was 0.21.
+
+The release cases use written-out audit figures, and the floor's cases set the backbone's logits directly. The vetting cases show
+that a poisoned turn is accepted, not how much it hides. Backdoors as strong as the documented ones need rings too long for a test.
