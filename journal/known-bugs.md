@@ -138,6 +138,7 @@ are from a review of the project's records.
 | New: stolen pending keys are certified | Fixed | [stolen-pending-keys](stolen-pending-keys.md) |
 | New: a renewed bank is no witness | Fixed | [witness-with-unknown-certificate](witness-with-unknown-certificate.md) |
 | New: a silent bank dismisses a review | Fixed | [undecided-review](undecided-review.md) |
+| New, from tests of these fixes: `bank-damaged-budget-masked`, `bank-near-duplicates-hide-edits`, `bank-old-backup-ignored-after-rollback`, `bank-restore-abandoned-legacy-layers`, `bank-restore-misses-damage`, `bank-upgrade-old-copy-blocks-start`, `core-owed-turn-timeout-never-resets`, `operator-allow-empty-after-renewal`, `operator-earlier-pending-request`, `operator-repeated-command-not-stored`, `operator-reused-id-after-return`, `operator-rewind-deletes-accepted-delta` | Not tried | |
 
 ## The margins of the expected failures
 
