@@ -8,8 +8,13 @@ import pytest
 
 from ringvet.bank.accepted_data import DataSummary
 from ringvet.bank.backup import BackupError, back_up_end_layers, restore_end_layers
-from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, EndLayerStore
-from ringvet.bank.private_seed import derive_private_seed, read_private_seed, store_private_seed
+from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, SHORT_CHECKSUM_LENGTH, EndLayerStore
+from ringvet.bank.private_seed import (
+    derive_private_seed,
+    load_private_seed,
+    read_private_seed,
+    store_private_seed,
+)
 from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
 from ringvet.consortium.config import BankConfig, ReplicaAddress
 from ringvet.consortium.local import provision_local_consortium
@@ -122,3 +127,39 @@ def test_backup_writes_nothing_into_a_used_directory_or_without_state(config, tm
     with pytest.raises(BackupError, match="does not exist"):
         back_up_end_layers(config, tmp_path / "later")
     assert not (tmp_path / "later").exists()
+
+
+def test_flipped_bit_in_the_private_seed_is_not_backed_up_and_is_repaired(config, tmp_path):
+    (path := config.state_directory / "private.seed").write_bytes(FIRST_SEED)
+    assert load_private_seed(config.state_directory, None) == int.from_bytes(FIRST_SEED)
+    path.write_bytes(b"0" + path.read_bytes()[1:])
+
+    assert back_up_end_layers(config, tmp_path / "later")[1] == [path]
+    restore_end_layers(config, tmp_path / "backup")
+    assert read_private_seed(config.state_directory) == FIRST_SEED
+
+
+def test_unreadable_file_in_a_backup_does_not_block_the_others(config, tmp_path):
+    (path,) = tmp_path.glob("backup/3.*.json")
+    path.unlink()
+    path.mkdir()
+    shutil.rmtree(config.state_directory)
+
+    with pytest.raises(BackupError, match=path.name):
+        restore_end_layers(config, tmp_path / "backup")
+    assert EndLayerStore(config.state_directory, SETTINGS, b"seed").list_attempt_ids() == {3, 7}
+
+
+def test_restore_adds_no_second_file_for_a_turn_without_a_checksum_in_the_ledger(config, tmp_path):
+    def store_version(content):
+        name = f"9.{compute_digest(content)[:SHORT_CHECKSUM_LENGTH]}.committed.safetensors"
+        (path := config.state_directory / END_LAYER_DIRECTORY / name).write_bytes(content)
+        return path
+
+    abandoned_path = store_version(b"abandoned")
+    back_up_end_layers(config, tmp_path / "later")
+    abandoned_path.unlink()
+    expected = store_version(b"trained again")
+
+    restore_end_layers(config, tmp_path / "later")
+    assert list(expected.parent.glob("9.*")) == [expected]

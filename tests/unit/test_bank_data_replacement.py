@@ -183,3 +183,22 @@ def test_backbone_scores_alone_without_rows_to_calibrate_on(config, has_file):
 
     assert release.ensemble is None
     assert "the backbone scores alone" in release.warnings[0]
+
+
+def test_copy_that_only_an_earlier_reader_accepted_does_not_block_its_replacement(
+    config, monkeypatch
+):
+    memos = pl.Series("memo", ["shop"] * OLD_ROWS.height).scatter([100, 110], ['"a', 'b"'])
+    replace_file(config, OLD_ROWS.with_columns(memos).write_csv(quote_style="never"))
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            "ringvet.data.tables.delimited.DelimitedTable._reject_merged_rows", lambda *_: None
+        )
+        patch.setattr("ringvet.data.cache._READER_DIGEST", b"earlier")
+        assert run_watcher(config) == (OLD_ROWS.height - 10, False)
+
+    replace_file(config, OLD_ROWS.head(500).write_csv())
+    with pytest.raises(DataHeldError):
+        run_watcher(config)
+    replace_file(config, OLD_ROWS.write_csv())
+    assert run_watcher(config) == (OLD_ROWS.height, False)

@@ -109,3 +109,16 @@ def test_spent_rows_get_no_new_budget_after_their_record_is_lost(tmp_path, is_le
     second_bank.load_rows(NEW_ROWS, OLD_ROWS)
 
     assert not set(first_bank.trained_rows) & set(second_bank.trained_rows)
+
+
+def test_rows_that_differ_in_one_column_do_not_hide_edited_ones(tmp_path, monkeypatch):
+    use_columns(monkeypatch, 16)
+    bank, old_rows = Bank(tmp_path), generate_rows(0)
+    fraud, legitimate = old_rows.head(EDITED_ROW_COUNT), old_rows.slice(EDITED_ROW_COUNT)
+    split_payments = recompute_columns(legitimate.tail(200), [0])
+    bank.load_rows(legitimate, split_payments, fraud)
+    bank.load_rows(legitimate, split_payments, recompute_columns(fraud, [0]), generate_rows(1))
+
+    fraud_count, legitimate_count = bank.class_counts[1]
+    assert fraud_count <= EDITED_ROW_COUNT
+    assert legitimate_count > 0.95 * ROW_COUNT

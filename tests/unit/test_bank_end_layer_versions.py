@@ -8,6 +8,7 @@ import pytest
 import torch
 
 from ringvet.bank.end_layer_store import COMMITTED, PENDING, EndLayerStore
+from ringvet.bank.version_finder import VersionFinder
 from ringvet.bank.workspace import Workspace
 from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.protocol.document import compute_digest
@@ -145,3 +146,17 @@ def test_pending_version_outside_the_ledger_is_kept_only_after_a_recovery(store,
     asyncio.run(workspace.reconcile_end_layers())
 
     assert store.list_attempt_ids(PENDING) == ({other_id} if epoch else set())
+
+
+def test_old_version_is_used_if_the_first_page_holds_the_settled_turn(store):
+    ring = RingDriver(BANK_COUNT, rollback_horizon=HORIZON)
+    expected_id = train_lap(ring, store, 1)
+    ring.accept_attempts(2 * HORIZON)
+    (release_id,) = ring.accept_attempts(release=True)
+
+    for _ in range(2 * HORIZON):
+        ring.accept_attempts()
+        for release in (None, ring.state.checkpoints[release_id]):
+            finder = VersionFinder(store, None, BANK)
+            version, _ = asyncio.run(finder.find_version(ring.state, release))
+            assert version and version.attempt_id == expected_id

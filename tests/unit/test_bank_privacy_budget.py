@@ -249,3 +249,18 @@ def test_migration_to_fingerprints_spends_no_new_row(tmp_path):
         bank.load_rows(OLD_ROWS, NEW_ROWS)
 
     assert bank.class_counts[1:] == [count_classes(NEW_ROWS)]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_assumed_spent_entry_does_not_cover_a_later_loss(bank, is_deleted):
+    bank.load_rows(NEW_ROWS)
+    bank.load_rows(NEW_ROWS, time_zone="UTC")
+    (path,) = bank.directory.glob("privacy-budget/1.*")
+    path.unlink() if is_deleted else path.write_bytes(path.read_bytes()[:-1])
+
+    for _ in range(2):
+        bank.load_rows(OLD_ROWS, NEW_ROWS, time_zone="UTC")
+    bank.load_rows(OLD_ROWS, NEW_ROWS, LATER_ROWS, time_zone="UTC")
+
+    assert len(bank.class_counts) == 3
+    assert len(set(bank.trained_rows)) == len(bank.trained_rows)

@@ -8,7 +8,12 @@ from typing import Annotated, Literal
 
 from pydantic import Field, StringConstraints
 
-from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, get_stem, has_valid_checksum
+from ringvet.bank.end_layer_store import (
+    END_LAYER_DIRECTORY,
+    get_stem,
+    has_valid_checksum,
+    parse_version,
+)
 from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, store_local_model
 from ringvet.bank.privacy_budget import BUDGET_DIRECTORY, ENTRY_PATTERN
 from ringvet.bank.private_files import is_intact
@@ -114,7 +119,14 @@ def back_up_end_layers(
         private_seed_digest=compute_digest(seed) if seed else None,
     )
     save_document(manifest, output_directory / _MANIFEST_FILE)
-    return manifest, damaged_versions + damaged_profiles + damaged_budget + damaged_model
+    damaged_seed = [] if seed else list(config.state_directory.glob(PRIVATE_SEED_FILE))
+    return manifest, [
+        *damaged_versions,
+        *damaged_profiles,
+        *damaged_budget,
+        *damaged_model,
+        *damaged_seed,
+    ]
 
 
 def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreResult:
@@ -151,13 +163,15 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreRes
         path = directory / PROFILE_DIRECTORY / name
         if not (path.exists() and has_valid_digest(path.read_bytes())):
             _write_file(path, files[name])
-    missing_names = [name for name in versions if get_stem(name) not in stored_stems]
+    stored_versions = set(map(parse_version, stored_stems))
+    missing_names = [name for name in versions if parse_version(name) not in stored_versions]
     for name in missing_names:
         _write_file(directory / END_LAYER_DIRECTORY / name, versions[name])
     if damaged_names:
         raise BackupError(
-            f"{backup_directory} has damaged or missing files: {', '.join(damaged_names)}. Its "
-            "other files are restored. Restore another backup as well."
+            f"{backup_directory} has unreadable, damaged or missing files: "
+            f"{', '.join(damaged_names)}. Its other files are restored. Restore another backup "
+            "as well."
         )
     return RestoreResult(len(missing_names), is_seed_replaced)
 
@@ -175,7 +189,7 @@ def _read_verified_files(
     }
     names, files = [name for name, digest in digests.items() if digest], {}
     for name in names:
-        with suppress(FileNotFoundError):
+        with suppress(OSError):
             data = (directory / name).read_bytes()
             # Backups of 0.3.0 and earlier hold the digest of end layers that were damaged already.
             is_valid = name not in manifest.digests or has_valid_checksum(name, data)

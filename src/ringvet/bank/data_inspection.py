@@ -14,6 +14,7 @@ from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, read_profile
 from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.checks.sampling import RowSampler
 from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.errors import DataError
 from ringvet.data.reading import FileReader
 from ringvet.data.reading_errors import convert_unexpected_errors
 from ringvet.data.schema import Schema
@@ -77,8 +78,13 @@ def _compare_added_units(config: BankConfig, schema: Schema, accepted: AcceptedD
     """Check the added rows alone, since unchanged rows hide a new unit in the whole file."""
     copy_path, sampler = accepted.get_copy_path(config.state_directory), RowSampler()
     previous_hashes = pl.Series(dtype=pl.UInt64)
-    for frame, _ in FileReader(copy_path, schema, accepted.input).iterate_frames(True):
-        previous_hashes.append(frame.hash_rows())
+    try:
+        for frame, _ in FileReader(copy_path, schema, accepted.input).iterate_frames(True):
+            previous_hashes.append(frame.hash_rows())
+    except DataError as error:
+        if isinstance(error.__cause__, OSError):
+            raise
+        return []  # An earlier release may have accepted a file that this one refuses.
     find_index = previous_hashes.sort().search_sorted
     for frame, _ in FileReader(config.data_path, schema, config.input).iterate_frames(True):
         hashes = frame.hash_rows()

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Generic, TypeVar
 
 import structlog
@@ -58,7 +59,10 @@ class DataWatcher(Generic[Loaded]):
             await asyncio.to_thread(admit_data_file, self._config, self._settings)
             await asyncio.to_thread(self._load_accepted_data)
         except (RingvetError, OSError) as error:
-            if not (self._is_loaded or await asyncio.to_thread(self._load_accepted_data)):
+            if not self._is_loaded:
+                with suppress(DataError):  # It would hide the error of the present file.
+                    await asyncio.to_thread(self._load_accepted_data)
+            if not self._is_loaded:
                 if getattr(error.__cause__ or error, "errno", None) not in _DISK_FULL_ERRNOS:
                     raise
                 self.latest, self._is_loaded = await asyncio.to_thread(self._load, None), True
@@ -83,13 +87,10 @@ class DataWatcher(Generic[Loaded]):
                 await self.load_data()
             previous_status = status
 
-    def _load_accepted_data(self) -> bool:
-        """Return whether there was an intact copy to load."""
+    def _load_accepted_data(self) -> None:
         accepted = load_accepted_data(self._config.state_directory)
-        if not (accepted and accepted.has_intact_copy(self._config.state_directory)):
-            return False
-        self.latest, self._is_loaded = self._load(accepted), True
-        return True
+        if accepted and accepted.has_intact_copy(self._config.state_directory):
+            self.latest, self._is_loaded = self._load(accepted), True
 
     def _get_status(self) -> InputStatus | None:
         """Return None while the data file is absent or unreadable; load_data reports the cause."""

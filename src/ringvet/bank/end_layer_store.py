@@ -90,6 +90,12 @@ def get_stem(file_name: str) -> str:
     return ".".join(file_name.split(".")[:2])
 
 
+def parse_version(file_name: str) -> EndLayerVersion:
+    """Return a file's version as the ledger names it, which does not hold a short checksum."""
+    attempt_id, checksum = file_name.split(".")[:2]
+    return EndLayerVersion(int(attempt_id), checksum if len(checksum) == CHECKSUM_LENGTH else None)
+
+
 def has_valid_checksum(file_name: str, data: bytes) -> bool:
     digest = compute_digest(data)
     return file_name.split(".")[1] in (digest[:CHECKSUM_LENGTH], digest[:SHORT_CHECKSUM_LENGTH])

@@ -42,6 +42,8 @@ class EntryHeader(Document):
     """The ledger's epoch. A forced recovery may have abandoned submissions of earlier epochs."""
     is_standalone: bool = False
     """Whether the expert is known to hold no detector of the bank's previous expert."""
+    prior_digests: tuple[Digest, ...] | None = None
+    """Without a base, the entries that were intact before this one. 0.3.0 did not record them."""
 
 
 @dataclass(frozen=True)
@@ -87,7 +89,9 @@ class PrivacyBudget:
 
     def __init__(self, state_directory: Path) -> None:
         paths = sorted((state_directory / BUDGET_DIRECTORY).glob(ENTRY_PATTERN))
-        contents = filter(None, (read_private_file(path, EntryHeader) for path in paths))
+        contents = list(filter(None, (read_private_file(path, EntryHeader) for path in paths)))
+        self.digests = tuple(digest for _, _, digest in contents)
+        self._has_damaged_file = len(contents) < len(paths)
         self.entries: Sequence[BudgetEntry] = [
             _decode_entry(header, arrays) for header, arrays, _ in contents
         ]
@@ -104,7 +108,7 @@ class PrivacyBudget:
     def is_complete(self, latest: SubmissionId, encoding_key: str, epoch: int) -> bool:
         """Return whether entries with encoding_key and epoch cover all submissions up to latest."""
         covered: set[SubmissionId | None] = {None, SubmissionId()}
-        headers = (entry.header for entry in self.entries)
+        headers = filter(self._has_prior_entries, (entry.header for entry in self.entries))
         for header in sorted(headers, key=lambda item: item.submission.generation):
             if header.base in covered and (header.encoding_key, header.epoch) == (
                 encoding_key,
@@ -112,6 +116,12 @@ class PrivacyBudget:
             ):
                 covered.add(header.submission)
         return latest in covered
+
+    def _has_prior_entries(self, header: EntryHeader) -> bool:
+        """An entry without a base holds only the rows then on file, so it covers no later loss."""
+        if header.prior_digests is None:
+            return header.base is not None or not self._has_damaged_file
+        return set(header.prior_digests) <= set(self.digests)
 
     def list_unmigrated_entries(self) -> list[BudgetEntry]:
         """Return the entries whose fully spent rows have no fingerprints in any entry."""
@@ -157,10 +167,13 @@ class PrivacyBudget:
                 _, first_indexes, copy_indexes = np.unique(
                     hashes[mask], return_index=True, return_inverse=True
                 )
-                distinct = entry.fingerprints.select_rows(
-                    mask_first_numbered_copies(entry.row_hashes)
-                )
-                is_match = distinct.mask_matches(rows.codes[mask][first_indexes])
+                codes = rows.codes[mask][first_indexes]
+                is_distinct = mask_first_numbered_copies(entry.row_hashes)
+                is_match = entry.fingerprints.select_rows(is_distinct).mask_matches(codes)
+                # So would unchanged rows that differ in few columns, such as split payments.
+                is_absent = is_distinct & ~np.isin(entry.row_hashes, rows.row_hashes)
+                if 0 < is_absent.sum() < is_distinct.sum():
+                    is_match |= entry.fingerprints.select_rows(is_absent).mask_matches(codes)
                 shares[mask] += entry.spent_share * is_match[copy_indexes]
         return shares
 

@@ -76,7 +76,13 @@ def create_budget_entry(
             np.isin(entry.row_hashes, rows.row_hashes).all() for entry in unmigrated
         )
         is_spent = (rows.spent_shares >= 1) | (not is_identified)
-        header = EntryHeader(base=None, submission=latest, encoding_key=encoding_key, epoch=epoch)
+        header = EntryHeader(
+            base=None,
+            submission=latest,
+            encoding_key=encoding_key,
+            epoch=epoch,
+            prior_digests=budget.digests,
+        )
         return rows.create_entry(header, is_spent) if len(hashes) else None
     # Each copy of an oversampled fraud row would spend that row's budget again.
     is_original = ~is_fraud

@@ -21,8 +21,8 @@ class VersionFinder:
 
     def __init__(self, store: EndLayerStore, source: VersionSource, bank: str) -> None:
         self._store, self._source, self._bank = store, source, bank
-        self._archived_versions: dict[int, list[EndLayerVersion]] = {}
-        """By the attempt id of the newest one in each list."""
+        self._archived_versions: dict[tuple[str, int], list[EndLayerVersion]] = {}
+        """By the newest turn in each list or, if that is unknown, by its first checkpoint."""
 
     async def find_version(
         self, state: RingState, release: Checkpoint | None = None
@@ -37,8 +37,14 @@ class VersionFinder:
         if versions and self._store.read_version(versions[0]):
             return versions[0], 0
         turn_ids = set(state.list_lineage_turns(self._bank, release.id if release else None))
-        if archived_ids := turn_ids - {version.attempt_id for version in versions}:
-            versions += await self._list_archived_versions(state, max(archived_ids), page)
+        if turn_ids and page.next_checkpoint_id is not None:
+            archived_ids = turn_ids - {version.attempt_id for version in versions}
+            key = (
+                ("turn", max(archived_ids))
+                if archived_ids
+                else ("checkpoint", page.next_checkpoint_id)
+            )
+            versions += await self._list_archived_versions(state, key, page)
         stored_ids = self._store.list_attempt_ids()
         for index, version in enumerate(versions):
             if version.attempt_id in stored_ids and self._store.read_version(version):
@@ -46,10 +52,10 @@ class VersionFinder:
         return None, len(versions)
 
     async def _list_archived_versions(
-        self, state: RingState, newest_id: int, page: VersionPage
+        self, state: RingState, key: tuple[str, int], page: VersionPage
     ) -> list[EndLayerVersion]:
         """Return the versions after page, asking a replica for those that state lacks."""
-        if newest_id not in self._archived_versions:
+        if key not in self._archived_versions:
             versions: list[EndLayerVersion] = []
             while (checkpoint_id := page.next_checkpoint_id) is not None:
                 if checkpoint_id in state.archive:
@@ -57,5 +63,5 @@ class VersionFinder:
                 else:
                     page = await self._source.list_end_layer_versions(checkpoint_id)
                 versions += page.versions
-            self._archived_versions[newest_id] = versions
-        return self._archived_versions[newest_id]
+            self._archived_versions[key] = versions
+        return self._archived_versions[key]
