@@ -53,7 +53,7 @@ def test_flag_of_the_release_that_an_audit_compares_with_cancels_the_audit():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a flag loads the whole archive")
 def test_flag_of_the_tip_reads_no_more_of_a_longer_ledger(monkeypatch):
-    """A replica applies a flag on its event loop, and sends no heartbeat until it has finished."""
+    """No turn opens and no read is answered until the replicas have applied a flag."""
     read_counts = []
     for turn_count in (80, 160):
         ring = RingDriver(2, rollback_horizon=32)

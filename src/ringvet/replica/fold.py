@@ -1,13 +1,40 @@
 """Everything that a replica derives from the ledger alone."""
 
-from ringvet.protocol.commands import RotateKey
+import asyncio
+from copy import deepcopy
+
+from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, RotateKey
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, apply_entry, validate_entry
-from ringvet.protocol.records import CertificateRenewed, CommandApplied
+from ringvet.protocol.records import (
+    CertificateRenewed,
+    CheckpointsFlagged,
+    CommandApplied,
+    Record,
+    ReviewConcluded,
+)
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.replica.counters import LedgerCounters
 from ringvet.replica.history import EvidenceLog
 from ringvet.replica.object_index import ObjectIndex
+
+
+def is_flag(record: Record) -> bool:
+    if isinstance(record, CommandApplied):
+        return isinstance(record.command.action, FlagCheckpoint | FlagBanks)
+    if isinstance(record, ReviewConcluded):
+        return record.confirmed
+    return isinstance(record, CheckpointsFlagged)
+
+
+def _apply_flag_to_copy(state: RingState, entry: LedgerEntry) -> RingState:
+    # A flag may close these but does not modify them, and running tasks compare them by identity.
+    shared: dict[int, object] = {
+        id(item): item for item in (state.attempt, state.audit, state.expert_review)
+    }
+    new_state = deepcopy(state, shared | {id(state.archive): state.archive.copy()})
+    apply_entry(new_state, entry)
+    return new_state
 
 
 class ReplicaFold:
@@ -34,9 +61,26 @@ class ReplicaFold:
 
     def apply_entry(self, state: RingState, entry: LedgerEntry) -> Attempt | None:
         """Apply a validated entry, and return the attempt that it sealed, seated or decided."""
-        record = entry.record
-        attempt = state.find_attempt(record)
+        attempt = state.find_attempt(entry.record)
         apply_entry(state, entry)
+        self._index_entry(state, entry, attempt)
+        return attempt
+
+    async def apply_flag(self, state: RingState, entry: LedgerEntry) -> Attempt | None:
+        """Like apply_entry, but the pass over the archive, which can take seconds, is in a thread.
+
+        Apply no other entry meanwhile. Until this returns, state is as before the flag, except
+        that archived checkpoints may already be marked.
+        """
+        attempt = state.find_attempt(entry.record)
+        new_state = await asyncio.to_thread(_apply_flag_to_copy, state.model_copy(), entry)
+        vars(state).pop("active_names", None)
+        vars(state).update(vars(new_state))  # In place, because running tasks hold state.
+        self._index_entry(state, entry, attempt)
+        return attempt
+
+    def _index_entry(self, state: RingState, entry: LedgerEntry, attempt: Attempt | None) -> None:
+        record = entry.record
         self.state, self.last_entry = state, entry
         self.evidence.observe(state, record, attempt)
         self.objects.observe_record(state, record, attempt)
@@ -47,4 +91,3 @@ class ReplicaFold:
             and parse_certificate(change.certificate).role is Role.REPLICA
         ):
             self.replica_certificates.append(change.certificate)
-        return attempt

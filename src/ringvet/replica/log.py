@@ -12,7 +12,7 @@ from ringvet.protocol.records import LEDGER_VERSION, Charter, ExpertRecord, Reco
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Signer
 from ringvet.protocol.validation import require
-from ringvet.replica.fold import ReplicaFold
+from ringvet.replica.fold import ReplicaFold, is_flag
 from ringvet.storage.ledger import Leadership, Ledger
 
 logger = structlog.get_logger()
@@ -32,6 +32,7 @@ class RingLog:
         """A snapshot may replace it before follow is called."""
         self._signer = signer
         self._append_lock = asyncio.Lock()
+        self._apply_lock = asyncio.Lock()
         self._last_ring_index = -1
 
     @property
@@ -62,13 +63,14 @@ class RingLog:
         """
         async for data in ledger.watch(self.length):
             entry = LedgerEntry.from_bytes(data)
-            if entry.index < self.length:
-                continue
-            if entry.index < stored_length:
-                state = self.fold.validate_stored_entry(entry)
-            else:
-                state = validate_entry(self.fold.state, entry)
-            self._apply(state, entry)
+            async with self._apply_lock:
+                if entry.index < self.length:
+                    continue
+                if entry.index < stored_length:
+                    state = self.fold.validate_stored_entry(entry)
+                else:
+                    state = validate_entry(self.fold.state, entry)
+                await self._apply(state, entry)
             await asyncio.sleep(0)
 
     async def catch_up(self, ledger: Ledger) -> None:
@@ -116,12 +118,16 @@ class RingLog:
             )
             state = validate_entry(self.fold.state, entry)
             await leadership.append(entry.index, entry.to_bytes())
-            if entry.index == self.length:
-                self._apply(state, entry)
+            async with self._apply_lock:
+                if entry.index == self.length:
+                    await self._apply(state, entry)
 
-    def _apply(self, state: RingState, entry: LedgerEntry) -> None:
+    async def _apply(self, state: RingState, entry: LedgerEntry) -> None:
         audit = state.audit
-        attempt = self.fold.apply_entry(state, entry)
+        if is_flag(entry.record):
+            attempt = await self.fold.apply_flag(state, entry)
+        else:
+            attempt = self.fold.apply_entry(state, entry)
         is_audit = attempt is not None and attempt is audit
         if not (is_audit or isinstance(entry.record, ExpertRecord)):
             self._last_ring_index = entry.index
