@@ -147,7 +147,7 @@ class Coordinator:
         if len(banks := sessions.list_non_voting_banks()) > get_max_unavailable_count(state):
             return banks
         is_starting = (
-            state.tip.id == 0
+            len(state.checkpoints) == 1  # A rollback also makes checkpoint 0 the tip.
             and monotonic() - self._started_at < self.term.timeouts.startup_timeout_seconds
         )
         return sessions.list_dead_banks() if is_starting else []

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 
 import grpc
+import structlog
 from pydantic import ValidationError
 
 from ringvet.concurrency import ChangeNotifier
@@ -14,6 +15,8 @@ from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.roster import CertificateList, ReplicaRoster
 from ringvet.transport.versions import PROTOCOL_PACKAGE
+
+logger = structlog.get_logger()
 
 _SERVICE = f"{PROTOCOL_PACKAGE}.Roster"
 _RETRY_INTERVAL_SECONDS = 0.2
@@ -68,9 +71,13 @@ async def follow_roster(
         # Later rosters share the pinned connection, and this one closes instead of being pinged.
         async with create_channel(address, credentials, None, _UNPINNED_OPTIONS) as channel:
             while True:
-                with suppress(grpc.aio.AioRpcError, ValidationError):
+                try:
                     await read_rosters(address, channel, is_first_only=True)
                     await read_rosters(address, channels[address], is_first_only=False)
+                except (grpc.aio.AioRpcError, ValidationError):
+                    pass
+                except Exception:  # No caller awaits this task, and without it no rotation arrives.
+                    logger.exception("roster_watch_failed", address=address)
                 has_answered.setdefault(address, False)
                 changes.notify()
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
