@@ -356,3 +356,20 @@ def test_every_method_answers_fuzzed_requests_without_an_internal_error(cluster)
 
     run_scenario(cluster, fuzz_methods)
     assert get_peak_memory_bytes(cluster) - peak_bytes < MEMORY_CAP_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a turn has the ring to itself")
+def test_other_banks_train_while_one_trickles(cluster):
+    accepted_ids = []
+
+    async def trickle_steps(operator):
+        async with connect_scripted_bank(cluster) as bank:
+            attempt, call = await bank.open_turn()
+            with suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
+                await send_steps(cluster, attempt, call, 0.7 * TIMEOUTS.step_timeout_seconds)
+            decision = await wait_for_decision(operator, attempt.id)
+        state = await wait_for_turns(operator, 1)
+        accepted_ids.extend(item for item in state.lineage if attempt.id < item < decision.index)
+
+    run_scenario(cluster, trickle_steps)
+    assert accepted_ids

@@ -1,6 +1,8 @@
 """Downloads what the ledger lets a bank score with: a release and the unflagged experts."""
 
 import asyncio
+import fcntl
+import os
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +17,7 @@ from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 from ringvet.transport.client import RingClient
 
 EXPERT_CACHE_DIRECTORY = "experts"
+LOCK_RETRY_SECONDS = 0.1
 
 
 class ReleaseUnavailableError(RingvetError):
@@ -98,10 +101,20 @@ async def _fetch_weights(
     if release is None:
         return None
     cache, digest = ObjectStore(cache_directory), release.digest
-    with suppress(ObjectUnavailableError):
-        return bytearray(cache.get(digest))  # PyTorch warns about read-only buffers.
-    data = await client.fetch_object(digest)
-    for stale_digest in cache.list_digests():
-        cache.delete(stale_digest)
-    cache.put(data, digest)
-    return data
+    while True:
+        with suppress(ObjectUnavailableError):
+            return bytearray(cache.get(digest))  # PyTorch warns about read-only buffers.
+        # Concurrent commands share one download, or they would use up the bank's max_stream_count.
+        descriptor = os.open(cache_directory, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            await asyncio.sleep(LOCK_RETRY_SECONDS)
+        else:
+            data = await client.fetch_object(digest)
+            for stale_digest in cache.list_digests():
+                cache.delete(stale_digest)
+            cache.put(data, digest)
+            return data
+        finally:
+            os.close(descriptor)

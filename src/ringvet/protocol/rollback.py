@@ -84,20 +84,21 @@ def schedule_retraining(state: RingState, rolled_back: Sequence[Checkpoint]) -> 
     """
     kept_slots = (state.checkpoints[item].slot for item in state.lineage)
     queued_lap = 1 + max((slot.lap for slot in kept_slots if slot), default=0)
-    slots = [
-        # A turn that was deferred stays without a committee seat.
-        item.slot.model_copy(
-            update={"deferral_count": min(1, item.slot.deferral_count), "is_retraining": True}
-        )
-        for item in rolled_back
-        if item.slot and not item.is_removed
-    ]
+    slots = [item.slot for item in rolled_back if item.slot and not item.is_removed]
     last_owed_lap = queued_lap + state.rules.max_retraining_laps
     add_owed_turns(state, (slot.turn for slot in slots if slot.lap <= last_owed_lap))
     if state.version < 4:
         slots = list(filter(state.is_scheduled, slots))
-    slots += state.slots
-    last_lap = max((slot.lap for slot in slots if slot.is_retraining), default=0)
+    retraining_slots = slots + [slot for slot in state.slots if slot.is_retraining]
+    last_lap = max((slot.lap for slot in retraining_slots), default=0)
+    slots = [
+        # A turn that was deferred stays without a committee seat.
+        slot.model_copy(
+            update={"deferral_count": min(1, slot.deferral_count), "is_retraining": True}
+        )
+        for slot in slots
+        if slot.lap <= queued_lap
+    ] + state.slots
     if last_lap > queued_lap:
         slots = [slot for slot in slots if slot.lap <= queued_lap]
         state.planned_lap = queued_lap
