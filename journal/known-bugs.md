@@ -82,8 +82,9 @@ are from a review of the project's records.
 | Lead: `replica restore` on a full disk | Fixed | [replica-commands-overwrite](replica-commands-overwrite.md) |
 | Lead: a resumed `simulate` accepts a lower `--laps` | Fixed | [simulate-lap-count](simulate-lap-count.md) |
 | Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Not tried |  |
-| Leads on replicas: `start-times.txt` is not atomic; a failed etcd check parses 128 MB; a rollback to checkpoint 0 repeats the start-up wait; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
-| Leads on banks: concurrent commands use up 32 streams; the roster task ends silently; a killed job server; a restart or export on a full disk; `.partial` files | Not tried |  |
+| Leads on replicas: `start-times.txt` is not atomic; a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
+| Leads: a rollback to checkpoint 0 repeats the start-up wait; concurrent commands use up 32 streams; the roster task ends silently | Fixed | [startup-timeout-after-rollback](startup-timeout-after-rollback.md), [concurrent-release-downloads](concurrent-release-downloads.md), [roster-watch-ends](roster-watch-ends.md) |
+| Leads on banks: a killed job server; a restart or export on a full disk; `.partial` files | Not tried |  |
 | K6: gaps in the no-loss proof | Not tried | Neither reproduced nor closed: [old-disks](old-disks.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
 | K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. No fix tried. |
@@ -111,8 +112,8 @@ are from a review of the project's records.
 | K52, K69, K72: audits against old figures pause an honest ring, so tests relax the release limits | Open | `test_release_check.py`. No fix tried. |
 | K53: no progress at a load average of 160 | Not tried |  |
 | K54: every flag cancels the pending release | Fixed | [flags-and-pending-releases](flags-and-pending-releases.md), for later turns. A flag within the release must cancel it. |
-| K55: a flag blocks replicas on a long ledger | Open | `test_protocol_flag_scope.py`, [flags-and-pending-releases](flags-and-pending-releases.md) |
-| K56: one bank slows the ring, or stops a ring of 2 or 3 | Not tried |  |
+| K55: a flag blocks replicas on a long ledger | Open | `test_protocol_flag_scope.py`: turns still wait. Fixed for the event loop: [flag-blocks-event-loop](flag-blocks-event-loop.md) |
+| K56: one bank slows the ring, or stops a ring of 2 or 3 | Open | `test_misbehaving_bank.py`, `test_protocol_small_rings.py`; no test for floods. [misbehaving-banks](misbehaving-banks.md) |
 | K57: disks and memory only grow | Open | `test_replica_limits.py`, for memory. Deltas are promised to be kept. |
 | K58, K66: an overloaded leader is slow; dead banks cost 12% instead of 10% | Not a bug | Missed speed targets, with no wrong answer |
 | K59: two hangs, each seen once | Not tried |  |
