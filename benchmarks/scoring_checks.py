@@ -66,6 +66,8 @@ def iterate_corruptions(
             "-999 in 8%": pl.when(is_selected).then(-999).otherwise(values),
             "999999 in 8%": pl.when(is_selected).then(999_999).otherwise(values),
             "all 0": values * 0,
+            "0 in 92%": pl.when(is_selected).then(values).otherwise(0),
+            "plus 10 standard deviations": values + 10 * values.std(),
         }.items():
             yield kind, name, frame.with_columns(expression.alias(name))
     for name in schema.source_names:
@@ -82,6 +84,22 @@ def iterate_corruptions(
     for kind, names in (("numbers swapped", numeric), ("codes swapped", categorical)):
         for first, second in rng.permutation(list(combinations(names, 2)))[:MAX_PAIR_COUNT]:
             yield kind, f"{first} {second}", frame.rename({first: second, second: first})
+
+
+def iterate_second_defects(
+    cases: list[Case], schema: Schema, rng: np.random.Generator
+) -> Iterator[Case]:
+    """Add a minor defect to each case of another unit or a swap."""
+    numeric = [column.name for column in schema.columns if column.kind == "numeric"]
+    for kind, detail, frame in cases:
+        other_names = [name for name in numeric if name not in detail.split()]
+        if kind == "times 100":
+            values = pl.when(pl.int_range(pl.len()) == 0).then(-999).otherwise(pl.col(detail))
+            yield f"{kind}, and one -999", detail, frame.with_columns(values.alias(detail))
+        elif kind == "numbers swapped" and other_names:
+            name = rng.choice(other_names)
+            changed = frame.with_columns(pl.col(name).cast(pl.Float64) * 3)
+            yield f"{kind}, and a third times 3", f"{detail} {name}", changed
 
 
 def main() -> None:
@@ -117,7 +135,9 @@ def main() -> None:
         for count in CORRUPTED_ROW_COUNTS:
             rows = later.sample(min(count, later.height), seed=arguments.seed)
             clean_columns = summarize_rows(rows, schema).columns
-            for kind, detail, frame in iterate_corruptions(rows, schema, rng):
+            corruptions = list(iterate_corruptions(rows, schema, rng))
+            second_defects = iterate_second_defects(corruptions, schema, rng.spawn(1)[0])
+            for kind, detail, frame in (*corruptions, *second_defects):
                 changed = tuple(item for item in schema.columns if item.source in detail.split())
                 changed_schema = schema.model_copy(update={"columns": changed})
                 columns = clean_columns | compute_statistics(frame, changed_schema).columns

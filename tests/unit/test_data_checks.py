@@ -306,4 +306,4 @@ def test_one_time_of_day_on_many_dates_is_reported(profile):
     rows = create_rows(60)
     assert list_findings(rows.with_columns(time=start), profile) == []
     rows = rows.with_columns(time=start + pl.duration(days=index))
-    assert list_findings(rows, profile) == [("time", "time", False)]
+    assert list_findings(rows, profile) == [("time", "time", profile is not None)]

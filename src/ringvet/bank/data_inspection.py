@@ -10,7 +10,8 @@ from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.profile_store import ProfileStore
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks import check_batch
-from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, read_profile
+from ringvet.data.checks.findings import Finding
+from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, create_file_profile, read_profile
 from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.checks.sampling import RowSampler
 from ringvet.data.checks.statistics import compute_statistics
@@ -25,6 +26,8 @@ from ringvet.vetting.settings import LearningSettings
 MIN_ROW_FRACTION = 0.85
 MIN_CLASS_FRACTION = 0.5
 _CHUNK_BYTES = 1 << 20
+# A second defect turns another unit into one of the others.
+_UNIT_CAUSES = ("unit", "range", "swap")
 
 
 def inspect_data_file(
@@ -44,7 +47,7 @@ def _compare_with_accepted_data(
     path, schema = config.data_path, settings.data_schema
     source_key, content_digest = compute_source_key(config, schema), compute_source_digest(path)
     reader = CheckedReader(path, schema, config.input)
-    profile, legitimate_count, fraud_count = read_profile(reader, schema)
+    profile, legitimate_rows, legitimate_count, fraud_count = read_profile(reader, schema)
     summary = DataSummary(
         source_digest=source_key,
         profile=profile,
@@ -61,22 +64,29 @@ def _compare_with_accepted_data(
     if accepted and accepted.has_same_rows(candidate):
         return candidate, []
     reasons: list[str] = []
+    has_copy = accepted is not None and accepted.has_intact_copy(config.state_directory)
     # After an upgrade or a restore, only the profiles of the end layers describe the previous rows.
     if previous := accepted.summary if accepted else ProfileStore(config).find_newest_summary():
         reasons += _compare_row_counts(summary, previous)
-        if legitimate_count + fraud_count and previous.profile.columns:
-            findings = reader.list_findings(previous.profile) if profile != previous.profile else []
-            reasons += [finding.message for finding in findings if finding.is_gross]
+        expected = previous.profile
+        if legitimate_count + fraud_count and expected.columns not in ({}, profile.columns):
+            if accepted and has_copy and not expected.legitimate_missing_shares:
+                copy_path = accepted.get_copy_path(config.state_directory)
+                expected = create_file_profile(copy_path, schema, accepted.input)
+            # The labels show that a defect which resembles fraud is not fraud.
+            legitimate_findings = check_batch(legitimate_rows, expected.exclude_fraud())
+            reasons += _list_gross_messages(reader.list_findings(expected), legitimate_findings)
     if accepted and _is_proper_prefix(path, accepted.get_copy_path(config.state_directory)):
         reasons.append("it is a truncated copy of the previous file")
-    if accepted and accepted.has_intact_copy(config.state_directory):
+    if accepted and has_copy:
         reasons += _compare_added_units(config, schema, accepted)
     return candidate, reasons
 
 
 def _compare_added_units(config: BankConfig, schema: Schema, accepted: AcceptedData) -> list[str]:
     """Check the added rows alone, since unchanged rows hide a new unit in the whole file."""
-    copy_path, sampler = accepted.get_copy_path(config.state_directory), RowSampler()
+    copy_path, profile = accepted.get_copy_path(config.state_directory), accepted.summary.profile
+    sampler, legitimate_sampler = RowSampler(), RowSampler()
     previous_hashes = pl.Series(dtype=pl.UInt64)
     try:
         for frame, _ in FileReader(copy_path, schema, accepted.input).iterate_frames(True):
@@ -86,17 +96,29 @@ def _compare_added_units(config: BankConfig, schema: Schema, accepted: AcceptedD
             raise
         return []  # An earlier release may have accepted a file that this one refuses.
     find_index = previous_hashes.sort().search_sorted
-    for frame, _ in FileReader(config.data_path, schema, config.input).iterate_frames(True):
+    for frame, labels in FileReader(config.data_path, schema, config.input).iterate_frames(True):
         hashes = frame.hash_rows()
-        sampler.add_rows(frame.filter(find_index(hashes, "left") == find_index(hashes, "right")))
-    if sampler.sample.is_empty() or not accepted.summary.profile.columns:
+        is_added = (find_index(hashes, "left") == find_index(hashes, "right")).to_numpy()
+        sampler.add_rows(frame.filter(is_added))
+        legitimate_sampler.add_rows(frame.filter(is_added & (labels == 0)))
+    if not profile.columns:
         return []
-    findings = check_batch(compute_statistics(sampler.sample, schema), accepted.summary.profile)
-    return [
-        f"in its added rows, {finding.message}"
-        for finding in findings
-        if finding.is_gross and finding.cause == "unit"
+    findings = [
+        [
+            finding
+            for finding in check_batch(compute_statistics(rows.sample, schema), expected)
+            if finding.cause in _UNIT_CAUSES
+        ]
+        for rows, expected in ((sampler, profile), (legitimate_sampler, profile.exclude_fraud()))
     ]
+    return [f"in its added rows, {message}" for message in _list_gross_messages(*findings)]
+
+
+def _list_gross_messages(findings: list[Finding], legitimate_findings: list[Finding]) -> list[str]:
+    """Describe the gross findings of all rows, and for the other columns the legitimate rows'."""
+    columns = {finding.column for finding in findings if finding.is_gross}
+    additional = [finding for finding in legitimate_findings if finding.column not in columns]
+    return [finding.message for finding in (*findings, *additional) if finding.is_gross]
 
 
 def _compare_row_counts(summary: DataSummary, previous: DataSummary) -> Iterator[str]:

@@ -29,6 +29,8 @@ class Sentinel:
 
     value: float
     count: int
+    is_ambiguous: bool = False
+    """A rare spike, or nearly isolated: only the training rows can show that it is not real."""
 
     @property
     def is_round(self) -> bool:
@@ -47,27 +49,29 @@ def format_share(share: float) -> str:
 
 
 def find_sentinel(numbers: NDArray[np.float64]) -> Sentinel | None:
-    """Return the most frequent sentinel among the finite values of one column."""
-    return next(_iterate_sentinels(numbers, _MIN_SPIKE_SHARE), None)
+    """Return the most frequent unambiguous sentinel among the finite values of one column."""
+    return next((item for item in iterate_sentinels(numbers) if not item.is_ambiguous), None)
 
 
-def list_sentinel_values(numbers: NDArray[np.float64]) -> tuple[float, ...]:
-    """Return every sentinel, including spikes too rare to report, such as a price of 999."""
-    return tuple(sentinel.value for sentinel in _iterate_sentinels(numbers, min_spike_share=0))
-
-
-def _iterate_sentinels(numbers: NDArray[np.float64], min_spike_share: float) -> Iterator[Sentinel]:
+def iterate_sentinels(numbers: NDArray[np.float64]) -> Iterator[Sentinel]:
+    """Yield every sentinel among the finite values of one column, the most frequent first."""
     values, counts = np.unique(numbers, return_counts=True)
     is_candidate = np.isin(values, _CANDIDATES)
     other_values, other_counts = values[~is_candidate], counts[~is_candidate]
     for count, value in sorted(zip(counts[is_candidate], values[is_candidate], strict=True))[::-1]:
         neighbour_count = other_counts[np.abs(other_values / value - 1) < 0.01].sum()
-        is_spike = abs(value) >= _MIN_DISTINCTIVE_MAGNITUDE and count >= max(
-            min_spike_share * len(numbers), _MIN_SPIKE_RATIO * max(1, neighbour_count)
+        is_spike = (
+            abs(value) >= _MIN_DISTINCTIVE_MAGNITUDE
+            and value not in _ROUND_CANDIDATES
+            and count >= _MIN_SPIKE_RATIO * max(1, neighbour_count)
         )
-        sentinel = Sentinel(float(value), int(count))
-        if (is_spike and not sentinel.is_round) or _is_isolated(value, count, other_values):
-            yield sentinel
+        is_frequent = count >= _MIN_SPIKE_SHARE * len(numbers)
+        outlier_count = other_counts[other_values / value > 1 / _MIN_GAP_RATIO].sum()
+        is_nearly_isolated = _MIN_SPIKE_RATIO * max(1, outlier_count) <= count < len(numbers)
+        if (is_spike and is_frequent) or _is_isolated(value, count, other_values):
+            yield Sentinel(float(value), int(count))
+        elif is_spike or is_nearly_isolated:
+            yield Sentinel(float(value), int(count), is_ambiguous=True)
 
 
 def _is_isolated(value: float, count: int, other_values: NDArray[np.float64]) -> bool:

@@ -40,6 +40,11 @@ def rank_findings(findings: Iterable[Finding | None]) -> list[Finding]:
     return sorted(filter(None, findings), key=lambda finding: finding.rank)
 
 
+def select_explanation(*findings: Finding | None) -> Finding | None:
+    """Return the first gross one, or else the first, of findings that explain the same values."""
+    return min(filter(None, findings), key=lambda finding: not finding.is_gross, default=None)
+
+
 def compute_lower_bound(share: float, row_count: int) -> float:
     """Return Wilson's lower bound on the population share behind share of row_count rows."""
     weight = _CONFIDENCE_DEVIATIONS**2 / row_count
@@ -53,12 +58,16 @@ def has_enough_evidence(row_count: int, distinct_count: int, min_distinct_count:
     return row_count >= (MIN_GROSS_ROW_COUNT if is_varied else LARGE_ROW_COUNT)
 
 
+def is_mostly_empty(share: float, training_share: float) -> bool:
+    return share >= max(_MIN_EMPTY_SHARE, training_share + _MIN_EMPTY_EXCESS)
+
+
 def is_grossly_empty(share: float, training_share: float, row_count: int) -> bool:
     """Return whether a share of missing or zero values means that a column was not filled.
 
     The first rows of a history lack what is derived from earlier rows, so they need more evidence.
     """
-    if share < max(_MIN_EMPTY_SHARE, training_share + _MIN_EMPTY_EXCESS):
+    if not is_mostly_empty(share, training_share):
         return False
     if training_share == 0:
         return row_count >= MIN_GROSS_ROW_COUNT

@@ -2,6 +2,7 @@
 
 from ringvet.data.checks.findings import Finding, has_enough_evidence
 from ringvet.data.checks.statistics import NumberStatistics
+from ringvet.data.sentinels import Sentinel
 
 MIN_OUTSIDE_SHARE = 0.03
 _MIN_DISTINCT_COUNT = 5
@@ -13,13 +14,12 @@ _MIN_CERTAIN_UNIT_RATIO = 70
 
 
 def report_sentinel(
-    numbers: NumberStatistics, is_outside: bool, min_inside_share: float
+    numbers: NumberStatistics, sentinel: Sentinel, is_outside: bool, min_inside_share: float
 ) -> Finding:
-    assert numbers.sentinel is not None
-    count, share = numbers.sentinel.count, numbers.sentinel.count / numbers.value_count
+    count, share = sentinel.count, sentinel.count / numbers.value_count
     min_share = _MIN_GROSS_SENTINEL_SHARE if is_outside else min_inside_share
     is_gross = count >= _MIN_GROSS_SENTINEL_COUNT and share >= min_share
-    detail = numbers.sentinel.describe(numbers.value_count)
+    detail = sentinel.describe(numbers.value_count)
     return create_finding(numbers, "sentinel", detail, share, is_gross)
 
 

@@ -7,7 +7,7 @@ from ringvet.data.checks.findings import (
     MIN_GROSS_ROW_COUNT,
     Finding,
     compute_lower_bound,
-    is_grossly_empty,
+    select_explanation,
 )
 from ringvet.data.checks.magnitudes import (
     BINS_PER_DECADE,
@@ -26,6 +26,7 @@ from ringvet.data.checks.number_findings import (
 )
 from ringvet.data.checks.profile import NumberProfile
 from ringvet.data.checks.statistics import NumberStatistics
+from ringvet.data.sentinels import Sentinel
 
 _MIN_GROSS_SPIKE_SHARE = 0.05
 _MIN_SENTINEL_EXCESS_RATIO = 4
@@ -38,57 +39,90 @@ _MAX_UNIT_RESIDUAL, _MAX_TOTAL_UNIT_NOISE = 0.2, 4.0
 _MIN_CERTAIN_OUTSIDE_SHARE = 0.5
 _MIN_OUTSIDE_COUNT = 3
 _MIN_GROSS_OUTSIDE_SHARE = 0.9
-_MIN_ZERO_FILLED_SHARE, _MAX_TRAINING_ZERO_SHARE = 0.95, 0.5
+_MIN_MOVED_SHARE = 0.6
+
+
+def separate_sentinels(
+    numbers: NumberStatistics, profile: NumberProfile, reference: Reference
+) -> tuple[list[Finding], NumberStatistics]:
+    """Return a finding for each sentinel, and the statistics of the other values."""
+    findings = {
+        sentinel.value: finding
+        for sentinel in numbers.sentinels
+        if (finding := _compare_sentinel(numbers, sentinel, profile, reference))
+    }
+    return list(findings.values()), numbers.exclude_values(np.isin(numbers.values, list(findings)))
+
+
+def exclude_excess_zeros(numbers: NumberStatistics, reference: Reference) -> NumberStatistics:
+    """Remove the zeros beyond the training rows' share, which would hide a unit or a swap."""
+    is_zero, training_share = numbers.values == 0, reference.envelope[ZERO_BIN]
+    if not is_zero.any() or compute_lower_bound(is_zero.mean(), len(is_zero)) <= training_share:
+        return numbers
+    expected_count = (~is_zero).sum() * training_share / (1 - training_share)
+    return numbers.exclude_values(is_zero & (is_zero.cumsum() > expected_count))
 
 
 def compare_numbers(
-    numbers: NumberStatistics, profile: NumberProfile, reference: Reference
+    numbers: NumberStatistics,
+    profile: NumberProfile,
+    reference: Reference,
+    max_clipped_share: float,
 ) -> Finding | None:
-    """Compare a column with its training distribution, which reference models."""
-    if finding := _compare_sentinel(numbers, profile, reference) or _compare_zeros(
-        numbers, reference
-    ):
-        return finding
-    finding = _compare_unit(numbers, reference) or _compare_range(numbers, reference)
+    """Compare a column without sentinels with its training distribution, which reference models."""
+    if not (numbers := exclude_excess_zeros(numbers, reference)).value_count:
+        return None
+    finding = select_explanation(
+        _compare_unit(numbers, reference), _compare_range(numbers, reference)
+    )
     # A few customers' city sizes do not show the column's range, but the schema's scale does.
     if finding and profile.has_few_values and numbers.clipped_share <= MIN_OUTSIDE_SHARE:
         is_gross = numbers.value_count >= LARGE_ROW_COUNT
         return finding.model_copy(update={"is_gross": is_gross}) if finding.is_gross else None
-    return finding
+    return finding or _compare_distribution(numbers, profile, reference, max_clipped_share)
+
+
+def has_legitimate_distribution(numbers: NumberStatistics, reference: Reference) -> bool | None:
+    """Return whether a column rules out mostly fraud or mostly legitimate rows; None if neither."""
+    likelihoods = reference.log_densities @ numbers.histogram
+    noise = _MIN_TOTAL_UNIT_GAIN * max(reference.min_fraud_bin_share, 1 / numbers.value_count)
+    gain = likelihoods[0] - likelihoods[-1]
+    residual = compute_own_likelihood(numbers.histogram) - likelihoods.max()
+    return bool(gain > 0) if abs(gain) > max(_MIN_SAME_SHAPE_GAIN, noise, residual) else None
 
 
 def _compare_sentinel(
-    numbers: NumberStatistics, profile: NumberProfile, reference: Reference
+    numbers: NumberStatistics, sentinel: Sentinel, profile: NumberProfile, reference: Reference
 ) -> Finding | None:
-    if numbers.sentinel is None or numbers.sentinel.value in profile.sentinels:
+    if sentinel.value in profile.sentinels:
         return None
-    training_share = reference.envelope[find_bins(np.array([numbers.sentinel.value]))[0]]
-    if numbers.sentinel.is_round and training_share > 0:
+    training_share = reference.envelope[find_bins(np.array([sentinel.value]))[0]]
+    if (sentinel.is_round or sentinel.is_ambiguous) and training_share > 0:
         return None
     # A file of a few rows has too few other values to show that one of them stands apart.
     min_ratio = 1 if numbers.distinct_count >= MIN_GROSS_ROW_COUNT else _MIN_SENTINEL_EXCESS_RATIO
-    if numbers.sentinel.count / numbers.value_count < min_ratio * training_share:
+    if sentinel.count / numbers.value_count < min_ratio * training_share:
         return None
-    return report_sentinel(numbers, training_share == 0, _MIN_GROSS_SPIKE_SHARE)
+    return report_sentinel(numbers, sentinel, training_share == 0, _MIN_GROSS_SPIKE_SHARE)
 
 
-def _compare_zeros(numbers: NumberStatistics, reference: Reference) -> Finding | None:
-    share, training_share = numbers.histogram[ZERO_BIN], reference.envelope[ZERO_BIN]
-    if share < _MIN_ZERO_FILLED_SHARE or training_share > _MAX_TRAINING_ZERO_SHARE:
+def _compare_distribution(
+    numbers: NumberStatistics,
+    profile: NumberProfile,
+    reference: Reference,
+    max_clipped_share: float,
+) -> Finding | None:
+    """Report values that moved by less than another unit. Distance alone is never gross."""
+    if numbers.value_count < LARGE_ROW_COUNT:
         return None
-    if compute_lower_bound(share, numbers.value_count) <= _MAX_TRAINING_ZERO_SHARE:
+    # The schema's scale resolves a column whose spread is narrower than a bin.
+    share = max(0.0, numbers.clipped_share - max_clipped_share)
+    if not profile.has_few_values:
+        share = max(share, float((numbers.histogram - reference.envelope).clip(min=0).sum()))
+    if compute_lower_bound(share, numbers.value_count) <= _MIN_MOVED_SHARE:
         return None
-    detail = (
-        f"{share:.0%} of the values are 0, against {training_share:.0%} in the training rows; "
-        "check that the column was filled"
-    )
-    return create_finding(
-        numbers,
-        "zeros",
-        detail,
-        share,
-        is_grossly_empty(share, training_share, numbers.value_count),
-    )
+    detail = f"{share:.0%} of the values have moved away from those of the training rows"
+    return create_finding(numbers, "distribution", detail, share, is_gross=False)
 
 
 def _compare_unit(numbers: NumberStatistics, reference: Reference) -> Finding | None:

@@ -7,7 +7,7 @@ their format and a hash so short that many other values have it too.
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
 import numpy as np
 from blake3 import blake3
@@ -85,10 +85,31 @@ class ColumnProfile(Document):
 
 
 class TrainingProfile(Document):
-    """columns is empty if the file had too few rows to summarize."""
+    """columns is empty if the file had too few rows to summarize.
+
+    The fields after it are keyed by column name, and empty in a profile of 0.3.0 or earlier.
+    """
 
     version: Literal[1] = 1
     columns: dict[str, ColumnProfile]
+    legitimate_missing_shares: dict[str, Share] = Field(default_factory=dict)
+    max_clipped_shares: dict[str, Share] = Field(default_factory=dict)
+
+    def exclude_fraud(self) -> Self:
+        """Return the profile for rows that are known to be legitimate. Codes have no class."""
+        columns = {}
+        for name, column in self.columns.items():
+            values = column.values
+            if isinstance(values, NumberProfile):
+                values = values.model_copy(update={"histograms": values.histograms[:1]})
+            elif isinstance(values, TimeProfile):
+                midnight_share = min(values.midnight_share, values.hour_shares[0][0])
+                values = TimeProfile(
+                    midnight_share=midnight_share, hour_shares=values.hour_shares[:1]
+                )
+            share = self.legitimate_missing_shares.get(name, column.max_missing_share)
+            columns[name] = column.model_copy(update={"max_missing_share": share, "values": values})
+        return self.model_copy(update={"columns": columns})
 
 
 def create_file_profile(path: Path, schema: Schema, options: InputOptions) -> TrainingProfile:
@@ -96,8 +117,10 @@ def create_file_profile(path: Path, schema: Schema, options: InputOptions) -> Tr
     return read_profile(FileReader(path, schema, options), schema)[0]
 
 
-def read_profile(reader: FileReader, schema: Schema) -> tuple[TrainingProfile, int, int]:
-    """Return the profile, the legitimate row count and the fraud row count, from one pass."""
+def read_profile(
+    reader: FileReader, schema: Schema
+) -> tuple[TrainingProfile, BatchStatistics, int, int]:
+    """Return the profile, the legitimate rows' statistics, their count and the fraud row count."""
     legitimate, fraud = RowSampler(), RowSampler()
     row_count = fraud_count = 0
     for frame, labels in reader.iterate_frames(require_label=True):
@@ -106,13 +129,13 @@ def read_profile(reader: FileReader, schema: Schema) -> tuple[TrainingProfile, i
         fraud.add_rows(frame.filter(labels == 1))
         row_count += len(labels)
         fraud_count += int(labels.sum())
-    statistics = (compute_statistics(item.sample, schema) for item in (legitimate, fraud))
-    return create_profile(*statistics), row_count - fraud_count, fraud_count
+    statistics = [compute_statistics(item.sample, schema) for item in (legitimate, fraud)]
+    return create_profile(*statistics), statistics[0], row_count - fraud_count, fraud_count
 
 
 def create_profile(legitimate: BatchStatistics, fraud: BatchStatistics) -> TrainingProfile:
     classes = [item for item in (legitimate, fraud) if item.row_count >= MIN_CLASS_ROW_COUNT]
-    columns = {}
+    columns, legitimate_missing_shares, max_clipped_shares = {}, {}, {}
     for name in classes[0].columns if classes else ():
         missing_shares = [1 - item.columns[name].value_count / item.row_count for item in classes]
         columns[name] = ColumnProfile(
@@ -120,7 +143,16 @@ def create_profile(legitimate: BatchStatistics, fraud: BatchStatistics) -> Train
             max_missing_share=_round_share(max(missing_shares)),
             values=_profile_values(name, classes),
         )
-    return TrainingProfile(columns=columns)
+        if classes[0] is legitimate:
+            legitimate_missing_shares[name] = _round_share(missing_shares[0])
+        statistics = [item.columns[name] for item in classes]
+        if numbers := [item for item in statistics if isinstance(item, NumberStatistics)]:
+            max_clipped_shares[name] = _round_share(max(item.clipped_share for item in numbers))
+    return TrainingProfile(
+        columns=columns,
+        legitimate_missing_shares=legitimate_missing_shares,
+        max_clipped_shares=max_clipped_shares,
+    )
 
 
 def describe_format(code: str) -> str:
@@ -140,7 +172,9 @@ def _profile_values(name: str, classes: Iterable[BatchStatistics]) -> ValueProfi
                 for item in numbers
             ),
             has_few_values=numbers[0].has_few_values,
-            sentinels=tuple(sorted({value for item in numbers for value in item.sentinel_values})),
+            sentinels=tuple(
+                sorted({sentinel.value for item in numbers for sentinel in item.sentinels})
+            ),
         )
     if times := [item for item in columns if isinstance(item, TimeStatistics)]:
         return TimeProfile(

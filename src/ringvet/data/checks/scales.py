@@ -19,12 +19,19 @@ _MAX_SMALLER_UNIT_MAGNITUDE = 0.15
 _MIN_CLIPPED_SHARE = 0.1
 
 
-def check_numbers_against_schema(numbers: NumberStatistics) -> Finding | None:
-    """Compare a column with the center and the scale that the schema gives it."""
+def check_numbers_against_schema(numbers: NumberStatistics) -> list[Finding | None]:
+    """Report each sentinel, and compare the other values with the schema's center and scale."""
+    findings = {}
+    for sentinel in numbers.sentinels:
+        is_clipped = abs(numbers.column.encode_value(sentinel.value)) >= ENCODED_LIMIT
+        if is_clipped or not sentinel.is_ambiguous:
+            findings[sentinel.value] = report_sentinel(numbers, sentinel, is_clipped, np.inf)
+    numbers = numbers.exclude_values(np.isin(numbers.values, list(findings)))
+    return [*findings.values(), _compare_scale(numbers)]
+
+
+def _compare_scale(numbers: NumberStatistics) -> Finding | None:
     column = numbers.column
-    if numbers.sentinel:
-        is_clipped = abs(column.encode_value(numbers.sentinel.value)) >= ENCODED_LIMIT
-        return report_sentinel(numbers, is_outside=is_clipped, min_inside_share=np.inf)
     # A center near zero, as in a signed or a zero-inflated column, says nothing about the unit.
     ratio = numbers.median / column.center if abs(column.encode_value(0)) >= 0.5 else 0
     if numbers.has_few_values and numbers.clipped_share <= MIN_OUTSIDE_SHARE:

@@ -18,7 +18,7 @@ from ringvet.data.schema import (
     NumericColumn,
     Schema,
 )
-from ringvet.data.sentinels import Sentinel, find_sentinel, list_sentinel_values
+from ringvet.data.sentinels import Sentinel, iterate_sentinels
 
 _MAX_FEW_VALUE_COUNT = 200
 _MIN_SPACING = 20
@@ -29,6 +29,7 @@ class NumberStatistics:
     """Shares are of the value_count values that are not missing."""
 
     column: NumericColumn
+    values: NDArray[np.float64]
     value_count: int
     distinct_count: int
     median: float
@@ -37,14 +38,19 @@ class NumberStatistics:
     is_integral: bool
     clipped_share: float
     histogram: Histogram
-    sentinel: Sentinel | None
-    sentinel_values: tuple[float, ...]
+    sentinels: tuple[Sentinel, ...]
 
     @property
     def has_few_values(self) -> bool:
         """True for a few repeated, widely spaced values, such as the sizes of customers' cities."""
         limit = min(_MAX_FEW_VALUE_COUNT, self.value_count * 0.7, abs(self.median) / _MIN_SPACING)
         return self.distinct_count <= limit
+
+    def exclude_values(self, is_excluded: NDArray[np.bool_]) -> "NumberStatistics":
+        """Return the statistics of the values for which is_excluded is false."""
+        if not is_excluded.any():
+            return self
+        return _summarize_numbers(pl.Series(self.values[~is_excluded]), self.column)
 
 
 @dataclass(frozen=True)
@@ -115,6 +121,7 @@ def _summarize_numbers(values: pl.Series, column: NumericColumn) -> NumberStatis
     clipped_count = (np.abs(encode_column(values, column)) >= ENCODED_LIMIT).sum()
     return NumberStatistics(
         column,
+        values=numbers,
         value_count=len(numbers),
         distinct_count=len(np.unique(finite_numbers)),
         median=float(sorted_numbers[len(sorted_numbers) // 2]),
@@ -122,8 +129,7 @@ def _summarize_numbers(values: pl.Series, column: NumericColumn) -> NumberStatis
         is_integral=np.allclose(finite_numbers, finite_numbers.round(), rtol=1e-7),
         clipped_share=float(clipped_count / max(1, len(numbers))),
         histogram=create_histogram(numbers),
-        sentinel=find_sentinel(finite_numbers),
-        sentinel_values=list_sentinel_values(finite_numbers),
+        sentinels=tuple(iterate_sentinels(finite_numbers)),
     )
 
 

@@ -17,7 +17,7 @@ _MIN_GAIN_RANGE, _MIN_GAIN_TO_DRIFT_RATIO, _MIN_TOTAL_GAIN = (0.04, 0.3), 8, 10.
 # The share of a column's divergence that may remain under the other name.
 _MAX_RESIDUAL_SHARE = 0.4
 # The divergence that may remain in any column, past sampling noise, as a share of the swap's gain.
-_MAX_UNEXPLAINED_SHARE, _MAX_GROSS_UNEXPLAINED_SHARE = 0.6, 0.2
+_MAX_GROSS_UNEXPLAINED_SHARE = 0.2
 _MAX_GROSS_RESIDUAL, _MAX_TOTAL_NOISE = 0.3, 10.0
 _MAX_SUSPECT_COUNT = 500
 
@@ -48,20 +48,32 @@ def find_swapped_columns(
     log_densities = np.stack([columns[name][1].log_densities for name in names], axis=1)
     own_likelihoods = np.array(list(map(compute_own_likelihood, histograms)))
     # The rows have one share of fraud, so each explanation uses one mixture for every column.
-    explanation = min(
-        (
-            _explain_columns(histograms, own_likelihoods, item, value_counts)
-            for item in log_densities
-        ),
-        key=lambda item: item.residuals.sum(),
+    explanations = [
+        _explain_columns(histograms, own_likelihoods, item, value_counts) for item in log_densities
+    ]
+    is_stable = np.array([not columns[name][0].has_few_values for name in names])
+    # The worst column may have a defect of its own, so the best mixture without it counts too.
+    candidates = (
+        min(explanations, key=lambda item: item.residuals.sum()),
+        min(explanations, key=lambda item: item.residuals.sum() - item.residuals.max()),
     )
+    return max(
+        (_report_swaps(item, names, value_counts, is_stable) for item in candidates),
+        key=lambda findings: (any(item.is_gross for item in findings.values()), len(findings)),
+    )
+
+
+def _report_swaps(
+    explanation: _Explanation, names: list[str], value_counts: Matrix, is_stable: NDArray[np.bool_]
+) -> dict[str, Finding]:
     # Other customers or a new fraud pattern move many columns, some onto each other by chance.
     max_gain = (explanation.divergences - explanation.residuals).max()
-    is_stable = np.array([not columns[name][0].has_few_values for name in names])
     residuals = explanation.residuals - _MAX_TOTAL_NOISE / value_counts
-    unexplained = residuals[is_stable].max(initial=0)
-    if unexplained > _MAX_UNEXPLAINED_SHARE * max_gain:
-        return {}
+    is_matched = np.isin(np.arange(len(names)), list(explanation.matches))
+    swap_residual = residuals[is_stable & is_matched].max(initial=0)
+    # One other column that has moved is a second defect, not general drift.
+    drift = np.sort(residuals[is_stable & ~is_matched])[:-1].max(initial=0)
+    unexplained = max(swap_residual, drift)
     is_gross = bool(
         unexplained <= min(_MAX_GROSS_UNEXPLAINED_SHARE * max_gain, _MAX_GROSS_RESIDUAL)
     )
@@ -89,13 +101,26 @@ def _explain_columns(
     suspects = np.flatnonzero(divergences > min_gains)
     suspects = suspects[np.argsort(-divergences[suspects])[:_MAX_SUSPECT_COUNT]]
     table = own_likelihoods[suspects, None] - histograms[suspects] @ log_densities[suspects].T
-    matches = {
-        int(index): int(suspects[row.argmin()])
-        for index, row in zip(suspects, table, strict=True)
-        if row.min() <= max_residuals[index]
-    }
-    while off_cycle := matches.keys() - set(matches.values()):
-        matches = {index: other for index, other in matches.items() if index not in off_cycle}
+    table[table > max_residuals[suspects, None]] = np.inf
+    matches = {int(suspects[row]): int(suspects[column]) for row, column in _find_cycles(table)}
     matched_indexes = [matches.get(index, index) for index in range(len(divergences))]
     residuals = own_likelihoods - (histograms * log_densities[matched_indexes]).sum(axis=1)
     return _Explanation(matches, divergences, residuals)
+
+
+def _find_cycles(costs: Matrix) -> list[tuple[int, int]]:
+    """Return pairs (index, its cheapest match) that form cycles. An infinite cost is no match.
+
+    Matching is repeated without the indexes off a cycle, which may have taken another's match.
+    """
+    indexes = np.arange(len(costs))
+    while len(indexes):
+        table = costs[np.ix_(indexes, indexes)]
+        matches = indexes[table.argmin(axis=1)]
+        is_retained = np.isfinite(table.min(axis=1))
+        if is_retained.all():
+            is_retained = np.isin(indexes, matches)
+        if is_retained.all():
+            return list(zip(indexes, matches, strict=True))
+        indexes = indexes[is_retained]
+    return []

@@ -7,6 +7,8 @@ from ringvet.data.checks.findings import (
     Finding,
     compute_lower_bound,
     is_grossly_empty,
+    is_mostly_empty,
+    select_explanation,
 )
 from ringvet.data.checks.profile import TimeProfile
 from ringvet.data.checks.statistics import TimeStatistics
@@ -29,20 +31,36 @@ def check_times_of_day(name: str, times: TimeStatistics) -> Finding | None:
     return Finding(cause="time", column=name, detail=detail, affected_share=1)
 
 
-def compare_times(name: str, times: TimeStatistics, profile: TimeProfile) -> Finding | None:
-    """Report a lost time of day, or hours that match the training rows' only after a shift."""
+def compare_lost_times(name: str, times: TimeStatistics, profile: TimeProfile) -> Finding | None:
+    """Report midnight or another fixed time in place of the time of day."""
     if not times.has_hour_feature or times.value_count < MIN_GROSS_ROW_COUNT:
         return None
-    share, training_share = times.midnight_share, profile.midnight_share
-    if compute_lower_bound(share, times.value_count) > training_share + _MIN_MIDNIGHT_EXCESS:
-        detail = f"{share:.0%} of the times are exactly midnight; export the time of day"
-        is_gross = is_grossly_empty(share, training_share, times.value_count)
-        return Finding(
-            cause="time", column=name, detail=detail, affected_share=share, is_gross=is_gross
-        )
+    # A conversion to another time zone turns midnight into another fixed time.
     if finding := check_times_of_day(name, times):
+        hour_share = (np.array(profile.hour_shares) @ (times.hour_shares > 0)).max()
+        is_gross = is_grossly_empty(1, hour_share, times.value_count)
+        finding = finding.model_copy(update={"is_gross": is_gross})
+    share, training_share = times.midnight_share, profile.midnight_share
+    if compute_lower_bound(share, times.value_count) <= training_share + _MIN_MIDNIGHT_EXCESS:
         return finding
-    shifted_shares = np.array([np.roll(times.hour_shares, -hours) for hours in range(24)])
+    midnight = Finding(
+        cause="time",
+        column=name,
+        detail=f"{share:.0%} of the times are exactly midnight; export the time of day",
+        affected_share=share,
+        is_gross=is_grossly_empty(share, training_share, times.value_count),
+    )
+    return select_explanation(midnight, finding)
+
+
+def compare_times(name: str, times: TimeStatistics, profile: TimeProfile) -> Finding | None:
+    """Report hours that, without excess midnights, match the training rows' only after a shift."""
+    midnight_excess = max(0.0, times.midnight_share - profile.midnight_share)
+    is_lost = is_mostly_empty(midnight_excess, 0) or check_times_of_day(name, times)
+    if is_lost or not times.has_hour_feature:
+        return None
+    hour_shares = (times.hour_shares - midnight_excess * np.eye(24)[0]) / (1 - midnight_excess)
+    shifted_shares = np.array([np.roll(hour_shares, -hours) for hours in range(24)])
     differences = shifted_shares[:, None] - np.array(profile.hour_shares)
     # Averaging over three hours removes most of the noise of a small class.
     differences = sum(np.roll(differences, hours, axis=2) for hours in (-1, 0, 1)) / 3
