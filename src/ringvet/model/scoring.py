@@ -10,7 +10,7 @@ from torch import Tensor
 
 from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
-from ringvet.data.schema import Schema
+from ringvet.data.schema import ENCODED_LIMIT, Schema
 from ringvet.model.backbone import Backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
@@ -90,11 +90,13 @@ class ScoringModel:
         return logits
 
     def compute_scores(self, rows: Tensor) -> Tensor:
-        """Return the fraud_score of each encoded row."""
+        """Return the fraud_score of each encoded row; raise ValueError if rows is not encoded."""
+        self._validate_rows(rows)
         return convert_to_scores(self.compute_logits(rows))
 
     def compute_part_scores(self, rows: Tensor) -> PartScores:
         """Without an ensemble, floor is 0, since a backdoor can lower the score without limit."""
+        self._validate_rows(rows)
         logits = self.compute_backbone_logits(rows)
         backbone = None if logits is None else convert_to_scores(logits)
         if self.ensemble is None:
@@ -109,6 +111,22 @@ class ScoringModel:
             None if parts.local is None else convert_to_scores(parts.local),
             convert_to_scores(parts.floor).minimum(fraud),  # Rounding could reverse their order.
         )
+
+    def _validate_rows(self, rows: Tensor) -> None:
+        columns, advice = self.schema.columns, "Encode it with ringvet.data.dataset.encode_frame."
+        if rows.shape[1:] != (len(columns),):
+            raise ValueError(
+                f"rows has shape {list(rows.shape)}, expected [row_count, {len(columns)}]. {advice}"
+            )
+        level_counts = rows.new_tensor(self.schema.level_counts)
+        is_index = (rows >= 0) & (rows < level_counts) & (rows == rows.round())
+        is_invalid = torch.where(level_counts > 0, ~is_index, rows.abs() > ENCODED_LIMIT)
+        if is_invalid.any():
+            row_index, column_index = is_invalid.nonzero()[0].tolist()
+            raise ValueError(
+                f"rows[{row_index}, {column_index}] = {rows[row_index, column_index]:g} is not an "
+                f'encoded value of column "{columns[column_index].name}". {advice}'
+            )
 
     def describe_parts(self) -> str:
         """Return a phrase such as "release 7, 20 experts and the local model"."""

@@ -64,18 +64,26 @@ class Ensemble:
         """Return the higher of each logit for a row as it is and for it clamped to value_ranges.
 
         A value outside this bank's ranges may be another bank's fraud pattern, so it can raise a
-        logit. It may also be a trigger that vetting never probed, so it cannot lower one.
+        logit. It may also be a trigger that vetting never probed, so it cannot lower one. A row with
+        several such values is also evaluated with each alone, since one may be either kind.
         Compute the backbone_logits of the other methods with this one.
         """
         minimums, maximums = torch.tensor(self.calibration.value_ranges).T
         clamped_rows = rows.clamp(minimums, maximums)
-        is_outside = ((rows - clamped_rows).abs() > RANGE_TOLERANCE).any(1)
+        is_value_outside = (rows - clamped_rows).abs() > RANGE_TOLERANCE
+        is_outside = is_value_outside.any(1)
         if not is_outside.any():
             return compute_logits(clamped_rows)
         all_logits = compute_logits(torch.cat([clamped_rows, rows[is_outside]]))
         logits, outside_logits = all_logits.tensor_split([len(rows)])
         # fmax ignores NaN, which a poisoned backbone can return for its trigger.
         logits[is_outside] = logits[is_outside].fmax(outside_logits)
+        is_one_of_several = is_value_outside & (is_value_outside.sum(1, keepdim=True) > 1)
+        for column_index in is_one_of_several.any(0).nonzero().flatten().tolist():
+            is_selected = is_one_of_several[:, column_index]
+            variants = clamped_rows[is_selected]
+            variants[:, column_index] = rows[is_selected, column_index]
+            logits[is_selected] = logits[is_selected].fmax(compute_logits(variants))
         return logits
 
     def compute_logits(self, rows: Tensor, backbone_logits: Tensor | None) -> Tensor:
