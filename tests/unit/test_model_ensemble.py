@@ -149,7 +149,7 @@ def test_flooding_experts_cannot_take_the_alerts_of_the_others(level, rate, min_
 def test_part_that_floods_later_traffic_is_named(last_expert, backbone_rise, fraud_count, expected):
     model = ScoringModel(
         config=None,
-        schema=None,
+        schema=SCHEMA,
         release={},
         backbone=lambda rows: backbone_rise * (rows[:, 3] == LATER_LEVEL),
         end_layers=lambda backbone, rows: compute_true_logits(rows) + backbone(rows),
@@ -157,6 +157,7 @@ def test_part_that_floods_later_traffic_is_named(last_expert, backbone_rise, fra
         expert_digests={f"bank-{index}": "" for index in range(10)},
     )
     rows, _ = generate_rows(20_000, fraud_count, seed=1)
+    rows[:, :3].clamp_(-4, 4)
     rows[-400:, 3] = LATER_LEVEL
     detector = FloodDetector(model)
 
