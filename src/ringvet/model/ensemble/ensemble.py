@@ -64,8 +64,8 @@ class Ensemble:
         """Return the higher of each logit for a row as it is and for it clamped to value_ranges.
 
         A value outside this bank's ranges may be another bank's fraud pattern, so it can raise a
-        logit. It may also be a trigger that vetting never probed, so it cannot lower one. A row with
-        several such values is also evaluated with each alone, since one may be either kind.
+        logit. It may also be a trigger that vetting never probed, so it cannot lower one. A row
+        with several such values is also evaluated with each alone, since one may be either kind.
         Compute the backbone_logits of the other methods with this one.
         """
         minimums, maximums = torch.tensor(self.calibration.value_ranges).T
