@@ -90,13 +90,13 @@ are from a review of the project's records.
 | K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. No fix tried. |
 | K9, K30: one unexplained routed rollback; two fault runs of low quality | Not tried | No reproduction, so no test |
 | K10, K11, K43, K44: the release check misses losses, and liars decide it | Open | `test_release_check.py`. No fix tried. |
-| K13: an export scores with flagged parts without a warning | Not tried |  |
-| K14, K15: half-written replacement files, and a few added rows in cents | Not tried |  |
-| K16, K19: scoring checks miss corrupt input and refuse valid files | Not tried |  |
+| K13: an export scores with flagged parts without a warning | Open | [undetectable-inputs.md](undetectable-inputs.md) |
+| K14, K15: half-written replacement files, and a few added rows in cents | K15 partly fixed | [appended-cents-pass-for-fraud.md](appended-cents-pass-for-fraud.md), [undetectable-inputs.md](undetectable-inputs.md) |
+| K16, K19: scoring checks miss corrupt input and refuse valid files | Open | [undetectable-inputs.md](undetectable-inputs.md) |
 | K17, K18, K20: SAS times, subtotals, unnamed codes | Open | `test_input_files.py`, [sas-times](sas-times.md), [subtotals](subtotals.md), [unnamed-codes](unnamed-codes.md) |
-| K21, K22: provisional labels and new rows lose their privacy budget | Not tried |  |
-| K23, K24: unreported fraud weakens the floor; out-of-range fraud with a trigger | Not tried |  |
-| K28: `compute_scores` accepts an unencoded tensor | Not tried |  |
+| K21, K22: provisional labels and new rows lose their privacy budget | Open | [undetectable-inputs.md](undetectable-inputs.md) |
+| K23, K24: unreported fraud weakens the floor; out-of-range fraud with a trigger | K24 partly fixed | [out-of-range-trigger.md](out-of-range-trigger.md), [undetectable-inputs.md](undetectable-inputs.md) |
+| K28: `compute_scores` accepts an unencoded tensor | Fixed | [unencoded-tensor.md](unencoded-tensor.md) |
 | K29: joining lowers a bank's quality | Open | `test_score_limits.py`. No fix tried. |
 | K31, K32, K33: the leader reads labels, features and routes; one end-layer seed | Open | `test_privacy_leaks.py`. No fix tried. |
 | K34, K37, K40, K41: backdoors pass vetting and the audit | Open | `test_vetting_errors.py`, `test_score_limits.py`. No fix tried. |
