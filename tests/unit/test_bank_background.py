@@ -37,6 +37,30 @@ def run_failing_jobs():
     asyncio.run(assert_jobs_survive_failures())
 
 
+def kill_job_server():
+    os.kill(os.getppid(), signal.SIGKILL)
+    signal.pause()
+
+
+def run_job_after_killing_the_server():
+    async def run_jobs():
+        with BackgroundWorker() as worker:
+            server_pid = await worker.run_job(os.getppid)
+            with pytest.raises(JobFailedError, match="the job server has died"):
+                await worker.run_job(kill_job_server)
+            os.waitid(os.P_PID, server_pid, os.WEXITED | os.WNOWAIT)
+            assert await worker.run_job(os.getppid) != server_pid
+
+    asyncio.run(run_jobs())
+
+
+def test_killed_job_server_is_replaced():
+    (process := CONTEXT.Process(target=run_job_after_killing_the_server)).start()
+    process.join()
+
+    assert process.exitcode == 0
+
+
 def use_polars_threads():
     assert pl.Series(["a"]).str.contains("a").all()
 

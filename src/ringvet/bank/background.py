@@ -49,14 +49,16 @@ class BackgroundWorker:
         self._thread = ComputeThread("background")
 
     def __enter__(self) -> Self:
+        has_library_threads = psutil.Process().num_threads() > threading.active_count()
+        self._start_server(SpawnProcess if has_library_threads else ForkProcess)
+        return self
+
+    def _start_server(self, process_type: type[SpawnProcess | ForkProcess]) -> None:
         self._connection, connection = Pipe()
         arguments = (os.getpid(), connection, self._limit_job)
-        has_library_threads = psutil.Process().num_threads() > threading.active_count()
-        process_type = SpawnProcess if has_library_threads else ForkProcess
         self._server = process_type(target=_serve_jobs, args=arguments)
         with connection:
             self._server.start()
-        return self
 
     def __exit__(self, *_: object) -> None:
         self._server.terminate()
@@ -66,20 +68,23 @@ class BackgroundWorker:
 
     async def run_job(self, job: Callable[[], Result]) -> Result:
         """Return the result of job, after all earlier jobs. Both must be picklable."""
-        reply: tuple[Result, str | None] = await self._thread.run(self._exchange_job, job)
+        if not self._server.is_alive():
+            self._start_server(SpawnProcess)
+        reply: tuple[Result, str | None] = await self._thread.run(
+            _exchange_job, self._connection, job
+        )
         result, error = reply
         if error is not None:
             raise JobFailedError(error)
         return result
 
-    def _exchange_job(self, job: Callable[[], object]) -> Any:
-        try:
-            self._connection.send(job)
-            return self._connection.recv()
-        except (EOFError, OSError) as error:
-            raise RuntimeError(
-                f"the job server (pid {self._server.pid}) has died, so this process must restart"
-            ) from error
+
+def _exchange_job(connection: Connection, job: Callable[[], object]) -> Any:
+    try:
+        connection.send(job)
+        return connection.recv()
+    except (EOFError, OSError) as error:
+        raise JobFailedError("the job server has died; the next job starts another") from error
 
 
 def _serve_jobs(parent_pid: int, connection: Connection, limit_job: JobLimiter) -> None:
