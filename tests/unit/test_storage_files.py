@@ -1,6 +1,8 @@
 import asyncio
 import errno
 import os
+import subprocess
+import sys
 
 import pytest
 
@@ -79,3 +81,16 @@ def test_corrupt_entry_before_the_tail_is_found_after_the_log_opens(tmp_path, is
 
     assert asyncio.run(corrupt_and_reopen()) == entries[:197]
     assert (tmp_path / "ledger.sqlite.incomplete").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no later write deletes the file")
+def test_repeated_write_deletes_the_temporary_file_of_a_killed_process(tmp_path):
+    program = (
+        "import os, pathlib; from ringvet.storage.files import open_atomically\n"
+        "with open_atomically(pathlib.Path('output')): os._exit(0)"
+    )
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True)
+
+    write_atomically(tmp_path / "output", b"new")
+
+    assert [path.name for path in tmp_path.iterdir()] == ["output"]
