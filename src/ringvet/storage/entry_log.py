@@ -13,6 +13,7 @@ import structlog
 
 from ringvet.concurrency import ChangeNotifier
 from ringvet.errors import RingvetError
+from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import (
     choose_archive_path,
     create_directory,
@@ -192,6 +193,7 @@ class EntryLog:
             if start != self.length:
                 raise EntryLogError(f"cannot append at index {start}: the length is {self.length}")
             try:
+                reach_failpoint("ledger.before_write")
                 insert_entries(self._connection, start, entries)
             except sqlite3.Error as error:
                 self.write_error = f"{self.path}: {error}"

@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+import sqlite3
 from contextlib import suppress
 from pathlib import Path
 
@@ -66,6 +67,8 @@ class FailpointHook:
         if signal_number := self._board.claim_step(step, self._name):
             self._writer.record("step_failed", step=step, signal=signal_number.name)
             os.kill(os.getpid(), signal_number)
-        is_write = failpoint == "file.before_fsync"
-        if is_write and self._board.get_full_disk_path(self._name).exists():
+        full_disk_path = self._board.get_full_disk_path(self._name)
+        if failpoint == "file.before_fsync" and full_disk_path.exists():
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if failpoint == "ledger.before_write" and full_disk_path.exists():
+            raise sqlite3.OperationalError("database or disk is full")

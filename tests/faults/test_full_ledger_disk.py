@@ -1,0 +1,30 @@
+"""A single replica whose SQLite ledger cannot be written, because its disk is full."""
+
+import pytest
+
+from ringvet.consortium.connection import call_ring
+from ringvet.errors import RingvetError
+from ringvet.protocol.commands import SetLapCount
+from ringvet.simulation.faults.plan import FaultKind
+from tests.live_cluster import wait_for
+from tests.procedures import (
+    assert_ring_is_intact,
+    hold_fault,
+    read_ledger,
+    run_ring_with_faults,
+    wait_for_status_text,
+)
+
+
+def test_paused_replica_reports_a_full_disk_only_until_there_is_space(tmp_path):
+    with run_ring_with_faults(tmp_path, replica_count=1) as (cluster, injector):
+        (name,), entries = cluster.replica_configs, read_ledger(cluster)
+        command = SetLapCount(lap_count=5000)
+
+        with hold_fault(injector, FaultKind.DISK_FULL, name):
+            with pytest.raises(RingvetError):
+                call_ring(cluster.operator_config, lambda client: client.submit_command(command, 2))
+            wait_for_status_text(cluster, r"ledger\.sqlite: database or disk is full")
+
+        wait_for(cluster, "healthy")
+        assert_ring_is_intact(cluster, entries)
