@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import polars as pl
 import pytest
 
-from ringvet.bank import local_model_store, profile_store, serving
+from ringvet.bank import data_file, local_model_store, profile_store, serving
 from ringvet.bank.accepted_data import get_accepted_config, load_accepted_data
 from ringvet.bank.calibration_cache import CALIBRATION_DIRECTORY
 from ringvet.bank.data_admission import (
@@ -16,6 +16,7 @@ from ringvet.bank.data_admission import (
     admit_data_file,
     confirm_data_file,
     find_load_failure,
+    is_data_file_accepted,
 )
 from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.local_model_store import (
@@ -201,4 +202,16 @@ def test_copy_that_only_an_earlier_reader_accepted_does_not_block_its_replacemen
     with pytest.raises(DataHeldError):
         run_watcher(config)
     replace_file(config, OLD_ROWS.write_csv())
+    assert run_watcher(config) == (OLD_ROWS.height, False)
+
+
+def test_new_reading_version_outdates_the_profile_and_the_local_model(config, monkeypatch):
+    accept_rows(config, OLD_ROWS)
+    update_local_model(config)
+
+    monkeypatch.setattr(data_file, "READING_VERSION", data_file.READING_VERSION + 1)
+
+    assert not is_data_file_accepted(config, SCHEMA)
+    source_key = data_file.compute_source_key(get_accepted_config(config), SCHEMA)
+    assert load_local_model(config).source_key != source_key
     assert run_watcher(config) == (OLD_ROWS.height, False)

@@ -7,6 +7,8 @@ from ringvet.data.schema import Schema
 from ringvet.data.tables.sources import get_source_status
 from ringvet.protocol.document import compute_digest
 
+READING_VERSION = 2
+"""Increment it when a file gives other rows than before, so that banks rebuild their models."""
 CACHE_DIRECTORY = "cache"
 
 
@@ -21,5 +23,5 @@ def prune_bank_cache(config: BankConfig) -> None:
 
 def compute_source_key(config: BankConfig, schema: Schema) -> str:
     """Return a digest of the data file's status, schema and input options. No row is read."""
-    status = repr(get_source_status(config.data_path)).encode()
+    status = repr((READING_VERSION, get_source_status(config.data_path))).encode()
     return compute_digest(status + schema.to_bytes() + config.input.to_bytes())
