@@ -139,3 +139,9 @@ def test_label_value_as_label_name_puts_no_row_in_a_schema(tmp_path, values, has
     frame.write_csv(tmp_path / "bank.csv", include_header=has_header)
     with pytest.raises(DataError, match="--label"):
         infer_schema([tmp_path / "bank.csv"], values[1])
+
+
+def test_quoted_separator_does_not_hide_stray_quotes(tmp_path):
+    (tmp_path / "bank.csv").write_text('amount,shop,memo\n1,"A, Inc","x\n2,b,y\n3,c,z"\n4,d,w\n')
+    with pytest.raises(DataError, match="spans 3 lines"):
+        read_amounts(tmp_path / "bank.csv")

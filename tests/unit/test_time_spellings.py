@@ -30,6 +30,7 @@ ZONES_BY_SUFFIX = {
     " GMT+1": timezone(timedelta(hours=1)),
     "-03:30": timezone(timedelta(hours=-3.5)),
     " Europe/Zurich": ZoneInfo("Europe/Zurich"),
+    " UTC +05:00": timezone(timedelta(hours=5)),
 }
 SATURDAY_TIMES = [datetime(2026, 1, 17) + index * timedelta(minutes=3) for index in range(480)]
 
@@ -136,3 +137,13 @@ def test_time_before_the_year_1_is_no_crash(read_times):
     """Go writes an unset time as 0001-01-01T00:00:00Z, which is in the year 0 west of UTC."""
     values = ["0001-01-01T00:00:00Z", *format_times(SATURDAY_TIMES, "%FT%T-06:00")]
     assert_times(read_times(values, time_zone="America/Chicago")[1:], SATURDAY_TIMES)
+
+
+def test_one_month_of_month_first_dates_is_not_year_first(read_times):
+    times = [datetime(2026, 10, 1, 0, 5) + index * timedelta(hours=5) for index in range(140)]
+    assert_times(read_times(format_times(times, "%m/%d/%y %T")), times)
+
+
+def test_utc_midnight_among_other_instants_is_converted(read_times):
+    values = ["2026-01-17T00:00:00Z", "2026-01-17T01:00:00Z"]
+    assert read_times(values, WEEKDAY_SCHEMA, time_zone="America/Chicago").tolist() == [[5], [5]]

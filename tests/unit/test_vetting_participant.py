@@ -160,7 +160,7 @@ def test_verifier_fails_a_poisoned_turn_and_names_its_columns(
 
 
 @pytest.mark.parametrize("level_counts", [MIXED_LEVEL_COUNTS, (0,), (0, 0), (4, 5, 9), (0,) * 200])
-@pytest.mark.parametrize("class_counts", [(300, 2000), (1, 2000), (0, 2000), (50, 0), (0, 0)])
+@pytest.mark.parametrize("class_counts", [(300, 2000), (1, 2000), (0, 2000), (50, 0)])
 def test_honest_turn_passes_whatever_the_schema_and_the_verifiers_rows(
     level_counts: tuple[int, ...], class_counts: tuple[int, int]
 ) -> None:

@@ -97,6 +97,9 @@ class Ballot:
                 if await self._replace_silent_verifiers(silent, has_majority):
                     continue
                 is_overdue = now - self._seated_at >= self._get_timeout_seconds()
+                is_overdue |= not any(map(term.sessions.can_vote, silent)) and all(
+                    map(term.sessions.is_alive, silent)
+                )
                 if is_overdue and is_vote_split(term.state, attempt, self.verdicts):
                     return outcome
                 term.set_activity(f"verdicts on attempt {attempt.id}", silent, self._deadline)

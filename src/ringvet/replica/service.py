@@ -65,6 +65,7 @@ class RingService(ExpertService):
     async def Follow(self, _requests: Any, context: Context) -> None:
         # An old ledger may lack this bank's certificate, and only its entry can expose that.
         async with self._serve(context, Role.BANK, require_membership=False) as identity:
+            self._replica.access.register_revocable_call(context, identity)
             if not isinstance(request := await context.read(), messages.FollowRequest):
                 return
             data = limit_size(request.hello.witnessed_entry, MAX_WITNESS_BYTES)

@@ -121,8 +121,14 @@ class AccessControl:
             task.add_done_callback(lambda _: peer.calls.pop(task, None))
         if require_membership:
             await self.require_member(context, identity)
-            peer.calls[task] = context
+            self.register_revocable_call(context, identity)
         yield identity
+
+    def register_revocable_call(self, context: Context, identity: Identity) -> None:
+        """Let a revocation of identity end the current, authorised call."""
+        task = asyncio.current_task()
+        assert task is not None
+        self._peers[identity].calls[task] = context
 
     @contextmanager
     def count_processor_time(self, identity: Identity) -> Iterator[None]:

@@ -41,7 +41,8 @@ _DIRECTIVE_PATTERN = re.compile(r"(%[-_0#:.]*[0-9]?[a-zA-Z%+])")
 _COMPOSITE_DIRECTIVES = {"%+": "%FT%T%.f%z", "%c": "%a %b %e %T %Y", "%r": "%I:%M:%S %p"}
 _ZONE_PATTERNS = {"%#z": r"\s*([zZ]|(?i:utc)|[+-][0-9]{2}:?(?:[0-9]{2})?)", "%Z": r"\s*(\S+)"}
 _LITERAL_OFFSET_PATTERN = re.compile(
-    r"(?i)(?:(?<![a-z])(?:z|utc|gmt))?[+-][0-9]{1,2}(?::?[0-9]{2})?|(?<![a-z])(?:z|utc|gmt)(?![a-z])"
+    r"(?i)(?:(?<![a-z])(?:z|utc|gmt) *)?[+-][0-9]{1,2}(?::?[0-9]{2})?"
+    r"|(?<![a-z])(?:z|utc|gmt)(?![a-z])"
 )
 _DIGIT_COUNTS = {"%Y": 4, "%j": 3} | dict.fromkeys(("%y", "%m", "%d", "%H", "%M", "%S"), 2)
 
@@ -114,7 +115,9 @@ def _read_stated_offsets(text: pl.Series, times: pl.Series, pattern: str) -> pl.
     if zone := find_literal_zone(pattern):
         return compute_zone_offsets(times, zone)
     match = _LITERAL_OFFSET_PATTERN.search(" ".join(tokens[::2]))
-    return create_offsets(text, extract_offsets(pl.Series([match[0]]))[0] if match else None)
+    return create_offsets(
+        text, extract_offsets(pl.Series([match[0].replace(" ", "")]))[0] if match else None
+    )
 
 
 def parse_iso_text(values: pl.Series) -> pl.Series | None:
@@ -172,7 +175,8 @@ def may_start_with_year(short_dates: pl.Series) -> bool:
     year_first = parse_dates(fields.list.reverse().list.join("-"), "day first")
     day_first = parse_dates(short_dates, "day first")
     # A value that is invalid in both orders is reported by itself.
-    if (year_first.is_null() & day_first.is_not_null()).any() or not year_first.count():
+    has_last_year = day_first.is_not_null() | parse_dates(short_dates, "month first").is_not_null()
+    if (year_first.is_null() & has_last_year).any() or not year_first.count():
         return False
     # The dates of a file differ in more days than years.
     first_count, last_count = fields.list.first().n_unique(), fields.list.last().n_unique()
