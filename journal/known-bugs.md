@@ -34,7 +34,7 @@ are from a review of the project's records.
 | `ring-removed-bank-exhausts-replica-memory`; lead: `end_layer_versions` | Fixed | [request-memory](request-memory.md) |
 | `bank-old-disk-double-spend` | Fixed | [bank-old-disk-double-spend](bank-old-disk-double-spend.md) |
 | `data-label-value-leaks-row` | Fixed | [label-value-leaks-row](label-value-leaks-row.md) |
-| `data-sentinel-hides-unit`, `data-drift-hides-swapped-columns` | Not tried |  |
+| `data-sentinel-hides-unit`, `data-drift-hides-swapped-columns` | Fixed |  |
 | `bank-stale-profile` | Fixed | [bank-stale-profile](bank-stale-profile.md) |
 | `data-stated-format-hides-lost-pm` | Fixed | [stated-format-hides-lost-pm](stated-format-hides-lost-pm.md) |
 | `data-day-read-as-utc-offset` | Fixed | [day-read-as-offset](day-read-as-offset.md) |
@@ -81,10 +81,10 @@ are from a review of the project's records.
 | Lead: a backup holds the ledger in memory twice | Fixed | [backup-omits-accepted-deltas](backup-omits-accepted-deltas.md) |
 | Lead: `replica restore` on a full disk | Fixed | [replica-commands-overwrite](replica-commands-overwrite.md) |
 | Lead: a resumed `simulate` accepts a lower `--laps` | Fixed | [simulate-lap-count](simulate-lap-count.md) |
-| Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Not tried |  |
+| Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Open: known issue 20 | The moved column is now reported |
 | Leads on replicas: `start-times.txt` is not atomic; a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
 | Leads: a rollback to checkpoint 0 repeats the start-up wait; concurrent commands use up 32 streams; the roster task ends silently | Fixed | [startup-timeout-after-rollback](startup-timeout-after-rollback.md), [concurrent-release-downloads](concurrent-release-downloads.md), [roster-watch-ends](roster-watch-ends.md) |
-| Leads on banks: a killed job server; a restart or export on a full disk; `.partial` files | Not tried |  |
+| Leads on banks: a killed job server; a restart or export on a full disk; `.partial` files | Open: known issues 17 and 21 | The job server is fixed |
 | K6: gaps in the no-loss proof | Not tried | Neither reproduced nor closed: [old-disks](old-disks.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
 | K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. No fix tried. |
@@ -123,7 +123,7 @@ are from a review of the project's records.
 | K63, K64, K67: the documents misstate the score, rollback quality and the fault runs | Fixed | docs/quality.md, docs/floor.md, docs/rollback.md, README.md |
 | K65: old releases, removed banks and complete rings | Not a bug | Each is documented behaviour; anything more is a feature |
 | K70: an expected failure that could not fail | Fixed | It is strict; see below |
-| K73, K74, K75: gaps of the history checker | Not tried |  |
+| K73, K74, K75: gaps of the history checker | Not tried | Except that `disk_full` now reaches SQLite |
 | K76: a fraud count is compared to within 45% | Not a bug | The count is noisy by design |
 | K77, K78, K79: a repair limit for one data set, skipped tests, speed figures without a margin | Not tried |  |
 | New: a confirmation omits a reason | Fixed | [bank-confirmation-omits-reason](bank-confirmation-omits-reason.md) |
@@ -139,7 +139,8 @@ are from a review of the project's records.
 | New: stolen pending keys are certified | Fixed | [stolen-pending-keys](stolen-pending-keys.md) |
 | New: a renewed bank is no witness | Fixed | [witness-with-unknown-certificate](witness-with-unknown-certificate.md) |
 | New: a silent bank dismisses a review | Fixed | [undecided-review](undecided-review.md) |
-| New, from tests of these fixes: `bank-damaged-budget-masked`, `bank-near-duplicates-hide-edits`, `bank-old-backup-ignored-after-rollback`, `bank-restore-abandoned-legacy-layers`, `bank-restore-misses-damage`, `bank-upgrade-old-copy-blocks-start`, `core-owed-turn-timeout-never-resets`, `operator-allow-empty-after-renewal`, `operator-earlier-pending-request`, `operator-repeated-command-not-stored`, `operator-reused-id-after-return`, `operator-rewind-deletes-accepted-delta` | Not tried | |
+| New, from tests of these fixes | Fixed | [rewind-deletes-delta](rewind-deletes-delta.md), [repair-on-full-disk](repair-on-full-disk.md), [reused-id-after-return](reused-id-after-return.md), [repeated-command-not-stored](repeated-command-not-stored.md), [owed-turn-timeout](owed-turn-timeout.md), [revoked-follow-stream](revoked-follow-stream.md), [split-vote-awaits-empty-bank](split-vote-awaits-empty-bank.md), [checker-review-limits](checker-review-limits.md), [month-first-refused](month-first-refused.md), [utc-midnight-weekday](utc-midnight-weekday.md), [spaced-literal-offset](spaced-literal-offset.md), [stray-quotes-with-separator](stray-quotes-with-separator.md), [int128-parquet](int128-parquet.md), [small-state-files-overwritten](small-state-files-overwritten.md), [bank-damaged-budget-masked](bank-damaged-budget-masked.md), [bank-near-duplicates-hide-edits](bank-near-duplicates-hide-edits.md), [bank-old-backup-still-ignored](bank-old-backup-still-ignored.md), [bank-abandoned-legacy-layers](bank-abandoned-legacy-layers.md), [bank-seed-without-checksum](bank-seed-without-checksum.md), [bank-unreadable-backup-file](bank-unreadable-backup-file.md), [bank-old-copy-blocks-start](bank-old-copy-blocks-start.md), [bank-upgrade-stale-local-model](bank-upgrade-stale-local-model.md) |
+| New, from tests of these fixes | Open: known issues 18 to 20 | [leader-lacks-voting-banks](leader-lacks-voting-banks.md), [allow-empty-after-renewal](allow-empty-after-renewal.md), [earlier-pending-request](earlier-pending-request.md), [interrupted-extension](interrupted-extension.md), [misread-files](misread-files.md) |
 
 ## The margins of the expected failures
 

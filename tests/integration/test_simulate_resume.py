@@ -14,6 +14,7 @@ from ringvet.simulation.run_directory import lock_addresses
 from ringvet.transport.client import RingClient
 from tests.commands import RELEASE_LIMITS_PATH, run_command
 from tests.integration.test_simulate_inputs import SCHEMA, create_rows, simulate
+from tests.known_issues.marks import BROKEN_PROMISE
 
 pytestmark = pytest.mark.xdist_group("simulate-resume")
 
@@ -124,3 +125,13 @@ def test_laps_option_takes_precedence_over_the_settings_file(copy):
     simulate(copy, "--settings", "laps.toml", "--laps", "1")
 
     assert load_stored_options(copy / "run")["lap_count"] == 1
+
+
+@BROKEN_PROMISE
+def test_interrupted_extension_keeps_its_lap_count(copy):
+    """An interrupted run leaves trained-data.json as it was."""
+    content = (path := copy / "run/trained-data.json").read_bytes()
+    simulate(copy, "--laps", "2")
+    path.write_bytes(content)
+
+    assert load_stored_options(copy / "run")["lap_count"] == 2, "promise: a lower count is refused"

@@ -145,3 +145,8 @@ def test_quoted_separator_does_not_hide_stray_quotes(tmp_path):
     (tmp_path / "bank.csv").write_text('amount,shop,memo\n1,"A, Inc","x\n2,b,y\n3,c,z"\n4,d,w\n')
     with pytest.raises(DataError, match="spans 3 lines"):
         read_amounts(tmp_path / "bank.csv")
+
+
+def test_unused_parquet_column_of_a_type_that_pyarrow_lacks(tmp_path):
+    FRAME.with_columns(key=pl.lit(1, pl.Int128)).write_parquet(tmp_path / "bank.parquet")
+    assert read_amounts(tmp_path / "bank.parquet") == AMOUNTS

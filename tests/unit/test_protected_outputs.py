@@ -11,7 +11,7 @@ from ringvet.errors import RingvetError
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.planning import find_bank_files, plan_simulation
 from ringvet.simulation.run_directory import claim_run_directory
-from ringvet.storage import files
+from ringvet.storage import files, outputs
 from ringvet.storage.outputs import ProtectedPathError
 from tests.unit.test_scoring_paths import VERSION_1_EXPORT, run_command
 
@@ -141,3 +141,10 @@ def test_configuration_in_a_copied_run_names_the_copy():
     config = load_bank_config(Path("copy/banks/bank-000/bank.toml").absolute())
     assert config.state_directory == Path("copy/banks/bank-000/state").absolute()
     assert config.kit_directory == Path("copy/banks/bank-000/kit").absolute()
+
+
+@pytest.mark.parametrize("name", ["witness.txt", "expert-source.txt", "trained-data.json"])
+def test_small_state_file_is_not_replaced(tmp_path, name):
+    (tmp_path / name).touch()
+    with pytest.raises(outputs.ProtectedPathError):
+        outputs.validate_output_path(tmp_path / name)

@@ -181,3 +181,15 @@ def test_failing_verdict_that_misses_the_acceptance_becomes_an_objection():
     asyncio.run(run_until_first_completes(accept_without_the_verdict(), verifier.submit_verdicts()))
     assert submit.await_count == 2
     ring.append(records.ObjectionRaised(verdict=submit.await_args.args[0]))
+
+
+def test_split_vote_does_not_wait_for_a_bank_without_rows():
+    ring = RingDriver(4)
+    first, second, empty = ring.open_vote().verifiers
+    runner, term = create_runner(ring, 3600)
+    term.sessions.can_vote, term.sessions.is_alive = lambda bank: bank != empty, lambda _: True
+    term.sessions.list_non_voting_banks = lambda: [empty]
+
+    decision = asyncio.run(decide_attempt(ring, runner, {first: True, second: False}))
+
+    assert decision.reason == "vote_undecided"

@@ -45,18 +45,30 @@ async def store_entry(config: ClientConfig, client: RingClient, action: Action) 
     path = _get_path(config, action)
     try:
         length = (await client.get_state(READ_TIMEOUT_SECONDS)).length
-        entries = [
-            entry
-            async for entry in client.iterate_entries(max(0, length - SEARCHED_ENTRY_COUNT))
-            if isinstance(entry.record, CommandApplied) and entry.record.command.action == action
-        ]
+        entries: list[LedgerEntry] = []
+        start = length
+        while start and not entries:  # A repeated command may have been applied long ago.
+            start = max(0, start - max(SEARCHED_ENTRY_COUNT, length - start))
+            entries = [
+                entry
+                async for entry in client.iterate_entries(start)
+                if isinstance(entry.record, CommandApplied)
+                and entry.record.command.action == action
+            ]
         if entries:
+            if isinstance(action, FlagCheckpoint):
+                for target in await client.read_entries(action.checkpoint_id, 1):
+                    write_atomically(
+                        path.with_name(f"checkpoint-{target.index}.json"), target.to_bytes()
+                    )
             write_atomically(path, entries[-1].to_bytes())
     except (RingvetError, OSError) as error:
         print(f"Warning: the command is applied, but {path} lacks it: {error}", file=sys.stderr)
 
 
-async def _is_target_abandoned(client: RingClient, entry: LedgerEntry) -> bool:
+async def _is_target_abandoned(
+    client: RingClient, entry: LedgerEntry, stored_entries: Sequence[LedgerEntry]
+) -> bool:
     """Return whether entry flags a checkpoint that a forced recovery abandoned.
 
     A checkpoint's id is the index of an entry, and the next epoch uses that index again.
@@ -65,6 +77,9 @@ async def _is_target_abandoned(client: RingClient, entry: LedgerEntry) -> bool:
     if not isinstance(action := entry.record.command.action, FlagCheckpoint):
         return False
     entries = await client.read_entries(action.checkpoint_id, 1)
+    for target in stored_entries:
+        if target.index == action.checkpoint_id and not isinstance(target.record, CommandApplied):
+            return target not in entries
     return not entries or entries[0].epoch > entry.epoch
 
 
@@ -72,11 +87,12 @@ async def refuse_reused_id(config: ClientConfig, client: RingClient, action: Act
     """Raise RingvetError if action repeats a flag whose id now names another checkpoint."""
     if not isinstance(action, FlagCheckpoint):
         return
-    for entry in load_entries(config):
+    entries = load_entries(config)
+    for entry in entries:
         match entry.record:
             case CommandApplied(command=Command(action=FlagCheckpoint() as flag)) if (
                 flag.checkpoint_id == action.checkpoint_id
-                and await _is_target_abandoned(client, entry)
+                and await _is_target_abandoned(client, entry, entries)
             ):
                 raise RingvetError(
                     f"a forced recovery abandoned the checkpoint {flag.checkpoint_id} that you "
@@ -95,6 +111,6 @@ async def list_undone_actions(
         if isinstance(entry.record, CommandApplied)
         and entry.run_id == state.run_id
         and entry.record.command.command_id not in state.command_ids
-        and not await _is_target_abandoned(client, entry)
+        and not await _is_target_abandoned(client, entry, entries)
     ]
     return tuple(actions)

@@ -247,6 +247,8 @@ class CheckpointStore:
 
     def delete_garbage(self) -> None:
         """Delete the artifacts of refused candidates, and the experts that are out of use."""
+        if self.index.garbage and any(self._objects.directory.parent.glob("*.sqlite.abandoned-*")):
+            self.index.garbage.clear()  # An abandoned ledger may have accepted them.
         while self.index.garbage:
             if not self._is_retained(digest := self.index.garbage.pop()):
                 self._objects.delete(digest)

@@ -77,6 +77,8 @@ class Term:
         )
         if self.state.last_flag_index == self.log.length - 1:
             self._waited_seconds.clear()  # A turn that is trained again has its whole timeout.
+        elif record.type == "turn_requeued":
+            self._waited_seconds.pop((record.lap, record.bank), None)
         reach_failpoint(f"leader.after_{step}")
 
     async def append_expert_record(self, record: ExpertRecord) -> None:

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequenc
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import TypeVar
 
 import structlog
@@ -131,12 +132,19 @@ def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
 
 def _replace_database(path: Path, cause: str) -> int:
     """Replace the closed, corrupt database at path by its intact prefix, and return its length."""
-    write_atomically(get_incomplete_marker_path(path), b"")
-    archive_path = archive_database(path, "corrupt")
+    with TemporaryDirectory(prefix=".repair-", dir=path.parent) as directory:
+        # The copy comes first, so that a full disk or a crash leaves the intact entries at path.
+        copy_path = Path(directory) / path.name
+        with closing(connect_database(copy_path)) as connection:
+            connection.execute("PRAGMA journal_mode = DELETE")  # No entry may stay in a WAL file.
+            insert_entries(connection, 0, _iterate_intact_prefix(path))
+            entry_count = connection.total_changes
+        write_atomically(get_incomplete_marker_path(path), b"")
+        archive_path = archive_database(path, "corrupt")
+        copy_path.rename(path)
+    sync_directory(path.parent)
     logger.error("ledger_file_corrupt", error=cause, archive_path=str(archive_path))
-    with closing(connect_database(path)) as connection:
-        insert_entries(connection, 0, _iterate_intact_prefix(archive_path))
-        return connection.total_changes
+    return entry_count
 
 
 def _count_entries(path: Path, tail_length: int) -> int:

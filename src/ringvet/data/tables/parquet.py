@@ -4,13 +4,13 @@ import json
 import os
 import re
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import unquote
 
 import numpy as np
 import polars as pl
-from pyarrow import ArrowException
+from pyarrow import ArrowException, ArrowNotImplementedError
 from pyarrow.parquet import ParquetFile
 
 from ringvet.data.errors import DataError, quote_text
@@ -96,7 +96,12 @@ def _scan_part(part: Path, root: Path) -> pl.LazyFrame:
 
 def _verify_checksums(part: Path, names: set[str]) -> None:
     """polars ignores the checksums of pages, so pyarrow reads the columns once before it."""
-    with _translate_errors(part), ParquetFile(part, page_checksum_verification=True) as file:
+    # pyarrow cannot open a file with a type that only polars writes, which stores no checksums.
+    with (
+        _translate_errors(part),
+        suppress(ArrowNotImplementedError),
+        ParquetFile(part, page_checksum_verification=True) as file,
+    ):
         columns = [name for name in file.schema_arrow.names if name in names]
         for _ in file.iter_batches(columns=columns, use_threads=False):
             pass

@@ -87,6 +87,14 @@ def check_vetting_limits(model: LedgerModel) -> Violations:
     contexts = {
         item.id: json.loads(urlsafe_b64decode(item.opening["context"])) for item in attempts
     }
+    # A review may repeat the context of the turn that it judges, which was checked there.
+    attempts = [
+        item
+        for item in attempts
+        if item.opening["kind"] != "review"
+        or contexts[item.id] != contexts[item.opening["source_id"]]
+    ]
+    contexts = {item.id: contexts[item.id] for item in attempts}
     for (earlier_id, earlier), (later_id, later) in pairwise(contexts.items()):
         for key in () if model.has_reset_between(earlier_id, later_id) else AUDIT_LIMIT_KEYS:
             description = f"attempt {later_id} raises {key} from {earlier[key]} to {later[key]}"

@@ -1,0 +1,9 @@
+# A repair on a full disk emptied the ledger
+
+Found by an independent test of recovery. A single replica kept 0 of about 400 intact entries.
+
+**Cause.** The damaged file was archived before its prefix had been copied.
+
+**Fix.** The copy comes first. The replica still exits if there is no space for it.
+
+**Test.** `test_repair_that_fails_on_a_full_disk_keeps_the_intact_entries`.

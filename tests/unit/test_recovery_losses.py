@@ -1,0 +1,98 @@
+"""A repair, a recovery or a repeated command loses nothing that is still intact."""
+
+import sqlite3
+from contextlib import closing
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from ringvet.consortium import acknowledged_commands
+from ringvet.errors import RingvetError
+from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.protocol.records import TurnRequeued
+from ringvet.replica.store import CheckpointStore
+from ringvet.storage import entry_log
+from ringvet.storage.objects import ObjectStore
+from tests.ledger_cluster import run_in_event_loop
+from tests.ring_driver import RingDriver
+from tests.unit.test_replica_ballot import create_runner
+
+
+def test_repair_that_fails_on_a_full_disk_keeps_the_intact_entries(tmp_path, monkeypatch):
+    path = tmp_path / "ledger.sqlite"
+    with closing(entry_log.connect_database(path)) as connection, connection:
+        entry_log.insert_entries(connection, 0, [b"a", b"b", b"c"])
+        connection.execute("UPDATE entries SET data = x'00' WHERE entry_index = 2")
+    with monkeypatch.context() as patch, pytest.raises(sqlite3.OperationalError):
+        patch.setattr(entry_log, "insert_entries", Mock(side_effect=sqlite3.OperationalError))
+        entry_log._replace_database(path, "test")
+
+    assert entry_log._replace_database(path, "test") == 2
+    assert list(entry_log.iterate_entries(path)) == [b"a", b"b"]
+
+
+@pytest.mark.parametrize("has_abandoned_ledger", [False, True])
+def test_refused_delta_stays_beside_an_abandoned_ledger(tmp_path, has_abandoned_ledger):
+    objects = ObjectStore(tmp_path / "objects")
+    index = SimpleNamespace(garbage=[digest := objects.put(b"delta")])
+    if has_abandoned_ledger:
+        (tmp_path / "ledger.sqlite").touch()
+        entry_log.archive_database(tmp_path / "ledger.sqlite", "abandoned")
+
+    store = SimpleNamespace(index=index, _objects=objects, _is_retained=lambda _: False)
+    CheckpointStore.delete_garbage(store)
+
+    assert (objects.get_path(digest).exists(), index.garbage) == (has_abandoned_ledger, [])
+
+
+def create_client(ring):
+    async def iterate_entries(start):
+        for entry in ring.entries[start:]:
+            yield entry
+
+    return SimpleNamespace(
+        get_state=AsyncMock(return_value=ring.state),
+        iterate_entries=iterate_entries,
+        read_entries=AsyncMock(side_effect=lambda start, count: ring.entries[start:][:count]),
+    )
+
+
+@run_in_event_loop
+async def test_command_that_was_applied_long_ago_is_stored(tmp_path):
+    config, ring = SimpleNamespace(kit_directory=tmp_path / "kit"), RingDriver(5)
+    flag = FlagCheckpoint(checkpoint_id=ring.accept_attempts()[0])
+    ring.append(ring.build_command(flag))
+    expected = ring.entries[-1]
+    ring.accept_attempts(40)
+
+    await acknowledged_commands.store_entry(config, create_client(ring), flag)
+
+    assert expected in acknowledged_commands.load_entries(config)
+
+
+@run_in_event_loop
+async def test_flag_is_not_repeated_on_another_history_without_a_higher_epoch(tmp_path):
+    config = SimpleNamespace(kit_directory=tmp_path / "kit")
+    ring, other_ring = RingDriver(5), RingDriver(6)
+    flag = FlagCheckpoint(checkpoint_id=ring.accept_attempts()[0])
+    assert other_ring.accept_attempts() == [flag.checkpoint_id]
+    ring.append(ring.build_command(flag))
+    await acknowledged_commands.store_entry(config, create_client(ring), flag)
+
+    await acknowledged_commands.refuse_reused_id(config, create_client(ring), flag)
+    with pytest.raises(RingvetError, match="abandoned"):
+        await acknowledged_commands.refuse_reused_id(config, create_client(other_ring), flag)
+
+
+@run_in_event_loop
+async def test_requeued_turn_has_its_whole_timeout():
+    _, term = create_runner(RingDriver(5), verdict_timeout_seconds=1)
+    term.log.append = AsyncMock()
+    term.log.length = 9
+    for bank in "ab":
+        term.add_waited_seconds((1, bank), 30)
+
+    await term.append(TurnRequeued(lap=1, bank="a"))
+
+    assert [term.get_waited_seconds((1, bank)) for bank in "ab"] == [0, 30]
