@@ -7,3 +7,6 @@ Found by an independent test of recovery. A single replica kept 0 of about 400 i
 **Fix.** The copy comes first. The replica still exits if there is no space for it.
 
 **Test.** `test_repair_that_fails_on_a_full_disk_keeps_the_intact_entries`.
+
+The first version used two renames, and an independent test lost every entry by a crash between them. The archive is now a
+hard link: `test_repair_that_stops_before_its_last_rename_keeps_the_entries`.

@@ -4,6 +4,6 @@ Found by an independent test of the fixes to file reading. All 1,500 scores diff
 
 **Cause.** The word matched alone.
 
-**Fix.** Spaces may follow it.
+**Fix.** Spaces may follow it and its sign. The first version missed the sign.
 
 **Test.** `test_stated_format_agrees_with_the_standard_library`.

@@ -197,13 +197,13 @@ def test_only_operator_replaces_its_lost_kit(cluster, tmp_path, is_restored_from
 def test_earlier_unused_request_does_not_displace_newer_keys(cluster, tmp_path):
     kit, request_arguments = (
         tmp_path / "kit",
-        ("enrol", "request", "auditor", "late", "-C", tmp_path),
+        ("enrol", "request", "auditor", "reordered", "-C", tmp_path),
     )
     run_command(*request_arguments)
     earlier_path = shutil.copy(get_request_path(kit), tmp_path / "earlier.json")
     run_command(*request_arguments)
     run_as_operator(cluster, "member", "admit", get_request_path(kit))
-    run_command("enrol", "install", get_grant_path(cluster, "late"), "-C", tmp_path)
+    run_command("enrol", "install", get_grant_path(cluster, "reordered"), "-C", tmp_path)
 
     with suppress(RingvetError):
         run_as_operator(cluster, "member", "rotate", earlier_path)

@@ -96,3 +96,22 @@ async def test_requeued_turn_has_its_whole_timeout():
     await term.append(TurnRequeued(lap=1, bank="a"))
 
     assert [term.get_waited_seconds((1, bank)) for bank in "ab"] == [0, 30]
+
+
+def test_repair_that_stops_before_its_last_rename_keeps_the_entries(tmp_path, monkeypatch):
+    path, rename = tmp_path / "ledger.sqlite", type(tmp_path).rename
+    with closing(entry_log.connect_database(path)) as connection:
+        entry_log.insert_entries(connection, 0, [b"a"])
+    (tmp_path / ".repair-stale").mkdir()
+
+    def rename_unless_last(source, target):
+        if target == path:
+            raise InterruptedError
+        return rename(source, target)
+
+    monkeypatch.setattr(type(path), "rename", rename_unless_last)
+    with pytest.raises(InterruptedError):
+        entry_log._replace_database(path, "test")
+
+    assert list(entry_log.iterate_entries(path)) == [b"a"]
+    assert not list(tmp_path.glob(".repair-*"))

@@ -31,6 +31,7 @@ ZONES_BY_SUFFIX = {
     "-03:30": timezone(timedelta(hours=-3.5)),
     " Europe/Zurich": ZoneInfo("Europe/Zurich"),
     " UTC +05:00": timezone(timedelta(hours=5)),
+    " (GMT + 5)": timezone(timedelta(hours=5)),
 }
 SATURDAY_TIMES = [datetime(2026, 1, 17) + index * timedelta(minutes=3) for index in range(480)]
 
@@ -147,3 +148,4 @@ def test_one_month_of_month_first_dates_is_not_year_first(read_times):
 def test_utc_midnight_among_other_instants_is_converted(read_times):
     values = ["2026-01-17T00:00:00Z", "2026-01-17T01:00:00Z"]
     assert read_times(values, WEEKDAY_SCHEMA, time_zone="America/Chicago").tolist() == [[5], [5]]
+    assert read_times(values[:1], WEEKDAY_SCHEMA, time_zone="America/Chicago").tolist() == [[5]]

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequenc
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from pathlib import Path
+from shutil import rmtree
 from tempfile import TemporaryDirectory
 from typing import TypeVar
 
@@ -103,11 +104,15 @@ def iterate_entries(path: Path, start: int = 0, limit: int = -1) -> Iterator[byt
 def archive_database(path: Path, label: str) -> Path:
     """Rename the closed database at path and its journal. Return the new path."""
     archive_path = choose_archive_path(path, label)
-    for suffix in ("-shm", "-wal", ""):
-        with suppress(FileNotFoundError):
-            Path(f"{path}{suffix}").rename(f"{archive_path}{suffix}")
+    _rename_database_files(path, archive_path, ("-shm", "-wal", ""))
     sync_directory(path.parent)
     return archive_path
+
+
+def _rename_database_files(path: Path, archive_path: Path, suffixes: Iterable[str]) -> None:
+    for suffix in suffixes:
+        with suppress(FileNotFoundError):
+            Path(f"{path}{suffix}").rename(f"{archive_path}{suffix}")
 
 
 def get_incomplete_marker_path(path: Path) -> Path:
@@ -132,6 +137,8 @@ def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
 
 def _replace_database(path: Path, cause: str) -> int:
     """Replace the closed, corrupt database at path by its intact prefix, and return its length."""
+    for stale_directory in path.parent.glob(".repair-*"):
+        rmtree(stale_directory)
     with TemporaryDirectory(prefix=".repair-", dir=path.parent) as directory:
         # The copy comes first, so that a full disk or a crash leaves the intact entries at path.
         copy_path = Path(directory) / path.name
@@ -140,7 +147,9 @@ def _replace_database(path: Path, cause: str) -> int:
             insert_entries(connection, 0, _iterate_intact_prefix(path))
             entry_count = connection.total_changes
         write_atomically(get_incomplete_marker_path(path), b"")
-        archive_path = archive_database(path, "corrupt")
+        archive_path = choose_archive_path(path, "corrupt")
+        archive_path.hardlink_to(path)  # A rename would leave a moment without a database.
+        _rename_database_files(path, archive_path, ("-shm", "-wal"))
         copy_path.rename(path)
     sync_directory(path.parent)
     logger.error("ledger_file_corrupt", error=cause, archive_path=str(archive_path))

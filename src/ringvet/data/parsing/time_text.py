@@ -41,7 +41,7 @@ _DIRECTIVE_PATTERN = re.compile(r"(%[-_0#:.]*[0-9]?[a-zA-Z%+])")
 _COMPOSITE_DIRECTIVES = {"%+": "%FT%T%.f%z", "%c": "%a %b %e %T %Y", "%r": "%I:%M:%S %p"}
 _ZONE_PATTERNS = {"%#z": r"\s*([zZ]|(?i:utc)|[+-][0-9]{2}:?(?:[0-9]{2})?)", "%Z": r"\s*(\S+)"}
 _LITERAL_OFFSET_PATTERN = re.compile(
-    r"(?i)(?:(?<![a-z])(?:z|utc|gmt) *)?[+-][0-9]{1,2}(?::?[0-9]{2})?"
+    r"(?i)(?:(?<![a-z])(?:z|utc|gmt) *[+-] *|[+-])[0-9]{1,2}(?::?[0-9]{2})?"
     r"|(?<![a-z])(?:z|utc|gmt)(?![a-z])"
 )
 _DIGIT_COUNTS = {"%Y": 4, "%j": 3} | dict.fromkeys(("%y", "%m", "%d", "%H", "%M", "%S"), 2)

@@ -89,7 +89,7 @@ class TimestampParser:
             is_date = (times == times.dt.truncate("1d")).fill_null(False)
             if "hour" in self._parts:
                 is_date &= False if written.has_time is None else ~written.has_time
-            elif is_date.sum() < times.count():
+            else:
                 is_date &= written.offset_minutes.is_null()
             instants, offsets = times.set(is_date, None), written.offset_minutes
             instants = convert_times(
