@@ -2,8 +2,9 @@
 
 import pytest
 
-from ringvet.protocol import commands
+from ringvet.protocol import commands, records
 from ringvet.protocol.decisions import find_required_attempt, is_release_due
+from ringvet.protocol.summary import LedgerSummary
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.simulation.history.rollback_checks import check_rollbacks
 from tests.ring_driver import RingDriver, create_digest
@@ -24,8 +25,8 @@ def accept_release(ring):
     return ring.state.release.id
 
 
-def roll_back_to_parent_of_flagged_release(extra_turn_count):
-    ring = RingDriver(4, lap_count=1)
+def roll_back_to_parent_of_flagged_release(extra_turn_count, version=records.LEDGER_VERSION):
+    ring = RingDriver(4, version, lap_count=1)
     ring.accept_attempts(4)
     flag_checkpoint(ring, accept_release(ring))
     extra_turn_ids = ring.accept_attempts(extra_turn_count)
@@ -56,6 +57,19 @@ def test_flag_of_a_release_withdraws_the_others_with_its_weights():
     flag_checkpoint(ring, accept_release(ring))
 
     assert ring.state.releases == []
+
+
+def test_upgrade_withdraws_flagged_weights_that_version_3_released_again():
+    ring = roll_back_to_parent_of_flagged_release(2, version=3)
+    release_id, lineage = accept_release(ring), list(ring.state.lineage)
+
+    ring.append(records.LedgerUpgraded(version=4))
+
+    summary = LedgerSummary()
+    for entry in ring.entries:
+        summary.add_entry(entry)
+    assert (ring.state.releases, ring.state.lineage) == ([], lineage)
+    assert summary.attempts[release_id].is_flagged
 
 
 def test_checker_reports_a_release_with_flagged_weights():

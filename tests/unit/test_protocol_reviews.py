@@ -72,6 +72,40 @@ async def test_release_with_an_objected_turn_is_proposed_again_after_the_review(
     assert is_run_complete(ring.state)
 
 
+def open_turn_beside_objections(window_size, later_turn_count):
+    ring = RingDriver(BANK_COUNT, window_size=window_size)
+    turn_id = ring.accept_attempts(2)[-1]
+    ring.accept_attempts(later_turn_count)
+    attempt = ring.open_vote()
+    raise_objections(ring, turn_id)
+    return ring, turn_id, attempt
+
+
+@pytest.mark.parametrize("window_size", [2, 8])
+@run_in_event_loop
+async def test_turn_that_would_prune_the_parent_of_an_objected_turn_is_repeated(window_size):
+    ring, turn_id, attempt = open_turn_beside_objections(window_size, window_size - 2)
+    with pytest.raises(InvalidRecordError, match="awaits its review"):
+        ring.append(ring.build_acceptance())
+    runner, _ = create_runner(ring, verdict_timeout_seconds=60)
+
+    record = await decide_attempt(ring, runner, dict.fromkeys(attempt.committee, True))
+
+    assert record.reason is RefusalReason.INTERRUPTED
+    assert choose_record(ring).source_id == turn_id
+    conclude_review(ring, confirmed=False)
+    (repeated_id,) = ring.accept_attempts()
+    assert ring.state.checkpoints[repeated_id].slot == attempt.slot
+
+
+def test_turn_that_leaves_a_due_review_possible_is_accepted():
+    ring, turn_id, attempt = open_turn_beside_objections(8, 5)
+
+    ring.append(ring.build_acceptance())
+
+    assert (ring.state.tip.id, choose_record(ring).source_id) == (attempt.id, turn_id)
+
+
 def open_split_review():
     ring = RingDriver(10, lap_count=1)
     raise_objections(ring, ring.accept_attempts(3)[-1])

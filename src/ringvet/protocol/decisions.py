@@ -146,10 +146,18 @@ def find_required_attempt(state: RingState) -> tuple[AttemptKind, Checkpoint | N
     return None
 
 
-def find_objected_ancestor(state: RingState, release: Attempt) -> Checkpoint | None:
-    """Return a checkpoint in release whose review is due or open."""
+def find_objected_ancestor(state: RingState, attempt: Attempt) -> Checkpoint | None:
+    """Return a checkpoint whose review must precede the acceptance of attempt.
+
+    A release must not contain it. A turn must not prune its parent, which the panel needs.
+    """
     objected = find_objected_checkpoint(state)
-    return objected if objected and objected.id < release.id else None
+    if objected is None:
+        return None
+    if attempt.opening.kind is AttemptKind.RELEASE:
+        return objected if objected.id < attempt.id else None
+    _, pruned_id = rank_window(state, attempt, anomaly=0.0)
+    return objected if attempt.slot and pruned_id == objected.parent_id else None
 
 
 def is_run_complete(state: RingState) -> bool:

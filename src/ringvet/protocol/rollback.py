@@ -43,6 +43,15 @@ def flag_checkpoints(state: RingState, checkpoint_ids: Collection[int]) -> None:
     schedule_retraining(state, remove_checkpoints(state, targets))
 
 
+def flag_repeated_releases(state: RingState) -> None:
+    """Withdraw the releases with a flagged release's weights, which versions below 4 served."""
+    checkpoints = (*state.archive.values(), *state.checkpoints.values())
+    releases = [item for item in checkpoints if item.kind is AttemptKind.RELEASE]
+    digests = {item.digest for item in releases if item.is_removed}
+    if release_ids := [item.id for item in releases if item.digest in digests and not item.flagged]:
+        flag_checkpoints(state, release_ids)
+
+
 def flag_banks(state: RingState, names: Collection[str]) -> None:
     """Remove every turn of the banks in names, none of which may be active."""
     load_archive(state)

@@ -105,8 +105,15 @@ class LedgerSummary:
             for aborted_id in open_ids - self.state.open_attempts.keys():
                 aborted = self.attempts[aborted_id]
                 aborted.outcome, aborted.reason = "refused", ROLLED_BACK
-        if description := describe_intervention(record):
-            if self.state.last_flag_index == entry.index:
+        is_flag = 0 < entry.index == self.state.last_flag_index
+        if isinstance(record, records.LedgerUpgraded) and is_flag:
+            description: str | None = (
+                "the upgrade flagged releases with a flagged release's weights"
+            )
+        else:
+            description = describe_intervention(record)
+        if description:
+            if is_flag:
                 self._mark_flagged_attempts(self.state)
                 description += f"; {describe_rollback(self.state, previous_height)}"
             self.interventions.append(Intervention(entry.index, description))

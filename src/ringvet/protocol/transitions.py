@@ -14,7 +14,12 @@ from ringvet.protocol.retention import (
     list_ancestors,
     update_served_releases,
 )
-from ringvet.protocol.rollback import flag_banks, flag_checkpoints, retrain_replay_queue
+from ringvet.protocol.rollback import (
+    flag_banks,
+    flag_checkpoints,
+    flag_repeated_releases,
+    retrain_replay_queue,
+)
 from ringvet.protocol.state import Attempt, Member, RingState, Slot
 from ringvet.protocol.statements import Verdict
 from ringvet.protocol.validation import get_open_attempt
@@ -62,6 +67,8 @@ def apply_record(state: RingState, record: records.Record) -> None:
         case records.LedgerUpgraded():
             state.version = record.version
             retrain_replay_queue(state)
+            if state.version >= 4:
+                flag_repeated_releases(state)
         case records.CertificateRenewed():
             apply_action(state, commands.RotateKey(certificate=record.certificate))
         case records.CommandApplied():

@@ -219,9 +219,9 @@ def validate_acceptance(state: RingState, record: records.CheckpointAccepted) ->
     require(opening.kind is not AttemptKind.REVIEW, f"{subject} is a review")
     if attempt.slot:
         require(state.is_active(attempt.slot.bank), f"{subject}: the author is not active")
-    if attempt is state.audit and state.version >= 4:
+    if state.version >= 4:
         is_objected = decisions.find_objected_ancestor(state, attempt)
-        require(not is_objected, f"{subject} contains a checkpoint that awaits its review")
+        require(not is_objected, f"{subject} follows a checkpoint that awaits its review")
     validate_attestations(state, attempt, record.verdicts, record.receipts)
     require(
         len(record.receipts) >= state.replica_quorum,

@@ -135,14 +135,15 @@ class AttemptRunner:
         )
         if problem:
             await self._refuse(attempt, RefusalReason.RELEASE_CHECK_FAILED, problem, ballot)
-        elif objected := find_objected_ancestor(state, attempt):
-            detail = f"checkpoint {objected.id} must be reviewed first"
-            await self._refuse(attempt, RefusalReason.INTERRUPTED, detail)
         else:
             await self._accept(ballot, verdicts)
 
     async def _accept(self, ballot: Ballot, verdicts: tuple[Verdict, ...]) -> None:
         state, attempt, receipts = self._term.state, ballot.attempt, ballot.receipts
+        if objected := find_objected_ancestor(state, attempt):
+            detail = f"checkpoint {objected.id} must be reviewed first"
+            await self._refuse(attempt, RefusalReason.INTERRUPTED, detail)
+            return
         anomaly = compute_anomaly(attempt, verdicts, receipts)
         base_id, pruned_id = rank_window(state, attempt, anomaly)
         if state.rules.base_selection == "policy" and attempt.opening.bank:
