@@ -5,15 +5,11 @@
 
 ## Flags that cancel a release
 
-Every flag cancelled the pending release. From ledger version 4, it does so only if it reaches the release's
-parent or a served release, which the verdicts compare with. A flag of a later turn, which is what a review beside
-an audit gives, no longer does. The history checker has the same rule, written separately. It counted a restore
-as a turn beside the audit, which could not happen before.
+Every flag cancels the pending release. I tried cancelling it only if the flag reaches the release's parent or a served
+release. That worked, but an independent review pointed out that it broke the documented promise that any flag cancels a
+pending release, and it cost a rule of the fold. It is reverted.
 
-Tests: `test_release_survives_repeated_flags_of_later_turns` and
-`test_audit_reaches_its_decision_after_the_first_turn_beside_it_is_flagged`. Cost: a rule of ledger version 4.
-
-This does not change the runs that showed K54. Their operator flagged the served release or its last turn every 22 s.
+It did not change the runs that showed K54. Their operator flagged the served release or its last turn every 22 s.
 A pending release contains that turn, so accepting it would serve flagged weights, and releasing before the
 retraining would break the promise about honest turns. If such flags come faster than retraining and an audit,
 the newest unflagged release stays in service. Only an operator can flag that often, since the policy and reviews

@@ -111,7 +111,7 @@ are from a review of the project's records.
 | K51: the ring waits although a majority is up | Open | `test_replica_limits.py`. The wait is what makes an old disk safe: [acknowledged-entries](acknowledged-entries.md) |
 | K52, K69, K72: audits against old figures pause an honest ring, so tests relax the release limits | Open | `test_release_check.py`. No fix tried. |
 | K53: no progress at a load average of 160 | Not tried |  |
-| K54: every flag cancels the pending release | Fixed | [flags-and-pending-releases](flags-and-pending-releases.md), for later turns. A flag within the release must cancel it. |
+| K54: every flag cancels the pending release | Not a bug | It is promised, and the flagged turns were in the release. A narrower rule was reverted: [flags-and-pending-releases](flags-and-pending-releases.md) |
 | K55: a flag blocks replicas on a long ledger | Open | `test_protocol_flag_scope.py`: turns still wait. Fixed for the event loop: [flag-blocks-event-loop](flag-blocks-event-loop.md) |
 | K56: one bank slows the ring, or stops a ring of 2 or 3 | Open | `test_misbehaving_bank.py`, `test_protocol_small_rings.py`; no test for floods. [misbehaving-banks](misbehaving-banks.md) |
 | K57: disks and memory only grow | Open | `test_replica_limits.py`, for memory. Deltas are promised to be kept. |
@@ -138,6 +138,7 @@ are from a review of the project's records.
 | New: a returning replica stops the ring | Fixed | [returning-replica-stops-ring](returning-replica-stops-ring.md) |
 | New: stolen pending keys are certified | Fixed | [stolen-pending-keys](stolen-pending-keys.md) |
 | New: a renewed bank is no witness | Fixed | [witness-with-unknown-certificate](witness-with-unknown-certificate.md) |
+| New: a due review vanishes | Fixed | [review-loses-parent](review-loses-parent.md) |
 | New: a silent bank dismisses a review | Fixed | [undecided-review](undecided-review.md) |
 | New, from tests of these fixes | Fixed | [rewind-deletes-delta](rewind-deletes-delta.md), [repair-on-full-disk](repair-on-full-disk.md), [reused-id-after-return](reused-id-after-return.md), [repeated-command-not-stored](repeated-command-not-stored.md), [owed-turn-timeout](owed-turn-timeout.md), [revoked-follow-stream](revoked-follow-stream.md), [split-vote-awaits-empty-bank](split-vote-awaits-empty-bank.md), [checker-review-limits](checker-review-limits.md), [month-first-refused](month-first-refused.md), [utc-midnight-weekday](utc-midnight-weekday.md), [spaced-literal-offset](spaced-literal-offset.md), [stray-quotes-with-separator](stray-quotes-with-separator.md), [int128-parquet](int128-parquet.md), [small-state-files-overwritten](small-state-files-overwritten.md), [bank-damaged-budget-masked](bank-damaged-budget-masked.md), [bank-near-duplicates-hide-edits](bank-near-duplicates-hide-edits.md), [bank-old-backup-still-ignored](bank-old-backup-still-ignored.md), [bank-abandoned-legacy-layers](bank-abandoned-legacy-layers.md), [bank-seed-without-checksum](bank-seed-without-checksum.md), [bank-unreadable-backup-file](bank-unreadable-backup-file.md), [bank-old-copy-blocks-start](bank-old-copy-blocks-start.md), [bank-upgrade-stale-local-model](bank-upgrade-stale-local-model.md) |
 | New, from tests of these fixes | Open: known issues 18 to 20 | [leader-lacks-voting-banks](leader-lacks-voting-banks.md), [allow-empty-after-renewal](allow-empty-after-renewal.md), [earlier-pending-request](earlier-pending-request.md), [interrupted-extension](interrupted-extension.md), [misread-files](misread-files.md) |

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from ringvet.consortium.authority import DEFAULT_VALIDITY, Authority
@@ -12,7 +12,8 @@ from ringvet.protocol import commands, records, rollback, transitions
 from ringvet.protocol.decisions import find_required_attempt
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.state import RingState
+from ringvet.protocol.owed_turns import find_unqueued_laps
+from ringvet.protocol.state import RingState, Slot
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.simulation.history.ledger_checks import check_ledger
 from ringvet.simulation.history.rollback_checks import check_rollbacks
@@ -35,7 +36,12 @@ def flag_checkpoint(ring, checkpoint_id):
 
 
 def retrain_and_release(ring):
-    while find_required_attempt(ring.state) or ring.state.count_retraining_turns():
+    state = ring.state
+    while (
+        find_required_attempt(state)
+        or state.count_retraining_turns()
+        or state.tip.digest in state.unreleasable_digests
+    ):
         ring.accept_attempts()
     ring.accept_attempts(release=True)
 
@@ -71,6 +77,7 @@ STEPS = st.lists(st.tuples(st.sampled_from(STEP_NAMES), st.integers(0, 200)), ma
 
 @settings(max_examples=25, derandomize=True, deadline=None)
 @given(STEPS)
+@example([("release", 0), ("flag", 37)])
 def test_fold_and_checker_agree_after_any_flags(steps):
     ring = RequeueingDriver(BANK_COUNT, rollback_horizon=32, max_retraining_laps=4)
     ring.accept_attempts(36)
@@ -87,6 +94,28 @@ def test_fold_and_checker_agree_after_any_flags(steps):
     assert describe_violations(ring) == []
     assert model.lineage[-len(ring.state.lineage) :] == ring.state.lineage
     assert model.releases[-2:] == ring.state.releases
+
+
+def test_checker_reports_a_requeued_turn_that_displaces_an_interrupted_one(monkeypatch):
+    def requeue_first(state, record):
+        state.slots.insert(0, Slot(lap=record.lap, bank=record.bank, is_retraining=True))
+
+    monkeypatch.setattr(transitions, "apply_requeueing", requeue_first)
+    ring = RequeueingDriver(BANK_COUNT, lap_count=20)
+    state, turn_ids = ring.state, ring.accept_attempts(2 * BANK_COUNT)
+    flag_checkpoint(ring, turn_ids[0])
+    absent_bank = state.checkpoints[turn_ids[2]].bank
+    ring.absent_banks = {absent_bank}
+    while absent_bank not in find_unqueued_laps(state) or state.slots[0].bank == absent_bank:
+        ring.run_step()
+    ring.append(ring.build_opening())
+    ring.append(ring.build_refusal(records.RefusalReason.INTERRUPTED))
+    ring.absent_banks = set()
+    ring.append(ring.build_opening())
+
+    _, (violation,) = check_ledger(ring.parse_entries())
+
+    assert "the server's fault cost attempt" in violation.description
 
 
 def test_release_waits_for_the_turns_of_two_overlapping_rollbacks():

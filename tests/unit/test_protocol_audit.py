@@ -109,8 +109,7 @@ def test_checker_reports_a_turn_beyond_the_limit_of_a_pending_release(rules):
     "cause", ["first turn", "parent", "later turn", "bank", "policy", "circuit breaker", "reset"]
 )
 def test_flag_cancels_a_pending_release(cause):
-    # From version 4 on, a flag of a later turn spares the release: see test_protocol_flag_scope.py.
-    ring, audit = open_audit(version=3 if cause == "later turn" else records.LEDGER_VERSION)
+    ring, audit = open_audit()
     first_id, (later_id,) = ring.state.lineage[1], ring.accept_attempts()
     acceptance = build_audit_acceptance(ring)
     actions = {

@@ -62,7 +62,7 @@ def flag_banks(state: RingState, names: Collection[str]) -> None:
 
 def remove_checkpoints(state: RingState, targets: Iterable[Checkpoint]) -> list[Checkpoint]:
     """Flag targets with their descendants, and return the updates that left the lineage."""
-    state.abort_attempts(state.attempt)
+    state.abort_attempts(state.attempt, state.audit)
     flagged_ids = set()
     for target in targets:
         target.is_removed = True
@@ -74,10 +74,6 @@ def remove_checkpoints(state: RingState, targets: Iterable[Checkpoint]) -> list[
         if checkpoint.id in flagged_ids or checkpoint.parent_id in flagged_ids:
             flagged_ids.add(checkpoint.id)
             checkpoint.flagged = True
-    if audit := state.audit:
-        # Its verdicts compare it with the served releases.
-        is_affected = not flagged_ids.isdisjoint([audit.opening.parent_id, *state.releases])
-        state.abort_attempts(audit if is_affected or state.version < 4 else None)
     rolled_back = [state.checkpoints[item] for item in state.list_updates() if item in flagged_ids]
     state.lineage = [item for item in state.lineage if item not in flagged_ids]
     state.window = [item for item in state.window if item not in flagged_ids]

@@ -77,9 +77,7 @@ def check_open_attempts(model: LedgerModel, index: int, kind: str) -> Violations
         if other.kind != "release" or kind == "release":
             yield Violation("P4", f"{subject} before the last is decided")
             continue
-        turn_count = sum(
-            item > other.id and model.attempts[item].kind != "restore" for item in model.lineage
-        )
+        turn_count = sum(item > other.id for item in model.lineage)
         description = f"{subject} {turn_count} turns after the pending release {other.id}"
         yield from expect(turn_count < max_turn_count, "P4", description)
 
@@ -190,11 +188,16 @@ def check_turn_sequence(model: LedgerModel, entries: Sequence[Json]) -> Violatio
     previous: AttemptModel | None = None
     requeued_turns: set[tuple[int, str]] = set()
     """Since the last turn. At the end of a run they go to the front of the queue."""
+    lap_count, planned_lap = model.rules["lap_count"], 0
     for entry in entries:
         record = entry["record"]
+        if record["type"] == "lap_planned":
+            planned_lap = max(planned_lap, record["lap"])
+        elif record["type"] == "command_applied":
+            lap_count = record["command"]["action"].get("lap_count", lap_count)
         if record["type"] in REORDERING_TYPES or record.get("confirmed"):
             previous = None
-        if record["type"] == "turn_requeued":
+        if record["type"] == "turn_requeued" and lap_count and planned_lap >= lap_count:
             requeued_turns.add((record["lap"], record["bank"]))
         if record["type"] != "attempt_opened" or record["kind"] != "train":
             continue

@@ -85,7 +85,6 @@ class LedgerModel:
         self.flagged_banks: set[str] = set()
         """The flagged banks that no operator has resumed."""
         self.lap_count: int | None = self.rules["lap_count"]
-        self._version: int = first_entry["version"]
         self.is_paused = False
         self.reset_indices: list[int] = []
         self.experts = ExpertModel()
@@ -114,7 +113,7 @@ class LedgerModel:
         return self.open_attempts.get(record.get("attempt_id", -1))
 
     def apply_entry(self, entry: Json) -> None:
-        index, record, self._version = entry["index"], entry["record"], entry["version"]
+        index, record = entry["index"], entry["record"]
         attempt = self.attempts.get(record.get("attempt_id", -1))
         if attempt and record["type"] in CLOSING_TYPES:
             attempt.decision, attempt.closed_index = record, index
@@ -191,15 +190,11 @@ class LedgerModel:
         self._flag_descendants({target.id for target in targets}, index)
 
     def _flag_descendants(self, flagged_ids: set[int], index: int) -> None:
+        self._abort_attempts(index)
         for attempt in self.attempts.values():
             if attempt.id in flagged_ids or attempt.opening.get("parent_id") in flagged_ids:
                 flagged_ids.add(attempt.id)
                 attempt.flagged_index = attempt.flagged_index or index
-        served_ids = self.releases[-SERVED_RELEASE_COUNT:]
-        for attempt in list(self.open_attempts.values()):
-            is_affected = not flagged_ids.isdisjoint([attempt.id, *served_ids])
-            if attempt.kind != "release" or is_affected or self._version < 4:
-                self._abort_attempts(index, attempt.kind)
         for ids in (self.lineage, self.window, self.releases):
             ids[:] = [item for item in ids if item not in flagged_ids]
 
