@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager, suppress
 import pytest
 
 from ringvet.replica.recovery import create_etcd_settings
+from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.operations import request_recovery
 from ringvet.simulation.faults.torn_writes import SECTOR_BYTES
@@ -258,7 +259,14 @@ async def test_log_that_was_discarded_for_a_rejoin_is_no_lost_disk(tmp_path, mon
 @pytest.mark.parametrize("replica_count", [1, 3])
 @pytest.mark.parametrize("disk", ["old", "empty"])
 @run_in_event_loop
-async def test_one_bank_exposes_the_loss_of_every_disk(tmp_path, replica_count, disk):
+async def test_one_bank_exposes_the_loss_of_every_disk(tmp_path, monkeypatch, replica_count, disk):
+    saved_epochs, save_epoch = set(), StateLayout.save_epoch
+
+    def record_epoch(layout, epoch):
+        saved_epochs.add(epoch)
+        save_epoch(layout, epoch)
+
+    monkeypatch.setattr(StateLayout, "save_epoch", record_epoch)
     async with run_ledger_cluster(tmp_path, replica_count) as cluster:
         await cluster.append("a", 2)
         await cluster.check_entries(cluster.names)
@@ -284,7 +292,7 @@ async def test_one_bank_exposes_the_loss_of_every_disk(tmp_path, replica_count, 
         del cluster.entries[2 if disk == "old" else 0 :]
         await cluster.check_entries(cluster.names)
         (epoch,) = {ledger.epoch for ledger in cluster.ledgers.values()}
-        assert epoch > 0
+        assert saved_epochs - {0} == {epoch}
 
 
 @run_in_event_loop

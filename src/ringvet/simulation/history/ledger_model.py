@@ -85,6 +85,7 @@ class LedgerModel:
         self.flagged_banks: set[str] = set()
         """The flagged banks that no operator has resumed."""
         self.lap_count: int | None = self.rules["lap_count"]
+        self._version: int = first_entry["version"]
         self.is_paused = False
         self.reset_indices: list[int] = []
         self.experts = ExpertModel()
@@ -113,7 +114,7 @@ class LedgerModel:
         return self.open_attempts.get(record.get("attempt_id", -1))
 
     def apply_entry(self, entry: Json) -> None:
-        index, record = entry["index"], entry["record"]
+        index, record, self._version = entry["index"], entry["record"], entry["version"]
         attempt = self.attempts.get(record.get("attempt_id", -1))
         if attempt and record["type"] in CLOSING_TYPES:
             attempt.decision, attempt.closed_index = record, index
