@@ -17,6 +17,7 @@ from ringvet.consortium.local import provision_local_consortium
 from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.protocol.records import CandidateSealed, RefusalReason
 from ringvet.protocol.rules import RingRules
+from ringvet.replica.recovery import operations
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.operations import (
     BackupError,
@@ -125,6 +126,31 @@ def test_backup_holds_every_accepted_delta_of_overlapping_attempts(
     assert len(manifest.object_digests) == len(replica.list_ids()) == 6 - is_last_candidate_refused
     assert list_stored_ids(replica, replica.layout.directory) == replica.list_ids()
     assert replica.list_stored_entries() == replica.list_ring_entries()
+
+
+@pytest.mark.parametrize("new_turn_count", [0, 2])
+def test_ledger_that_shrinks_during_a_backup_leaves_the_earlier_backup(
+    replica, monkeypatch, new_turn_count
+):
+    earlier = create_backup(replica.config, replica.backup)
+    earlier_entries = replica.list_ring_entries()
+    replica.accept_turns(new_turn_count)
+
+    def truncate_before_second_page(path, start=0, limit=-1):
+        if start == limit == 4:
+            with closing(connect_database(path)) as connection, connection:
+                last_index = len(replica.ring.entries) - 1
+                connection.execute("DELETE FROM entries WHERE entry_index = ?", (last_index,))
+        return iterate_entries(path, start, limit)
+
+    monkeypatch.setattr(operations, "PAGE_ENTRY_COUNT", 4)
+    monkeypatch.setattr(operations, "iterate_entries", truncate_before_second_page)
+
+    with pytest.raises(BackupError, match="lost entries while it was copied"):
+        create_backup(replica.config, replica.backup)
+
+    assert load_manifest(replica.backup) == earlier
+    assert (replica.backup / "ledger.jsonl").read_bytes().splitlines() == earlier_entries
 
 
 def test_lost_delta_is_named_until_its_checkpoint_is_flagged(replica):

@@ -93,9 +93,15 @@ def insert_entries(connection: sqlite3.Connection, start: int, entries: Iterable
 
 
 def iterate_entries(path: Path, start: int = 0, limit: int = -1) -> Iterator[bytes]:
-    """Yield the verified entries of the existing database at path, which may be in use."""
+    """Yield the verified entries of the existing database at path, which may be in use.
+
+    A negative start counts from the end.
+    """
     try:
         with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as source:
+            if start < 0:
+                (last_index,) = source.execute("SELECT max(entry_index) FROM entries").fetchone()
+                start = max(0, (last_index or 0) + 1 + start)
             yield from select_entries(source, start, limit)
     except sqlite3.Error as error:
         raise EntryLogError(f"cannot read {path}: {error}") from error

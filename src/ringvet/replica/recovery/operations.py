@@ -208,13 +208,21 @@ def create_backup(
         raise BackupError(f"{output_directory} is a state directory. Choose another directory.")
     with _lock_backup(output_directory, warn):
         stale_reason = _find_stale_reason(config, warn)
+        head = next(iterate_entries(layout.ledger_path, -1, 1), None)
         _require_extension(layout.ledger_path, output_directory)
         target = ObjectStore(output_directory / "objects")
         target.finish_interrupted_writes()
         with open_atomically(output_directory / LEDGER_FILE) as file:
+            is_head_copied = False
             for data in _iterate_growing_ledger(layout.ledger_path):
                 _fold_entries(fold, [data])
                 file.write(data + b"\n")
+                is_head_copied |= data == head
+            if not is_head_copied:  # A repair or a rewind replaced the file between two pages.
+                raise BackupError(
+                    f"{layout.ledger_path} lost entries while it was copied, so {output_directory} "
+                    "is unchanged. Back up a replica that `ringvet status` shows as ready."
+                )
             copy = ObjectCopy(fold, target)
             copy.copy_objects([ObjectStore(layout.objects_directory)])
             if copy.list_absent_objects() and not stale_reason:
