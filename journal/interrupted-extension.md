@@ -1,10 +1,12 @@
-# An interrupted extension forgets its lap count
+# An interrupted extension forgot its lap count
 
 Found by an independent test of `simulate`. A lower `--laps` was then accepted, and a replaced file was recorded as
 trained.
 
-**Cause.** The count is stored only on completion.
+**Cause.** The count was stored only on completion.
 
-**Not fixed, and not tried.** The ledger has it.
+**Fix.** `extension.json` stores it before the command is sent. `ledger.jsonl` has it too, but is not written after
+`kill -9`.
 
-**Test.** `test_interrupted_extension_keeps_its_lap_count`.
+**Tests.** `test_interrupted_extension_keeps_its_lap_count` and the test after it, in
+`tests/integration/test_simulate_resume.py`.

@@ -14,17 +14,16 @@ from ringvet.simulation.run_directory import lock_addresses
 from ringvet.transport.client import RingClient
 from tests.commands import RELEASE_LIMITS_PATH, run_command
 from tests.integration.test_simulate_inputs import SCHEMA, create_rows, simulate
-from tests.known_issues.marks import BROKEN_PROMISE
 
 pytestmark = pytest.mark.xdist_group("simulate-resume")
 
 
-def plan_run(directory):
+def plan_run(directory, lap_count=1):
     bank_files, schema = (
         find_bank_files(directory / "banks"),
         load_schema(directory / "schema.toml"),
     )
-    return plan_simulation(bank_files, schema, replica_count=1, model="tiny", lap_count=1)
+    return plan_simulation(bank_files, schema, replica_count=1, model="tiny", lap_count=lap_count)
 
 
 @pytest.fixture(scope="module")
@@ -127,7 +126,6 @@ def test_laps_option_takes_precedence_over_the_settings_file(copy):
     assert load_stored_options(copy / "run")["lap_count"] == 1
 
 
-@BROKEN_PROMISE
 def test_interrupted_extension_keeps_its_lap_count(copy):
     """An interrupted run leaves trained-data.json as it was."""
     content = (path := copy / "run/trained-data.json").read_bytes()
@@ -135,3 +133,17 @@ def test_interrupted_extension_keeps_its_lap_count(copy):
     path.write_bytes(content)
 
     assert load_stored_options(copy / "run")["lap_count"] == 2, "promise: a lower count is refused"
+
+
+def test_extension_that_is_killed_once_acknowledged_keeps_its_lap_count(copy, monkeypatch):
+    submit_command = RingClient.submit_command
+
+    async def submit_and_interrupt(*arguments):
+        await submit_command(*arguments)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(RingClient, "submit_command", submit_and_interrupt)
+    with pytest.raises(RunError, match="interrupted"):
+        run_simulation(copy / "run", plan_run(copy, lap_count=3))
+
+    assert "different lap_count (3, not 2)" in simulate(copy, "--laps", "2", expected_exit_code=1)

@@ -23,6 +23,7 @@ from ringvet.protocol.rules import RingRules
 from ringvet.simulation.bank_files import count_trained_laps, scan_data_directory
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.run import RunError
+from ringvet.simulation.run_directory import EXTENSION_FILE, RunExtension
 from ringvet.storage.etcd_binary import find_etcd
 from ringvet.storage.files import write_atomically
 from ringvet.vetting.panel import choose_audit_panel_size
@@ -146,6 +147,9 @@ def load_stored_options(directory: Path) -> dict[str, Any]:
     settings = LearningSettings.model_validate_json(charter.settings)
     identities = list(map(parse_certificate, charter.certificates))
     preset = find_preset_name(settings.model, settings.data_schema.level_counts)
+    lap_counts = [charter.rules.lap_count or 0, count_trained_laps(directory)]
+    if (path := directory / EXTENSION_FILE).exists():
+        lap_counts.append(load_document(RunExtension, path).lap_count)
     return ({"model": preset} if preset in MODEL_PRESETS else {}) | {
         "bank_names": {item.name for item in identities if item.role is Role.BANK},
         "schema": settings.data_schema,
@@ -153,7 +157,7 @@ def load_stored_options(directory: Path) -> dict[str, Any]:
         "seed": charter.seed,
         "order": charter.rules.order,
         "policy": settings.policy,
-        "lap_count": max(charter.rules.lap_count or 0, count_trained_laps(directory)) or None,
+        "lap_count": max(lap_counts) or None,
     }
 
 

@@ -35,7 +35,12 @@ from ringvet.simulation.etcd_startup import EtcdStartupCheck
 from ringvet.simulation.idle_training import wait_for_idle_training
 from ringvet.simulation.processes import attach_to_simulator
 from ringvet.simulation.report import ExportWarnings, RunReport, create_report
-from ringvet.simulation.run_directory import START_TIMES_FILE, claim_run_directory
+from ringvet.simulation.run_directory import (
+    EXTENSION_FILE,
+    START_TIMES_FILE,
+    RunExtension,
+    claim_run_directory,
+)
 from ringvet.storage.buffers import retain_freed_memory
 from ringvet.storage.files import write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RingClient
@@ -116,6 +121,8 @@ class RunMonitor:
             self._actions[:1] = [ResumeRing()] if is_resumed else []
             return False
         if lap_count and (state.lap_count or 0) < lap_count and not self._has_set_lap_count:
+            extension = RunExtension(lap_count=lap_count)
+            write_atomically(self._cluster.directory / EXTENSION_FILE, extension.to_bytes())
             await client.submit_command(SetLapCount(lap_count=lap_count))
             return False
         self._has_set_lap_count = True

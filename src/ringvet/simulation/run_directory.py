@@ -8,16 +8,24 @@ from pathlib import Path
 from ringvet.consortium.config import split_address
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.errors import RingvetError
+from ringvet.protocol.document import Document
 from ringvet.storage.files import create_directory
 from ringvet.storage.outputs import ProtectedPathError
 
 START_TIMES_FILE = "start-times.txt"
 """It also marks a directory as a run's."""
+EXTENSION_FILE = "extension.json"
 _RUN_ENTRY_NAMES = (
     *("operator", "auditor", "banks", "replicas", CHARTER_FILE),
     *("ledger.jsonl", "report.html", "report.json", "processes.json", "trained-data.json"),
-    *("experts", "training-slots", "history", "faults.json"),
+    *("experts", "training-slots", "history", "faults.json", EXTENSION_FILE),
 )
+
+
+class RunExtension(Document):
+    """The newest higher lap count. It is stored before the ledger has it, so no crash loses it."""
+
+    lap_count: int
 
 
 def claim_run_directory(directory: Path, extra_names: Iterable[str] = ()) -> None:
