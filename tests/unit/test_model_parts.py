@@ -187,6 +187,8 @@ def test_export_scores_and_evaluation_carry_one_model_id(directory, tmp_path, na
     result = run_command("predict", export, input_path, "--output", tmp_path / "scores.csv")
 
     assert f"Model ID: {model_id}" in result.stdout
+    assert f"scores from {load_model(export).describe_parts()} to" in result.stdout
+    assert "not checked for later flags" in result.stdout
     assert json.loads((tmp_path / "scores.csv.model.json").read_text()) == {
         "model_id": model_id,
         "release": manifest.release,

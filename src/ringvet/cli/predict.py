@@ -69,5 +69,6 @@ def predict(
     policy = MismatchPolicy(allow_mismatch, print_warning)
     row_count = write_scores(scoring_model, input_path, output, options, policy, with_parts)
     typer.echo(
-        f"Wrote {row_count:,} scores to {output}. Model ID: {scoring_model.identity.model_id}"
+        f"Wrote {row_count:,} scores from {scoring_model.describe_parts()} to {output}. An export "
+        f"is not checked for later flags or releases. Model ID: {scoring_model.identity.model_id}"
     )
