@@ -12,9 +12,8 @@ rows are compared with the previous legitimate rows. Scoring has none, and asks 
 one rules out a file of mostly fraud, accepts if they show only fraud, and warns if none shows the class. One
 column decides, not a majority, since a second defect can make another column resemble fraud.
 
-**Cost.** The profile has two new fields. An export of 0.3.0 lacks them and keeps the gap for missing values,
-as does a bank's scoring until it accepts a changed file. A replacement is compared with a new profile of the
-accepted copy.
+**Cost.** The profile has two new fields. An export of 0.3.0 lacks them
+([released-profile-emptied-column](released-profile-emptied-column.md)).
 
 **Tests.** `test_column_that_is_empty_in_fraud_may_be_empty_in_fraud_only` and
 `test_replacement_is_held_if_its_legitimate_rows_are_as_empty_as_fraud`.

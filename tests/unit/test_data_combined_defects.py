@@ -11,6 +11,7 @@ from ringvet.consortium.config import BankConfig, ReplicaAddress
 from ringvet.data.checks import check_batch
 from ringvet.data.checks.profile import TrainingProfile, create_profile
 from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.options import InputOptions
 from ringvet.data.schema import NumericColumn, Schema
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.vetting.settings import LearningSettings
@@ -246,6 +247,39 @@ def test_replacement_is_held_if_its_legitimate_rows_are_as_empty_as_fraud(
     assert list_hold_reasons(config, rows.with_columns(BALANCE * None)) == [
         'column "balance": 100% of the values are missing, against 0% in the training rows'
     ]
+
+
+def test_released_profile_warns_of_a_column_as_empty_as_in_one_class():
+    profile = profile_rows(TRAINING_ROWS, create_rows(100, 2).with_columns(BALANCE * None))
+    profile, rows = TrainingProfile(columns=profile.columns), create_rows(1000)
+
+    assert list_findings(rows, profile) == []
+    expected = [("balance", "missing", False)]
+    assert list_findings(rows.with_columns(BALANCE * None), profile) == expected
+
+
+@pytest.mark.parametrize("has_copy", [True, False])
+@pytest.mark.parametrize("is_empty_in_fraud", [True, False])
+def test_released_profile_without_a_valid_copy_holds_only_an_emptied_column(
+    tmp_path, is_empty_in_fraud, has_copy
+):
+    def create_file_rows(seed):
+        rows = label_rows(create_rows(2000, seed), create_rows(100, seed + 1))
+        return rows.with_columns(pl.when(pl.col("fraud") != is_empty_in_fraud).then(BALANCE))
+
+    config = accept_rows(tmp_path, create_file_rows(0))
+    accepted = load_accepted_data(config.state_directory)
+    profile = TrainingProfile(columns=accepted.summary.profile.columns)
+    summary = accepted.summary.model_copy(update={"profile": profile})
+    # These options refuse the copy, as a stricter reader does.
+    update = {"summary": summary, "input": InputOptions(fraud_values=("x",))}
+    store_accepted_data(config.state_directory, accepted.model_copy(update=update))
+    if not has_copy:
+        accepted.get_copy_path(config.state_directory).unlink()
+
+    assert list_hold_reasons(config, create_file_rows(2)) == []
+    (reason,) = list_hold_reasons(config, create_file_rows(2).with_columns(BALANCE * None))
+    assert reason.startswith('column "balance": 100% of the values are missing')
 
 
 def test_added_legitimate_rows_in_cents_do_not_pass_for_fraud(tmp_path):

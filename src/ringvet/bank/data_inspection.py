@@ -11,7 +11,7 @@ from ringvet.bank.profile_store import ProfileStore
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks import check_batch
 from ringvet.data.checks.findings import Finding
-from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, create_file_profile, read_profile
+from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, read_profile
 from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.checks.sampling import RowSampler
 from ringvet.data.checks.statistics import compute_statistics
@@ -64,21 +64,19 @@ def _compare_with_accepted_data(
     if accepted and accepted.has_same_rows(candidate):
         return candidate, []
     reasons: list[str] = []
-    has_copy = accepted is not None and accepted.has_intact_copy(config.state_directory)
     # After an upgrade or a restore, only the profiles of the end layers describe the previous rows.
     if previous := accepted.summary if accepted else ProfileStore(config).find_newest_summary():
         reasons += _compare_row_counts(summary, previous)
         expected = previous.profile
         if legitimate_count + fraud_count and expected.columns not in ({}, profile.columns):
-            if accepted and has_copy and not expected.legitimate_missing_shares:
-                copy_path = accepted.get_copy_path(config.state_directory)
-                expected = create_file_profile(copy_path, schema, accepted.input)
+            if profile.legitimate_missing_shares and not expected.legitimate_missing_shares:
+                expected = expected.assign_missing_shares(profile)
             # The labels show that a defect which resembles fraud is not fraud.
             legitimate_findings = check_batch(legitimate_rows, expected.exclude_fraud())
             reasons += _list_gross_messages(reader.list_findings(expected), legitimate_findings)
     if accepted and _is_proper_prefix(path, accepted.get_copy_path(config.state_directory)):
         reasons.append("it is a truncated copy of the previous file")
-    if accepted and has_copy:
+    if accepted and accepted.has_intact_copy(config.state_directory):
         reasons += _compare_added_units(config, schema, accepted)
     return candidate, reasons
 

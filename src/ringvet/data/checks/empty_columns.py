@@ -36,7 +36,24 @@ def find_empty_columns(
             if strict_finding and strict_finding.is_gross and is_legitimate is not False:
                 update = {"is_gross": bool(is_legitimate)}
                 finding = select_explanation(finding, strict_finding.model_copy(update=update))
+            if compare_column is _compare_missing_share and is_legitimate is not False:
+                finding = finding or _compare_fuller_class(name, batch, profile)
             yield finding
+
+
+def _compare_fuller_class(
+    name: str, batch: BatchStatistics, profile: TrainingProfile
+) -> Finding | None:
+    """A profile of 0.3.0 has the missing shares of both classes, but not which is legitimate."""
+    if name in profile.legitimate_missing_shares:
+        return None
+    column = profile.columns[name]
+    column = column.model_copy(update={"max_missing_share": column.min_missing_share})
+    finding = _compare_missing_share(name, batch, column)
+    if not (finding and finding.is_gross):
+        return None
+    detail = f"{finding.detail} of one class; only a new export records if that is the legitimate"
+    return finding.model_copy(update={"detail": f"{detail} class", "is_gross": False})
 
 
 def _compare_default_values(

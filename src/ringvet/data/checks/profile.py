@@ -95,6 +95,19 @@ class TrainingProfile(Document):
     legitimate_missing_shares: dict[str, Share] = Field(default_factory=dict)
     max_clipped_shares: dict[str, Share] = Field(default_factory=dict)
 
+    def assign_missing_shares(self, other: "TrainingProfile") -> Self:
+        """Return a profile of 0.3.0 with the legitimate_missing_shares that it lacks.
+
+        Legitimate rows get the lower share of a column unless they are the emptier class in other.
+        """
+        shares = {
+            name: column.min_missing_share
+            if other.legitimate_missing_shares[name] == other.columns[name].min_missing_share
+            else column.max_missing_share
+            for name, column in self.columns.items()
+        }
+        return self.model_copy(update={"legitimate_missing_shares": shares})
+
     def exclude_fraud(self) -> Self:
         """Return the profile for rows that are known to be legitimate. Codes have no class."""
         columns = {}
