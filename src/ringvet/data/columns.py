@@ -8,11 +8,19 @@ from itertools import count
 from typing import Annotated, Literal, Self
 
 from blake3 import blake3
-from pydantic import Field, NonNegativeInt, PositiveFloat, PositiveInt, model_validator
+from pydantic import (
+    AfterValidator,
+    Field,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+    model_validator,
+)
 
 from ringvet.data.names import (
     BOOLEAN_SPELLINGS,
     MISSING_SPELLINGS,
+    escape_column_name,
     normalize_decimal_level,
     normalize_level,
 )
@@ -28,12 +36,13 @@ HASH_BYTES = 4
 _MAX_EXPONENT = 700.0
 
 RawValue = float | int | str | None
+EscapedName = Annotated[str, Field(min_length=1), AfterValidator(escape_column_name)]
 
 
 class ScaledColumn(Document):
     """A feature whose value is a number."""
 
-    name: str = Field(min_length=1)
+    name: EscapedName
     center: float = 0.0
     scale: PositiveFloat = 1.0
     log_threshold: PositiveFloat | None = None
@@ -74,7 +83,7 @@ class TimeColumn(ScaledColumn):
     """One part of the wall-clock time in the timestamp column named source."""
 
     kind: Literal["time"] = "time"
-    source: str = Field(min_length=1)
+    source: EscapedName
     part: Literal["hour", "weekday"]
 
 
@@ -82,7 +91,7 @@ class CategoricalColumn(Document):
     """A value from levels. Any other is unseen or, if bucket_count is set, hashed to a bucket."""
 
     kind: Literal["categorical"] = "categorical"
-    name: str = Field(min_length=1)
+    name: EscapedName
     levels: tuple[str, ...] = ()
     bucket_count: PositiveInt | None = None
     hash_seed: Annotated[NonNegativeInt, Field(lt=HASH_SEED_COUNT)] | None = None

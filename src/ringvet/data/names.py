@@ -24,6 +24,14 @@ def normalize_name(name: str) -> str:
     return _NAME_SEPARATORS.sub("_", _normalize_text(name))
 
 
+def escape_column_name(name: str) -> str:
+    """Return a name with the same normalize_name that polars does not read as a regex.
+
+    Most methods of a Series select it by its name, so they fail if that has the form ^...$.
+    """
+    return f"{name} " if name.startswith("^") and name.endswith("$") else name
+
+
 def normalize_level(value: object) -> str:
     """Return value as text without case or padding; 742, 742.0 and "0742" all give "742"."""
     text = _normalize_text(str(value)).rstrip(". ")

@@ -16,6 +16,7 @@ from ringvet.data.columns import (
     UNSEEN_INDEX,
     CategoricalColumn,
     Column,
+    EscapedName,
     NumericColumn,
     RawValue,
     ScaledColumn,
@@ -69,7 +70,7 @@ class Schema(Document):
     """
 
     version: Literal[1, 2] = 1
-    label: str = Field(min_length=1)
+    label: EscapedName
     columns: tuple[Column, ...] = Field(min_length=1)
 
     @model_validator(mode="after")

@@ -10,7 +10,7 @@ from ringvet.data.inference.features import FeatureFitter, Features
 from ringvet.data.inference.kinds import classify_column
 from ringvet.data.inference.samples import FileSample, sample_file
 from ringvet.data.inference.vocabulary import VocabularyLimits
-from ringvet.data.names import normalize_level, normalize_name
+from ringvet.data.names import escape_column_name, normalize_level, normalize_name
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.schema import Schema, validate_schema_size
@@ -61,7 +61,8 @@ def infer_schema(
     """
     required_names = [label, *categorical, *numeric, *times, *shared]
     tables = [open_table(path, options, required_names) for path in paths]
-    names = {normalize_name(name): name for table in tables[::-1] for name in table.header}
+    header_names = (name for table in tables[::-1] for name in table.header)
+    names = {normalize_name(name): escape_column_name(name) for name in header_names}
     keys = dict.fromkeys(normalize_name(name) for table in tables for name in table.header)
     label = names.get(normalize_name(label), label)
     groups: dict[Kind | Omission, Sequence[str]] = {

@@ -45,6 +45,7 @@ _DATES = _split_set("date datetime timestamp")
 _TIMES = _DATES | _split_set("time ts dt dttm epoch unix")
 _TIME_SUFFIXES = _split_set("at on created updated")
 _DURATIONS = _split_set("since elapsed duration delta diff until between latency response spent")
+_VERSIONS = _split_set("version ver revision firmware")
 _EXPORTS = _split_set("""
     batch export extract extraction file filename etl load ingest ingestion snapshot partition""")
 _EXPORT_QUALIFIERS = _IDENTIFIERS | _NUMBERINGS | _split_set("source src input name path run job")
@@ -131,11 +132,20 @@ class ColumnName:
         has_suffix = last_word in _TIME_SUFFIXES or last_word.endswith(("time", "timestamp"))
         is_named = has_suffix or self._contains(_TIMES)
         is_other_value = self.has_identifier_suffix or last_word in _QUANTITIES - {"seconds"}
-        return is_named and not is_other_value and not self._contains(_DURATIONS)
+        return is_named and not is_other_value and not self.is_duration
 
     @property
     def is_date(self) -> bool:
         return self.is_time and self.words[-1] in _DATES
+
+    @property
+    def is_duration(self) -> bool:
+        return self._contains(_DURATIONS)
+
+    @property
+    def is_version(self) -> bool:
+        """Such as app_version, but not version_date."""
+        return self._contains(_VERSIONS) and not self.is_time
 
     @property
     def is_birth_date(self) -> bool:

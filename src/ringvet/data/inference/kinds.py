@@ -32,6 +32,10 @@ _MIN_CONSECUTIVE_PAIR_COUNT = 50
 _OCTET = "(?:25[0-5]|2[0-4][0-9]|1?[0-9]?[0-9])"
 _ADDRESS_PATTERN = rf"^{_OCTET}(?:\.{_OCTET}){{3}}$|^[^@ ]+@[^@ ]+\.[a-z]+$"
 _AMOUNT_WITH_LETTERS_PATTERN = r"^[\p{L}. -]*[0-9][0-9., ]*[.,][0-9]{2}[\p{L}. ]*$"
+_INTERVAL_PATTERN = (
+    r"^(?:[<>≤≥]=?|over|under|(?:more|less) than) ?[0-9]+$"
+    r"|^[0-9]+ ?(?:\+|plus|or (?:more|less)|(?:\p{Pd}|to) ?[0-9]+)$"
+)
 _COMPACT_TIME_PATTERN = r"^(?:19|20)[0-9]{2}[01][0-9][0-3][0-9](?:[0-9]{4,13})$"
 
 _EMPTY = Omission("every value is missing", "--numeric or --categorical")
@@ -115,6 +119,8 @@ def _is_mostly_numeric(
     is_numbered_name = others.str.contains("^[a-z]+ [0-9]+$") & ~has_currency
     texts = others.filter(is_numbered_name | ~is_number)
     if not is_varied:
+        if others.str.contains(_INTERVAL_PATTERN).all():  # Such as the last level of 0, 1, 2, 3+.
+            return False
         if len(texts) == len(others) and not numbers.is_empty():
             # Codes may mix digits and letters, so without a quantity's name the text must be rare.
             limit = 1 - _MIN_PARSABLE_SHARE if name.is_quantity else _MAX_STRAY_TEXT_SHARE

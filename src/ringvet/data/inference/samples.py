@@ -87,7 +87,7 @@ def _concatenate_frames(frames: Sequence[pl.DataFrame]) -> pl.DataFrame:
     """The parts of a Parquet directory may differ in types. Text keeps the meaning of a time."""
     has_times = {item.name for frame in frames for item in frame if item.dtype == pl.Datetime}
     names = [name for name in has_times if len({frame[name].dtype for frame in frames}) > 1]
-    frames = [frame.cast(dict.fromkeys(names, pl.String)) for frame in frames]
+    frames = [frame.with_columns(frame[name].cast(pl.String) for name in names) for frame in frames]
     return pl.concat(frames, how="vertical_relaxed")
 
 

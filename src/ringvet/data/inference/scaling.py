@@ -61,11 +61,12 @@ def fit_numeric_column(
         )
         return column, []
     warnings = []
-    if sentinel := find_sentinel(numbers):
+    while sentinel := find_sentinel(numbers):
         warnings.append(sentinel.describe(len(values)))
         is_other = numbers != sentinel.value
-        if len(np.unique(numbers[is_other])) > 1:
-            numbers, is_fraud = numbers[is_other], is_fraud[is_other]
+        if len(np.unique(numbers[is_other])) <= 1:
+            break
+        numbers, is_fraud = numbers[is_other], is_fraud[is_other]
     column = _fit_scaling(values.name, numbers, is_fraud, is_weak)
     if not is_shared:
         center = _round_significant(column.center, _CENTER_DIGIT_COUNT)

@@ -9,6 +9,7 @@ from ringvet.data.parsing.numeric_times import (
     UNIX_TIME_FORMAT,
     convert_epoch_times,
     convert_serial_dates,
+    match_plausible_times,
 )
 from ringvet.data.parsing.text import strip_text
 from ringvet.data.parsing.time_text import match_timestamp_format, match_timestamps
@@ -17,23 +18,27 @@ from ringvet.data.parsing.time_text import match_timestamp_format, match_timesta
 _MIN_MATCHING_SHARE = 0.8
 # Ordinary numbers match a shorter format, such as %H%M, by chance.
 _MIN_DISTINCTIVE_LENGTH = 8
+_DURATION_PATTERN = r"^[0-9]+:[0-9:.,]+$"
 
 
 def is_timestamp(name: ColumnName, values: pl.Series, options: InputOptions) -> bool:
     """Return whether values, which are raw text and not missing, are timestamps."""
     text = strip_text(values)
     is_number = match_numbers(text)
-    if not name.is_time and is_number.all() and not options.timestamp_format:
+    if name.is_version or (not name.is_time and is_number.all() and not options.timestamp_format):
         return False
     is_stated = match_timestamp_format(values, options)
     is_match = is_stated | match_timestamps(text)
+    if name.is_duration:
+        is_match &= ~text.str.contains(_DURATION_PATTERN)
     if name.is_date and is_stated.any():
         # Reading the column then names the first row that does not match the format.
         return True
     if name.is_time:
         is_match |= convert_epoch_times(text).is_not_null()
-        if name.is_date:
-            is_match |= convert_serial_dates(text).is_not_null()
+        # The day numbers of 1990 to 2100 are also the seconds since midnight of 09:08 to 20:17.
+        dates = convert_serial_dates(text)
+        is_match |= dates.is_not_null() if name.is_date else match_plausible_times(dates)
     else:
         # Any ten digits may be a Unix time, so that format applies only to the name of a time.
         is_calendar = options.timestamp_format != UNIX_TIME_FORMAT and not name.is_quantity

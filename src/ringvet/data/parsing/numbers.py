@@ -46,12 +46,28 @@ class NumberParser:
         spellings = stated.filter(~stated.str.contains(_AMBIGUOUS_PATTERN))
         self._spelling_options = InputOptions(missing_values=tuple(spellings))
         self._missing_numbers = {item: _parse_stated_numbers(stated, item) for item in ".,"}
+        self._ambiguous_texts = stated.filter(stated.str.contains(_AMBIGUOUS_PATTERN))
 
     def parse_columns(self, batch: RawBatch) -> list[pl.Series]:
         """Return the columns as Float64; raise DataError for an invalid or ambiguous value."""
         columns = [self._prepare_column(batch, name) for name in self._names]
         self._detect_separators(columns)
-        return [self._remove_missing(self._parse_column(batch, values)) for values in columns]
+        columns = [self._remove_missing(self._parse_column(batch, values)) for values in columns]
+        for text in self._ambiguous_texts:
+            for numbers in columns:
+                self._reject_decimal_reading(batch, numbers, text)
+        return columns
+
+    def _reject_decimal_reading(self, batch: RawBatch, numbers: pl.Series, text: str) -> None:
+        """Beside decimal commas, the missing value text "-1.000" is -1000, but may mean -1."""
+        integer = text.replace(".", "").replace(",", "")
+        batch.reject_values(
+            numbers.name,
+            numbers == float(text.replace(",", ".")),
+            f'may be the missing value "{text}", which is ambiguous in this column. In '
+            f'missing_values (flag: --missing-value), write "{text}0" for the decimal fraction '
+            f'or "{integer}" for the integer.',
+        )
 
     def _prepare_column(self, batch: RawBatch, name: str) -> pl.Series:
         values = batch.frame[name]

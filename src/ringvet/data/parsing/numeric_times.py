@@ -61,6 +61,11 @@ def convert_serial_dates(text: pl.Series) -> pl.Series:
     )
 
 
+def match_plausible_times(times: pl.Series) -> pl.Series:
+    """Return whether each of times is between _MIN_TRANSACTION_YEAR and next year, or null."""
+    return times.dt.year().is_between(_MIN_TRANSACTION_YEAR, datetime.now(UTC).year + 1)
+
+
 class UnixTimeValidator:
     """Rejects a column of numbers that are valid Unix times but probably mean something else.
 
@@ -147,8 +152,7 @@ def _match_future_times(text: pl.Series) -> pl.Series:
 
 
 def _match_implausible_times(text: pl.Series) -> pl.Series:
-    years = convert_epoch_times(text).dt.year()
-    return ~years.is_between(_MIN_TRANSACTION_YEAR, datetime.now(UTC).year + 1)
+    return ~match_plausible_times(convert_epoch_times(text))
 
 
 def _match_rounded_numbers(text: pl.Series) -> pl.Series:

@@ -44,6 +44,11 @@ _LITERAL_OFFSET_PATTERN = re.compile(
     r"(?i)(?:(?<![a-z])(?:z|utc|gmt) *[+-] *|[+-])[0-9]{1,2}(?::?[0-9]{2})?"
     r"|(?<![a-z])(?:z|utc|gmt)(?![a-z])"
 )
+# Constant fields that look like an offset: the minutes or seconds of 12-30-00, a fraction of a
+# second, and the day of 2026-01-01.
+_LITERAL_FIELD_PATTERN = re.compile(
+    r"(?:%-?[HI](?:-%M)?(?:-00)+|%S-(?:000)+|%Y-%m-[0-9]{2})(?![0-9:])"
+)
 _DIGIT_COUNTS = {"%Y": 4, "%j": 3} | dict.fromkeys(("%y", "%m", "%d", "%H", "%M", "%S"), 2)
 
 
@@ -114,7 +119,8 @@ def _read_stated_offsets(text: pl.Series, times: pl.Series, pattern: str) -> pl.
         return extract_offsets(text.str.extract(f"^{''.join(parts)}$"))
     if zone := find_literal_zone(pattern):
         return compute_zone_offsets(times, zone)
-    match = _LITERAL_OFFSET_PATTERN.search(" ".join(tokens[::2]))
+    literals = _DIRECTIVE_PATTERN.sub(" ", _LITERAL_FIELD_PATTERN.sub(" ", pattern))
+    match = _LITERAL_OFFSET_PATTERN.search(literals)
     return create_offsets(
         text, extract_offsets(pl.Series([match[0].replace(" ", "")]))[0] if match else None
     )

@@ -161,7 +161,7 @@ class DelimitedTable(Table):
         if len(lines) == 1 or self.options.quoting:
             return
         counts = [line.count(self._layout.separator) + 1 for line in lines if line.strip()]
-        if len(counts) > 1 and min(counts) == self._layout.field_count:
+        if len(counts) > 1 and min(counts) >= len(self.header):
             raise DataError(
                 f"{self.path}: row {row_number:,}: a quoted field spans {len(lines):,} lines, each "
                 f"of which is also a whole row. {_NO_QUOTING_HINT} If it is one field, set it to "

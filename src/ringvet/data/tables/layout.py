@@ -56,17 +56,26 @@ def _find_header(lines: Sequence[str], separator: str, keys: set[str]) -> Layout
         return len(keys.intersection(names)), len(names) > field_count / 2
 
     line_number, fields = max(records, key=rank_record)
-    header = [field.strip() for field in fields]
-    while not header[-1]:
-        header.pop()
+    header = [field.strip() for field in fields[: _count_unpadded_fields(fields)]]
     matched_name_count = rank_record((line_number, fields))[0]
     field_count = max(field_count, len(header))
     shapes = {number: list(map(is_number_or_time, row)) for number, row in records}
     row_shapes = [shape for number, shape in shapes.items() if number > line_number and any(shape)]
-    skipped = (number for number in shapes if number < line_number and shapes[number] in row_shapes)
+    widths = {number: _count_unpadded_fields(row) for number, row in records}
+    min_width = min((width for number, width in widths.items() if number > line_number), default=0)
+    skipped = (
+        number
+        for number in shapes
+        if number < line_number and shapes[number] in row_shapes and widths[number] >= min_width
+    )
     return Layout(
         separator, tuple(header), line_number, field_count, matched_name_count, next(skipped, None)
     )
+
+
+def _count_unpadded_fields(fields: Sequence[str]) -> int:
+    """Return the number of fields up to the last non-empty one, which must exist."""
+    return max(index for index, field in enumerate(fields, 1) if field.strip())
 
 
 def is_number_or_time(text: str) -> bool:
