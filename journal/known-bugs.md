@@ -81,7 +81,7 @@ are from a review of the project's records.
 | Lead: a backup holds the ledger in memory twice | Fixed | [backup-omits-accepted-deltas](backup-omits-accepted-deltas.md) |
 | Lead: `replica restore` on a full disk | Fixed | [replica-commands-overwrite](replica-commands-overwrite.md) |
 | Lead: a resumed `simulate` accepts a lower `--laps` | Fixed | [simulate-lap-count](simulate-lap-count.md) |
-| Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Open: known issue 20 | The moved column is now reported |
+| Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Fixed, except under unknown column names | [durations-and-versions](durations-and-versions.md), [column-name-as-pattern](column-name-as-pattern.md). The moved column is now reported. |
 | Leads on replicas: `start-times.txt` is not atomic; a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
 | Leads: a rollback to checkpoint 0 repeats the start-up wait; concurrent commands use up 32 streams; the roster task ends silently | Fixed | [startup-timeout-after-rollback](startup-timeout-after-rollback.md), [concurrent-release-downloads](concurrent-release-downloads.md), [roster-watch-ends](roster-watch-ends.md) |
 | Leads on banks: a killed job server; a restart or export on a full disk; `.partial` files | Open: known issues 17 and 21 | The job server is fixed |
@@ -90,7 +90,7 @@ are from a review of the project's records.
 | K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. No fix tried. |
 | K9, K30: one unexplained routed rollback; two fault runs of low quality | Not tried | No reproduction, so no test |
 | K10, K11, K43, K44: the release check misses losses, and liars decide it | Open | `test_release_check.py`. No fix tried. |
-| K13: an export scores with flagged parts without a warning | Open | [undetectable-inputs.md](undetectable-inputs.md) |
+| K13: an export scores with flagged parts without a warning | Open | [undetectable-inputs](undetectable-inputs.md). `predict` now names the release: [export-release-not-shown](export-release-not-shown.md) |
 | K14, K15: half-written replacement files, and a few added rows in cents | K15 partly fixed | [appended-cents-pass-for-fraud.md](appended-cents-pass-for-fraud.md), [undetectable-inputs.md](undetectable-inputs.md) |
 | K16, K19: scoring checks miss corrupt input and refuse valid files | Open | [undetectable-inputs.md](undetectable-inputs.md) |
 | K17, K18, K20: SAS times, subtotals, unnamed codes | Open | `test_input_files.py`, [sas-times](sas-times.md), [subtotals](subtotals.md), [unnamed-codes](unnamed-codes.md) |
@@ -141,7 +141,9 @@ are from a review of the project's records.
 | New: a due review vanishes | Fixed | [review-loses-parent](review-loses-parent.md) |
 | New: a silent bank dismisses a review | Fixed | [undecided-review](undecided-review.md) |
 | New, from tests of these fixes | Fixed | [rewind-deletes-delta](rewind-deletes-delta.md), [repair-on-full-disk](repair-on-full-disk.md), [reused-id-after-return](reused-id-after-return.md), [repeated-command-not-stored](repeated-command-not-stored.md), [owed-turn-timeout](owed-turn-timeout.md), [revoked-follow-stream](revoked-follow-stream.md), [split-vote-awaits-empty-bank](split-vote-awaits-empty-bank.md), [checker-review-limits](checker-review-limits.md), [month-first-refused](month-first-refused.md), [utc-midnight-weekday](utc-midnight-weekday.md), [spaced-literal-offset](spaced-literal-offset.md), [stray-quotes-with-separator](stray-quotes-with-separator.md), [int128-parquet](int128-parquet.md), [small-state-files-overwritten](small-state-files-overwritten.md), [bank-damaged-budget-masked](bank-damaged-budget-masked.md), [bank-near-duplicates-hide-edits](bank-near-duplicates-hide-edits.md), [bank-old-backup-still-ignored](bank-old-backup-still-ignored.md), [bank-abandoned-legacy-layers](bank-abandoned-legacy-layers.md), [bank-seed-without-checksum](bank-seed-without-checksum.md), [bank-unreadable-backup-file](bank-unreadable-backup-file.md), [bank-old-copy-blocks-start](bank-old-copy-blocks-start.md), [bank-upgrade-stale-local-model](bank-upgrade-stale-local-model.md) |
-| New, from tests of these fixes | Open: known issues 18 to 20 | [leader-lacks-voting-banks](leader-lacks-voting-banks.md), [allow-empty-after-renewal](allow-empty-after-renewal.md), [earlier-pending-request](earlier-pending-request.md), [interrupted-extension](interrupted-extension.md), [misread-files](misread-files.md) |
+| New, from tests of these fixes | Open: known issues 18 and 19 | [leader-lacks-voting-banks](leader-lacks-voting-banks.md), [allow-empty-after-renewal](allow-empty-after-renewal.md), [earlier-pending-request](earlier-pending-request.md) |
+| New, in reading files and resuming `simulate` | Fixed | [interrupted-extension](interrupted-extension.md), [ambiguous-missing-value](ambiguous-missing-value.md), [literal-field-as-offset](literal-field-as-offset.md), [padded-title](padded-title.md), [serial-dates-as-numbers](serial-dates-as-numbers.md), [second-sentinel-in-scale](second-sentinel-in-scale.md), [stray-quotes-with-extra-separators](stray-quotes-with-extra-separators.md), [released-profile-emptied-column](released-profile-emptied-column.md), [old-copy-reread-for-profile](old-copy-reread-for-profile.md) |
+| New: typographic punctuation in a category | Open | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |
 
 ## The margins of the expected failures
 
