@@ -8,6 +8,7 @@ import pytest
 
 from ringvet.bank.accepted_data import DataSummary
 from ringvet.bank.backup import BackupError, back_up_end_layers, restore_end_layers
+from ringvet.bank.data_admission import DataHeldError, admit_data_file
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, SHORT_CHECKSUM_LENGTH, EndLayerStore
 from ringvet.bank.private_seed import (
     derive_private_seed,
@@ -21,7 +22,9 @@ from ringvet.consortium.local import provision_local_consortium
 from ringvet.data.checks.profile import create_file_profile
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.rules import RingRules
-from tests.unit.test_bank_data_watcher import CENT_ROWS, OLD_ROWS, SCHEMA, SETTINGS
+from tests.unit.test_bank_data_replacement import accept_rows
+from tests.unit.test_bank_data_watcher import CENT_ROWS, OLD_ROWS, SCHEMA, SETTINGS, generate_rows
+from tests.unit.test_bank_end_layer_versions import deny_listing
 
 FIRST_SEED = b"1" * 32
 
@@ -163,3 +166,30 @@ def test_restore_adds_no_second_file_for_a_turn_without_a_checksum_in_the_ledger
 
     restore_end_layers(config, tmp_path / "later")
     assert list(expected.parent.glob("9.*")) == [expected]
+
+
+def test_restored_bank_compares_its_file_with_its_last_turn_despite_a_lower_attempt_id(
+    config, tmp_path
+):
+    profiles = ProfileStore(config)
+    store = EndLayerStore(config.state_directory, SETTINGS, b"seed")
+    for attempt_id, row_count in ((90, 1000), (40, 2000)):  # A recovery abandoned attempt 90.
+        profiles.prepare_profile(accept_rows(config, generate_rows(row_count)))
+        asyncio.run(profiles.activate_profile())
+        store.store_pending(attempt_id, store.load(None))
+    back_up_end_layers(config, tmp_path / "later-backup")
+    shutil.rmtree(config.state_directory)
+    restore_end_layers(config, tmp_path / "later-backup")
+    generate_rows(1000).write_csv(config.data_path)
+
+    with pytest.raises(DataHeldError, match="1,000 rows, against 2,000 before"):
+        admit_data_file(config, SETTINGS)
+
+
+@pytest.mark.parametrize("name", [END_LAYER_DIRECTORY, "privacy-budget"])
+def test_backup_fails_if_a_directory_cannot_be_listed(config, tmp_path, monkeypatch, name):
+    (directory := config.state_directory / name).mkdir(exist_ok=True)
+    deny_listing(monkeypatch, directory)
+
+    with pytest.raises(PermissionError, match=name):
+        back_up_end_layers(config, tmp_path / "later-backup")

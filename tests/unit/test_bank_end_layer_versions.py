@@ -1,18 +1,23 @@
 """A bank uses the stored end layers that the ledger names, whatever their age or epoch."""
 
 import asyncio
+import errno
+import os
+from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 import torch
 
+from ringvet.bank.duplicates import DuplicateGuard, DuplicateProcessError
 from ringvet.bank.end_layer_store import COMMITTED, PENDING, EndLayerStore
 from ringvet.bank.version_finder import VersionFinder
 from ringvet.bank.workspace import Workspace
-from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.protocol.commands import FlagCheckpoint, SetMemberStatus
 from ringvet.protocol.document import compute_digest
-from ringvet.protocol.end_layer_versions import list_versions
+from ringvet.protocol.end_layer_versions import count_missing_turns, list_versions
 from ringvet.protocol.ledger import fold_entry, parse_snapshot
 from ringvet.protocol.statements import Completion
 from ringvet.protocol.validation import InvalidRecordError
@@ -160,3 +165,58 @@ def test_old_version_is_used_if_the_first_page_holds_the_settled_turn(store):
             finder = VersionFinder(store, None, BANK)
             version, _ = asyncio.run(finder.find_version(ring.state, release))
             assert version and version.attempt_id == expected_id
+
+
+def deny_listing(monkeypatch, directory):
+    """File modes would not stop a test that runs as root."""
+
+    def list_unless_denied(list_entries, path="."):
+        if path in (directory, str(directory)):
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(path))
+        return list_entries(path)
+
+    for name in ("listdir", "scandir"):
+        monkeypatch.setattr(os, name, partial(list_unless_denied, getattr(os, name)))
+
+
+@pytest.mark.parametrize("failure", ["listing", "reading"])
+def test_read_error_is_neither_absence_nor_damage(store, monkeypatch, failure):
+    ring = RingDriver(BANK_COUNT)
+    attempt_id = train_lap(ring, store, 1)
+    workspace = create_workspace(ring, store)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        if failure == "listing":
+            deny_listing(patch, store.directory)
+        else:
+            patch.setattr(Path, "read_bytes", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+        get_version_and_value(workspace)
+
+    assert get_version_and_value(workspace) == (attempt_id, 1)
+
+
+@pytest.mark.parametrize("later_turn_count", [0, 2 * HORIZON], ids=["recent", "archived"])
+def test_copy_with_an_abandoned_version_under_a_reused_attempt_id_is_stale(
+    store, tmp_path, later_turn_count
+):
+    ring = RingDriver(BANK_COUNT, rollback_horizon=HORIZON)
+    copy_store = EndLayerStore(tmp_path / "copy", SETTINGS, b"seed")
+    assert train_lap(RingDriver(BANK_COUNT), copy_store, 1) == train_lap(ring, store, 2)
+    ring.append(ring.build_command(SetMemberStatus(name=BANK, status="suspended")))
+    ring.accept_attempts(later_turn_count)
+    client = SimpleNamespace(
+        credentials=get_member(BANK),
+        get_state=AsyncMock(return_value=parse_snapshot(ring.state.model_dump_json().encode())),
+        list_end_layer_versions=AsyncMock(
+            return_value=list_versions(ring.state, BANK, ring.state.tip.id, 4 * HORIZON)
+        ),
+    )
+    guards = [DuplicateGuard(item.directory.parent) for item in (store, copy_store)]
+    for guard in guards:
+        guard.record_refusal("test")
+
+    counts = [count_missing_turns(ring.state, BANK, item.list_stored_versions()) for item in guards]
+    assert counts == [0, 1]
+    asyncio.run(guards[0].check_end_layers(client))
+    with pytest.raises(DuplicateProcessError, match="lacks the last 1 turns"):
+        asyncio.run(guards[1].check_end_layers(client))

@@ -1,12 +1,19 @@
-"""Commands of one bank that need the same release at once."""
+"""Commands of one bank that need the same release at once, or that cannot write its cache."""
 
 import asyncio
+import errno
+import os
+from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
-from ringvet.bank.release_download import _fetch_weights
+import pytest
+
+from ringvet.bank.release_download import Selection, _fetch_weights, fetch_parts
 from ringvet.protocol.document import compute_digest
 from ringvet.transport.client import ClusterUnavailableError
 from tests.ledger_cluster import run_in_event_loop
+from tests.ring_driver import RingDriver
 
 
 @run_in_event_loop
@@ -27,3 +34,22 @@ async def test_concurrent_commands_share_a_download_and_repeat_a_failed_one(tmp_
 
     assert results.count(b"weights") == 39
     assert len(requested_digests) == 2
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EROFS])
+@pytest.mark.parametrize("operation", [(Path, "mkdir"), (os, "fsync"), (Path, "replace")])
+def test_parts_are_returned_if_their_caches_cannot_be_written(
+    tmp_path, monkeypatch, operation, error_number
+):
+    digest, release = compute_digest(b"expert"), SimpleNamespace(digest=compute_digest(b"weights"))
+    selection = Selection(RingDriver(3).state, release, {"bank-00": digest})
+    client = SimpleNamespace(
+        fetch_object=AsyncMock(return_value=b"weights"),
+        fetch_experts=AsyncMock(return_value={digest: b"expert"}),
+    )
+    error = OSError(error_number, os.strerror(error_number))
+    monkeypatch.setattr(*operation, Mock(side_effect=error))
+
+    parts = asyncio.run(fetch_parts(client, selection, tmp_path, None))
+
+    assert parts == (b"weights", {"bank-00": b"expert"})

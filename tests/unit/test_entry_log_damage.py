@@ -68,3 +68,23 @@ def test_later_format_and_full_disk_are_no_damage(tmp_path, monkeypatch):
     assert asyncio.run(complete_log(path)) is None
 
     assert [item.name for item in tmp_path.iterdir()] == ["ledger.sqlite"]
+
+
+def test_error_of_the_environment_does_not_end_the_intact_prefix(tmp_path, monkeypatch):
+    path = tmp_path / "ledger.sqlite"
+    path.write_bytes(create_database(path).replace(bytes([5]) * 100, b"x" * 100, 1))
+    connect = sqlite3.connect
+
+    def connect_without_source(database, uri=False):
+        """SQLite reports SQLITE_CANTOPEN, as when it has no inode for the source's journal."""
+        return connect(database.replace("ledger", "absent") if uri else database, uri=uri)
+
+    async def get_length():
+        async with open_entry_log(path) as log:
+            return log.length
+
+    with monkeypatch.context() as patch, pytest.raises(EntryLogError, match="cannot repair"):
+        patch.setattr(sqlite3, "connect", connect_without_source)
+        asyncio.run(get_length())
+
+    assert asyncio.run(get_length()) == 5

@@ -4,6 +4,8 @@ import shutil
 from pathlib import Path
 from typing import Literal, Self
 
+from pydantic import Field
+
 from ringvet.bank.private_files import encode_private_file, read_private_file
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks.profile import TrainingProfile
@@ -26,6 +28,8 @@ class DataSummary(Document):
     profile: TrainingProfile
     legitimate_count: int = 0
     fraud_count: int = 0
+    acceptance_unix_nanoseconds: int = Field(default=0, exclude_if=lambda item: item == 0)
+    """Orders summaries, since a forced recovery reuses attempt ids. 0 in 0.3.0 and earlier."""
 
 
 class AcceptedData(Document):

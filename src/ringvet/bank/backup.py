@@ -29,7 +29,7 @@ from ringvet.consortium.documents import load_document, save_document
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.protocol.identity import compute_fingerprint
-from ringvet.storage.files import create_directory, write_atomically
+from ringvet.storage.files import create_directory, list_matching_paths, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 _MANIFEST_FILE = "manifest.json"
@@ -67,7 +67,7 @@ def _read_versions(directory: Path) -> tuple[dict[str, bytes], list[Path]]:
     while True:
         # A running bank may commit or discard a pending version between the listing and the read.
         with suppress(FileNotFoundError):
-            paths = sorted(directory.glob("[0-9]*.safetensors"))
+            paths = sorted(list_matching_paths(directory, "[0-9]*.safetensors"))
             files = {path.name: path.read_bytes() for path in paths}
             break
     files = {name: data for name, data in files.items() if has_valid_checksum(name, data)}
@@ -77,7 +77,7 @@ def _read_versions(directory: Path) -> tuple[dict[str, bytes], list[Path]]:
 
 def _read_intact_files(directory: Path, pattern: str) -> tuple[dict[str, bytes], list[Path]]:
     """Return the intact files by name, and the damaged ones."""
-    files = {path.name: path.read_bytes() for path in directory.glob(pattern)}
+    files = {path.name: path.read_bytes() for path in list_matching_paths(directory, pattern)}
     intact_files = {name: data for name, data in files.items() if is_intact(data)}
     return intact_files, [directory / name for name in files if name not in intact_files]
 

@@ -1,5 +1,6 @@
 """Accepts a bank's data file, or holds it until it is corrected or the operator confirms it."""
 
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -54,7 +55,9 @@ def admit_data_file(config: BankConfig, settings: LearningSettings) -> None:
         # A confirmation waives a comparison with the accepted rows, so it must not outlive them.
         if not _is_confirmed(config, candidate):
             _get_path(config, _CONFIRMATION_FILE).unlink(missing_ok=True)
-        store_accepted_data(directory, candidate)
+        update = {"acceptance_unix_nanoseconds": time.time_ns()}
+        summary = candidate.summary.model_copy(update=update)
+        store_accepted_data(directory, candidate.model_copy(update={"summary": summary}))
         _get_path(config, _FAILURE_FILE).unlink(missing_ok=True)
         if _is_confirmed(config, candidate):
             _get_path(config, _CONFIRMATION_FILE).unlink()

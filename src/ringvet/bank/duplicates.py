@@ -7,10 +7,10 @@ from pathlib import Path
 
 import structlog
 
-from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY
+from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, parse_version
 from ringvet.errors import RingvetError
-from ringvet.protocol.end_layer_versions import count_missing_turns
-from ringvet.storage.files import write_atomically
+from ringvet.protocol.end_layer_versions import VersionKey, compute_version_key, count_missing_turns
+from ringvet.storage.files import list_matching_paths, write_atomically
 from ringvet.transport.client import (
     MAX_REPORTED_VERSION_COUNT,
     ClusterUnavailableError,
@@ -36,10 +36,10 @@ class DuplicateGuard:
         self._end_layer_directory = state_directory / END_LAYER_DIRECTORY
         self._marker_path = state_directory / MARKER_FILE
 
-    def list_stored_versions(self) -> list[int]:
-        paths = self._end_layer_directory.glob("[0-9]*.safetensors")
-        attempt_ids = sorted(int(path.name.partition(".")[0]) for path in paths)
-        return attempt_ids[-MAX_REPORTED_VERSION_COUNT:]
+    def list_stored_versions(self) -> list[VersionKey]:
+        paths = list_matching_paths(self._end_layer_directory, "[0-9]*.safetensors")
+        keys = sorted(compute_version_key(*parse_version(path.name)) for path in paths)
+        return keys[-MAX_REPORTED_VERSION_COUNT:]
 
     def record_refusal(self, reason: str) -> DuplicateProcessError:
         """Return the error with which this process must exit."""
@@ -56,12 +56,14 @@ class DuplicateGuard:
 
     async def check_end_layers(self, client: RingClient) -> None:
         """Raise DuplicateProcessError if this directory was refused and lacks a later turn."""
-        bank, state = client.credentials.identity.name, None
-        while self._marker_path.exists() and state is None:
+        bank, count = client.credentials.identity.name, None
+        while self._marker_path.exists() and count is None:
             with suppress(ClusterUnavailableError, RequestRefusedError):
                 state = await client.get_state()
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS if state is None else 0)
-        if state and (count := count_missing_turns(state, bank, self.list_stored_versions())):
+                page = await client.list_end_layer_versions(state.tip.id)
+                count = count_missing_turns(state, bank, self.list_stored_versions(), page.versions)
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS if count is None else 0)
+        if count:
             logger.error("end_layers_stale", missing_turn_count=count)
             raise DuplicateProcessError(
                 f"{self._end_layer_directory} lacks the last {count} turns of {bank!r}, which "

@@ -10,7 +10,12 @@ from ringvet.protocol.document import compute_digest
 from ringvet.protocol.end_layer_versions import EndLayerVersion
 from ringvet.protocol.statements import CHECKSUM_LENGTH
 from ringvet.storage.failpoints import reach_failpoint
-from ringvet.storage.files import create_directory, sync_directory, write_atomically
+from ringvet.storage.files import (
+    create_directory,
+    list_matching_paths,
+    sync_directory,
+    write_atomically,
+)
 from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
@@ -34,7 +39,7 @@ class EndLayerStore:
         create_directory(self.directory, 0o700)
 
     def _list_paths(self, stem_pattern: str, status: str = "*") -> list[Path]:
-        return list(self.directory.glob(f"{stem_pattern}.{status}.safetensors"))
+        return list_matching_paths(self.directory, f"{stem_pattern}.{status}.safetensors")
 
     def list_attempt_ids(self, status: str = "*") -> set[int]:
         return {int(path.name.partition(".")[0]) for path in self._list_paths("[0-9]*.*", status)}

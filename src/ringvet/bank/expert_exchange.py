@@ -14,6 +14,7 @@ from ringvet.protocol.experts.documents import BankExpert, ExpertSubmission
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Signer
 from ringvet.storage.failpoints import reach_failpoint
+from ringvet.storage.files import DiskFullError
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 
@@ -104,10 +105,9 @@ async def fetch_experts(
 
     Raises RequestRefusedError if one of those was withdrawn or replaced: read the state again.
     """
-    cache = ObjectStore(cache_directory)
-    experts = await asyncio.to_thread(_read_cache, cache, digests)
+    experts = await asyncio.to_thread(_read_cache, cache_directory, digests)
     downloaded = await client.fetch_experts([item for item in digests if item not in experts])
-    await asyncio.to_thread(_write_cache, cache, downloaded)
+    await asyncio.to_thread(_write_cache, cache_directory, downloaded)
     experts |= downloaded
     return [experts[digest] for digest in digests]
 
@@ -119,14 +119,16 @@ def prune_expert_cache(cache_directory: Path, state: RingState) -> None:
         cache.delete(digest)
 
 
-def _read_cache(cache: ObjectStore, digests: Sequence[str]) -> dict[str, bytes]:
+def _read_cache(cache_directory: Path, digests: Sequence[str]) -> dict[str, bytes]:
     experts = {}
     for digest in digests:
-        with suppress(ObjectUnavailableError):
-            experts[digest] = bytes(cache.get(digest))
+        with suppress(ObjectUnavailableError, DiskFullError, OSError):
+            experts[digest] = bytes(ObjectStore(cache_directory).get(digest))
     return experts
 
 
-def _write_cache(cache: ObjectStore, experts: Mapping[str, bytes]) -> None:
-    for digest, data in experts.items():
-        cache.put(data, digest)
+def _write_cache(cache_directory: Path, experts: Mapping[str, bytes]) -> None:
+    with suppress(DiskFullError, OSError):  # The next call downloads them again.
+        cache = ObjectStore(cache_directory)
+        for digest, data in experts.items():
+            cache.put(data, digest)

@@ -17,7 +17,7 @@ from ringvet.data.options import InputOptions
 from ringvet.data.split import mask_first_numbered_copies, number_copies
 from ringvet.model.ensemble.expert_rows import COUNT_SHARE
 from ringvet.protocol.document import Digest, Document, compute_digest
-from ringvet.storage.files import create_directory, write_atomically
+from ringvet.storage.files import create_directory, list_matching_paths, write_atomically
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 BUDGET_DIRECTORY = "privacy-budget"
@@ -88,7 +88,7 @@ class PrivacyBudget:
     """A snapshot of the intact entries in a state directory."""
 
     def __init__(self, state_directory: Path) -> None:
-        paths = sorted((state_directory / BUDGET_DIRECTORY).glob(ENTRY_PATTERN))
+        paths = sorted(list_matching_paths(state_directory / BUDGET_DIRECTORY, ENTRY_PATTERN))
         contents = list(filter(None, (read_private_file(path, EntryHeader) for path in paths)))
         self.digests = tuple(digest for _, _, digest in contents)
         self._has_damaged_file = len(contents) < len(paths)

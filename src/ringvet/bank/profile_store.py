@@ -16,7 +16,12 @@ from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.end_layer_versions import EndLayerVersion
-from ringvet.storage.files import DiskFullError, create_directory, write_atomically
+from ringvet.storage.files import (
+    DiskFullError,
+    create_directory,
+    list_matching_paths,
+    write_atomically,
+)
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 logger = structlog.get_logger()
@@ -108,9 +113,12 @@ class ProfileStore:
             return None
 
     def find_newest_summary(self) -> DataSummary | None:
-        names = [path.name for path in self._directory.glob("[0-9]*.json")]
+        if current := self._load(_CURRENT_FILE):
+            return current
+        names = [path.name for path in list_matching_paths(self._directory, "[0-9]*.json")]
         names.sort(key=lambda name: int(name.partition(".")[0]), reverse=True)
-        return self._load(_CURRENT_FILE, *names)
+        summaries = filter(None, map(self._load, names))  # max keeps the first of equal items.
+        return max(summaries, key=lambda item: item.acceptance_unix_nanoseconds, default=None)
 
     def collect_version_files(self) -> tuple[dict[str, bytes], list[Path]]:
         """Return the content of each version's profile by file name, and the damaged files."""
@@ -132,7 +140,7 @@ class ProfileStore:
 
     def _list_file_names(self, stem_pattern: str) -> list[str]:
         directory = self._config.state_directory / END_LAYER_DIRECTORY
-        paths = directory.glob(f"{stem_pattern}.*.safetensors")
+        paths = list_matching_paths(directory, f"{stem_pattern}.*.safetensors")
         return [f"{get_stem(path.name)}.json" for path in paths]
 
     def _load(self, *names: str) -> DataSummary | None:

@@ -12,7 +12,7 @@ from ringvet.errors import RingvetError
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Checkpoint, RingState
-from ringvet.storage.files import Buffer
+from ringvet.storage.files import Buffer, DiskFullError
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 from ringvet.transport.client import RingClient
 
@@ -91,7 +91,8 @@ async def fetch_parts(
         _fetch_weights(client, state_directory / "release", selection.release),
         fetch_experts(client, directory, list(digests.values())),
     )
-    await asyncio.to_thread(prune_expert_cache, directory, selection.state)
+    with suppress(DiskFullError, OSError):  # The ledger selects the experts, and not the cache.
+        await asyncio.to_thread(prune_expert_cache, directory, selection.state)
     return data, dict(zip(digests, experts, strict=True))
 
 
@@ -100,9 +101,13 @@ async def _fetch_weights(
 ) -> Buffer | None:
     if release is None:
         return None
-    cache, digest = ObjectStore(cache_directory), release.digest
+    digest = release.digest
+    try:
+        cache = ObjectStore(cache_directory)
+    except (DiskFullError, OSError):
+        return await client.fetch_object(digest)
     while True:
-        with suppress(ObjectUnavailableError):
+        with suppress(ObjectUnavailableError, OSError):  # A read-only cache cannot quarantine.
             return bytearray(cache.get(digest))  # PyTorch warns about read-only buffers.
         # Concurrent commands share one download, or they would use up the bank's max_stream_count.
         descriptor = os.open(cache_directory, os.O_RDONLY)
@@ -112,9 +117,10 @@ async def _fetch_weights(
             await asyncio.sleep(LOCK_RETRY_SECONDS)
         else:
             data = await client.fetch_object(digest)
-            for stale_digest in cache.list_digests():
-                cache.delete(stale_digest)
-            cache.put(data, digest)
+            with suppress(DiskFullError, OSError):  # The next command downloads it again.
+                for stale_digest in cache.list_digests():
+                    cache.delete(stale_digest)
+                cache.put(data, digest)
             return data
         finally:
             os.close(descriptor)

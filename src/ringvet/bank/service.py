@@ -1,8 +1,10 @@
 """The bank process: its data, its turns and verdicts, and its expert and local model."""
 
+import asyncio
 from collections.abc import Callable
 from contextlib import nullcontext
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import structlog
@@ -11,8 +13,8 @@ from ringvet.bank.accepted_data import AcceptedData
 from ringvet.bank.agent import BankAgent
 from ringvet.bank.background import BackgroundWorker, JobLimiter
 from ringvet.bank.data_file import open_bank_dataset
-from ringvet.bank.data_watcher import DataWatcher
-from ringvet.bank.end_layer_store import EndLayerStore
+from ringvet.bank.data_watcher import POLL_INTERVAL_SECONDS, DataWatcher
+from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, EndLayerStore
 from ringvet.bank.expert_checks import check_experts
 from ringvet.bank.idle_training import IdleTrainer
 from ringvet.bank.private_seed import load_private_seed
@@ -29,7 +31,7 @@ from ringvet.model.delta import compile_codec
 from ringvet.model.schedule import MIN_LARGE_BATCH_ROW_COUNT
 from ringvet.model.thread_team import reserve_threads
 from ringvet.model.threads import set_thread_count
-from ringvet.storage.files import create_directory
+from ringvet.storage.files import DiskFullError, create_directory
 from ringvet.transport.client import RingClient
 from ringvet.transport.credentials import Credentials
 from ringvet.vetting.participant import Participant
@@ -54,6 +56,20 @@ async def run_bank(
         await _serve_ring(config, create_participant, create_expert, worker)
 
 
+async def _create_state_directories(state_directory: Path) -> None:
+    """Retry while the disk is full. Without them, the bank has no state to offer the ring."""
+    previous_message = None
+    while True:
+        try:
+            create_directory(state_directory, 0o700)
+            create_directory(state_directory / END_LAYER_DIRECTORY, 0o700)
+            return
+        except DiskFullError as error:
+            if str(error) != previous_message:
+                logger.error("state_directory_not_created", error=(previous_message := str(error)))
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
 async def _serve_ring(
     config: BankConfig,
     create_participant: ParticipantFactory | None,
@@ -62,7 +78,7 @@ async def _serve_ring(
 ) -> None:
     credentials = Credentials.load(config.kit_directory, config.state_directory)
     settings, seed = load_settings(config.kit_directory), load_end_layer_seed(config.kit_directory)
-    create_directory(config.state_directory, 0o700)
+    await _create_state_directories(config.state_directory)
     private_seed = load_private_seed(config.state_directory, credentials)
     set_thread_count(settings.model, config.thread_count, settings.training.batch_row_count)
     reserve_threads()

@@ -198,8 +198,11 @@ class RingView:
                         self.changes.notify()
                     await send_request(self._data_status)
                 case "probe":
-                    attempt_ids = self._guard.list_stored_versions()
-                    versions = messages.EndLayerVersions(attempt_ids=attempt_ids)
+                    keys = self._guard.list_stored_versions()
+                    versions = messages.EndLayerVersions(
+                        attempt_ids=[attempt_id for attempt_id, _ in keys],
+                        checksum_prefixes=[prefix for _, prefix in keys],
+                    )
                     await send_request(messages.FollowRequest(end_layer_versions=versions))
                 case "snapshot":
                     await self._load_snapshot(replica, event.snapshot)

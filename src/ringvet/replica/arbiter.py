@@ -9,7 +9,7 @@ from time import monotonic
 import structlog
 
 from ringvet.concurrency import ChangeNotifier
-from ringvet.protocol.end_layer_versions import count_missing_turns
+from ringvet.protocol.end_layer_versions import VersionKey, count_missing_turns
 from ringvet.replica.log import RingLog
 from ringvet.replica.sessions import BankSession, SessionRegistry
 from ringvet.transport import ring_pb2 as messages
@@ -26,7 +26,7 @@ class BankProcess:
     id: str
     address: str
     session: BankSession
-    stored_ids: frozenset[int] | None = None
+    stored_keys: frozenset[VersionKey] | None = None
     """The end-layer versions in its answer to the last probe, or None before the answer."""
     refusal: str | None = None
 
@@ -57,8 +57,8 @@ class ProcessArbiter:
             del self._processes[bank][process.id]
             self._update_admission(bank)
 
-    def record_answer(self, process: BankProcess, stored_ids: frozenset[int]) -> None:
-        process.stored_ids = stored_ids
+    def record_answer(self, process: BankProcess, stored_keys: frozenset[VersionKey]) -> None:
+        process.stored_keys = stored_keys
         self._changes.notify()
 
     def list_duplicate_banks(self) -> list[str]:
@@ -114,21 +114,21 @@ class ProcessArbiter:
             return [item for item in self._processes[bank].values() if item in probed]
 
         for process in probed:
-            process.stored_ids = None
+            process.stored_keys = None
             process.session.send(PROBE_EVENT)
         with suppress(TimeoutError):
             async with asyncio.timeout(self._timeout_seconds):
                 await self._changes.wait_until(
-                    lambda: all(process.stored_ids is not None for process in list_connected())
+                    lambda: all(process.stored_keys is not None for process in list_connected())
                 )
         return list_connected()
 
     async def _choose_process(self, bank: str) -> None:
         processes = await self._probe_processes(bank)
         missing_counts = {
-            process: count_missing_turns(self._log.state, bank, process.stored_ids)
+            process: count_missing_turns(self._log.state, bank, process.stored_keys)
             for process in processes
-            if process.stored_ids is not None
+            if process.stored_keys is not None
         }
         winner = min(
             missing_counts,

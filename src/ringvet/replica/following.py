@@ -36,8 +36,10 @@ async def run_session(
                 with replica.access.count_processor_time(identity):
                     replica.sessions.record_data_status(session, request)
             elif request.HasField("end_layer_versions"):
-                stored_ids = request.end_layer_versions.attempt_ids[:MAX_REPORTED_VERSION_COUNT]
-                replica.arbiter.record_answer(process, frozenset(stored_ids))
+                versions = request.end_layer_versions
+                stored_ids = versions.attempt_ids[:MAX_REPORTED_VERSION_COUNT]
+                stored_keys = zip(stored_ids, versions.checksum_prefixes, strict=False)
+                replica.arbiter.record_answer(process, frozenset(stored_keys))
 
     async def write_events() -> None:
         while True:

@@ -1,6 +1,7 @@
-"""Holds a starting replica back while its disk is too full for SQLite to open the ledger."""
+"""Holds a starting replica back while its disk is too full to open or repair the ledger."""
 
 import asyncio
+import os
 import shutil
 from pathlib import Path
 from typing import Any
@@ -8,22 +9,32 @@ from typing import Any
 import grpc
 import structlog
 
+from ringvet.consortium.config import ReplicaConfig
 from ringvet.protocol.status import Activity, ReplicaStatus
+from ringvet.storage.entry_log import RepairFailedError
 from ringvet.storage.etcd_process import DISK_FULL_MESSAGE
+from ringvet.storage.files import DiskFullError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context
 from ringvet.transport.channels import create_server
-from ringvet.transport.credentials import Credentials
 
 MIN_FREE_BYTES = 128 << 10
 """SQLite maps a new 32 kB index file into memory, and dies of SIGBUS if that gets no blocks."""
+MIN_FREE_INODE_COUNT = 8
 CHECK_INTERVAL_SECONDS = 1.0
+RETRY_DELAY_SECONDS = 5.0
+"""After a failed write. The free space of a file system does not show an exceeded quota."""
 
 logger = structlog.get_logger()
 
 
-def has_space(directory: Path) -> bool:
-    return shutil.disk_usage(directory).free >= MIN_FREE_BYTES
+def has_space(directory: Path, required_byte_count: int = 0) -> bool:
+    """If directory does not exist yet, check the file system of its nearest parent."""
+    directory = next(filter(Path.exists, (directory, *directory.parents)))
+    status = os.statvfs(directory)
+    if status.f_files and status.f_favail < MIN_FREE_INODE_COUNT:  # Btrfs reports no inodes.
+        return False
+    return shutil.disk_usage(directory).free >= MIN_FREE_BYTES + required_byte_count
 
 
 class _WaitingHandler(grpc.GenericRpcHandler):
@@ -41,10 +52,16 @@ class _WaitingHandler(grpc.GenericRpcHandler):
         return grpc.stream_unary_rpc_method_handler(handle_call)
 
 
-async def wait_for_space(directory: Path, bind_address: str, credentials: Credentials) -> None:
-    if has_space(directory):
+async def wait_for_space(
+    config: ReplicaConfig, error: DiskFullError | RepairFailedError | None = None
+) -> None:
+    """Return once the replica can open its ledger, and can repeat the write that raised error."""
+    directory = config.state_directory
+    if error is None and has_space(directory):
         return
-    reason = f"an operator: {directory}: {DISK_FULL_MESSAGE}"
+    required_byte_count = error.required_byte_count if isinstance(error, RepairFailedError) else 0
+    credentials = config.load_credentials()
+    reason = f"an operator: {error or f'{directory}: {DISK_FULL_MESSAGE}'}"
     logger.error("ledger_closed", awaiting=reason)
     status = ReplicaStatus(
         name=credentials.identity.name,
@@ -55,11 +72,12 @@ async def wait_for_space(directory: Path, bind_address: str, credentials: Creden
         missing_object_count=0,
         activity=Activity(awaiting=reason),
     )
-    server = create_server(bind_address, credentials)
+    server = create_server(config.bind_address, credentials)
     server.add_generic_rpc_handlers([_WaitingHandler(status)])
     await server.start()
     try:
-        while not has_space(directory):
+        await asyncio.sleep(RETRY_DELAY_SECONDS if error else 0)
+        while not has_space(directory, required_byte_count):
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
     finally:
         await server.stop(grace=None)

@@ -2,7 +2,7 @@
 
 import asyncio
 import gc
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from typing import Any
 
 import grpc
@@ -27,6 +27,8 @@ from ringvet.replica.handlers import limit_size
 from ringvet.replica.metrics import export_metrics
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
+from ringvet.storage.entry_log import RepairFailedError
+from ringvet.storage.files import DiskFullError
 from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError
 from ringvet.storage.objects import ObjectUnavailableError
 from ringvet.transport import ring_pb2 as messages
@@ -193,13 +195,15 @@ async def run_replica(config: ReplicaConfig) -> None:
     while True:
         try:
             replica = Replica(config)
-            await wait_for_space(config.state_directory, config.bind_address, replica.credentials)
+            await wait_for_space(config)
             # This fetches the peers' rosters, before any caller can connect with a rotated key.
             async with replica.peers:
                 await serve_replica(replica)
         except LedgerRewoundError as error:
             logger.error("ledger_rewound", error=str(error))
-            gc.unfreeze()  # read_snapshot exempted the old replica from collection.
+        except (DiskFullError, RepairFailedError) as error:
+            await wait_for_space(config, error)
+        gc.unfreeze()  # read_snapshot exempted the old replica from collection.
 
 
 async def serve_replica(replica: Replica) -> None:
@@ -216,9 +220,16 @@ async def serve_replica(replica: Replica) -> None:
     def get_state() -> RingState | None:
         return log.state if log.length else None
 
-    async with open_ledger(
+    ledger_context = open_ledger(
         config, credentials, log.charter, server, access, get_state, replica.sessions.has_quorum
-    ) as ledger:
+    )
+    async with AsyncExitStack() as stack:
+        try:
+            ledger = await stack.enter_async_context(ledger_context)
+        except (DiskFullError, RepairFailedError):
+            await server.start()  # gRPC releases bind_address only when a started server stops.
+            await server.stop(grace=None)
+            raise
         add_RingServicer_to_server(RingService(replica, ledger), server)  # type: ignore[arg-type]
         server.add_generic_rpc_handlers(
             [create_echo_handler(access), create_roster_handler(access, credentials.roster)]

@@ -17,6 +17,7 @@ from ringvet.concurrency import ChangeNotifier
 from ringvet.errors import RingvetError
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import (
+    DiskFullError,
     choose_archive_path,
     create_directory,
     sync_directory,
@@ -48,6 +49,17 @@ logger = structlog.get_logger()
 
 class EntryLogError(RingvetError):
     """The database cannot be read or written, or an append does not continue it."""
+
+
+class RepairFailedError(EntryLogError):
+    """The intact prefix of a corrupt database could not be copied. The database is unchanged."""
+
+    def __init__(self, path: Path, cause: Exception) -> None:
+        self.required_byte_count = path.stat().st_size
+        super().__init__(
+            f"cannot repair {path}: {cause}. "
+            f"The repair needs up to {self.required_byte_count:,} more bytes of free space"
+        )
 
 
 def connect_database(path: Path) -> sqlite3.Connection:
@@ -137,8 +149,12 @@ def _is_corruption(error: Exception, path: Path) -> bool:
 
 
 def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
-    with suppress(EntryLogError, *_DATABASE_ERRORS):
+    """An error of the environment is raised, since the entries after it may be intact."""
+    try:
         yield from iterate_entries(path)
+    except (EntryLogError, *_DATABASE_ERRORS) as error:
+        if isinstance(cause := error.__cause__, sqlite3.Error) and not _is_corruption(cause, path):
+            raise
 
 
 def _replace_database(path: Path, cause: str) -> int:
@@ -162,6 +178,14 @@ def _replace_database(path: Path, cause: str) -> int:
     return entry_count
 
 
+def _repair_database(path: Path, cause: str) -> int:
+    """Call _replace_database, and raise RepairFailedError if it fails."""
+    try:
+        return _replace_database(path, cause)
+    except (sqlite3.Error, EntryLogError, DiskFullError, OSError) as error:
+        raise RepairFailedError(path, error) from error
+
+
 def _count_entries(path: Path, tail_length: int) -> int:
     """Verify the last tail_length entries. A corrupt database is replaced by its intact prefix."""
     try:
@@ -173,7 +197,7 @@ def _count_entries(path: Path, tail_length: int) -> int:
         if not _is_corruption(error, path):
             raise
         cause = str(error)
-    return _replace_database(path, cause)
+    return _repair_database(path, cause)
 
 
 class EntryLog:
@@ -186,6 +210,8 @@ class EntryLog:
         """Why the last append failed, until one succeeds."""
         self.corruption_found = asyncio.Event()
         """Once it is set, close the log, which keeps the intact prefix, and open it again."""
+        self.repair_error: RepairFailedError | None = None
+        """Set when the log has closed without repairing the corruption that it found."""
         self._corruption_cause = ""
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="entry-log")
         self._connection: sqlite3.Connection
@@ -263,7 +289,10 @@ class EntryLog:
         if hasattr(self, "_connection"):
             self._connection.close()
         if self.corruption_found.is_set():
-            _replace_database(self.path, self._corruption_cause)  # A read may not show the damage.
+            try:  # The next open may not find the damage.
+                _repair_database(self.path, self._corruption_cause)
+            except RepairFailedError as error:
+                self.repair_error = error
 
 
 @asynccontextmanager

@@ -1,6 +1,7 @@
 """File operations whose results survive a power loss."""
 
 import errno
+import fnmatch
 import itertools
 import os
 import secrets
@@ -26,6 +27,26 @@ class NotRegularFileError(RingvetError, OSError):
     """A path cannot be replaced atomically, because it does not name a regular file."""
 
 
+@contextmanager
+def _convert_disk_full_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        raise DiskFullError(
+            f"cannot write {path}: {error.strerror}. Free space on that file system or enlarge it."
+        ) from error
+
+
+def list_matching_paths(directory: Path, pattern: str) -> list[Path]:
+    """Unlike Path.glob, raise OSError if directory exists but cannot be listed."""
+    try:
+        return [path for path in directory.iterdir() if fnmatch.fnmatchcase(path.name, pattern)]
+    except FileNotFoundError:
+        return []
+
+
 def sync_directory(directory: Path) -> None:
     """Make the creation, renaming and deletion of the files in directory durable."""
     descriptor = os.open(directory, os.O_RDONLY)
@@ -40,8 +61,9 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
     if directory.is_dir():
         return
     create_directory(directory.parent)
-    directory.mkdir(mode, exist_ok=True)
-    sync_directory(directory.parent)
+    with _convert_disk_full_errors(directory):
+        directory.mkdir(mode, exist_ok=True)
+        sync_directory(directory.parent)
 
 
 def resolve_output_path(path: Path) -> Path:
@@ -81,14 +103,10 @@ def open_atomically(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
         reach_failpoint("file.before_rename")
         temporary_path.replace(path)
         sync_directory(path.parent)
-    except BaseException as error:
+    except BaseException:
         temporary_path.unlink(missing_ok=True)
-        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
-            raise DiskFullError(
-                f"cannot write {path}: {error.strerror}. "
-                "Free space on that file system or enlarge it."
-            ) from error
-        raise
+        with _convert_disk_full_errors(path):
+            raise
 
 
 def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:

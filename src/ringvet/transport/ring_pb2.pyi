@@ -81,18 +81,24 @@ class EndLayerVersions(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     ATTEMPT_IDS_FIELD_NUMBER: _builtins.int
+    CHECKSUM_PREFIXES_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def attempt_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The newest attempts whose end layers, pending or committed, the process has on its disk."""
+
+    @_builtins.property
+    def checksum_prefixes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """For each of attempt_ids, the first 64 bits of the file's checksum. 0 before ledger version 4."""
 
     def __init__(
         self,
         *,
         attempt_ids: _abc.Iterable[_builtins.int] | None = ...,
+        checksum_prefixes: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt_ids", b"attempt_ids"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt_ids", b"attempt_ids", "checksum_prefixes", b"checksum_prefixes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -98,7 +98,8 @@ async def open_ledger(
     """Yield the ledger at once. It stays closed until get_wait_reason returns None.
 
     Enter this before server starts. get_state returns the caller's fold of the ledger. Raises
-    LedgerRewoundError if entries that the caller has read turn out to be abandoned.
+    LedgerRewoundError if entries that the caller has read turn out to be abandoned, and
+    RepairFailedError if the ledger is corrupt and its intact entries cannot be copied.
     """
     _check_replica_names(config, charter, credentials.identity.name)
     layout = StateLayout(config.state_directory)
@@ -143,5 +144,5 @@ async def open_ledger(
                 archive_path = archive_database(layout.ledger_path, "abandoned")
                 raise LedgerRewoundError(f"{error}; it was renamed to {archive_path}") from error
             if isinstance(error, EntryLogError) and log.corruption_found.is_set():
-                raise LedgerRewoundError(str(error)) from error
+                raise log.repair_error or LedgerRewoundError(str(error)) from error
             raise error from error.__cause__
