@@ -84,7 +84,10 @@ are from a review of the project's records.
 | Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Fixed, except under unknown column names | [durations-and-versions](durations-and-versions.md), [column-name-as-pattern](column-name-as-pattern.md). The moved column is now reported. |
 | Leads on replicas: `start-times.txt` is not atomic; a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
 | Leads: a rollback to checkpoint 0 repeats the start-up wait; concurrent commands use up 32 streams; the roster task ends silently | Fixed | [startup-timeout-after-rollback](startup-timeout-after-rollback.md), [concurrent-release-downloads](concurrent-release-downloads.md), [roster-watch-ends](roster-watch-ends.md) |
-| Leads on banks: a killed job server; a restart or export on a full disk; `.partial` files | Open: known issues 17 and 21 | The job server is fixed |
+| Leads on banks: a killed job server; a start or export on a full disk | Fixed | [first-start-on-full-disk](first-start-on-full-disk.md), [unwritable-release-cache](unwritable-release-cache.md) |
+| Lead: `.partial` files | Open | `test_storage_files.py`, [partial-files](partial-files.md) |
+| Leads: a ledger repair on a full disk; unreadable end layers; reused attempt ids | Fixed | [repair-waits-for-space](repair-waits-for-space.md), [unreadable-directory-taken-for-empty](unreadable-directory-taken-for-empty.md), [duplicate-with-reused-attempt-id](duplicate-with-reused-attempt-id.md), [newest-profile-after-recovery](newest-profile-after-recovery.md) |
+| Lead: a bank's full disk grows the ledger | Not reproduced | [full-bank-disk-ledger-growth](full-bank-disk-ledger-growth.md) |
 | K6: gaps in the no-loss proof | Not tried | Neither reproduced nor closed: [old-disks](old-disks.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
 | K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. No fix tried. |

@@ -4,7 +4,7 @@ Found by an independent test of recovery. A single replica kept 0 of about 400 i
 
 **Cause.** The damaged file was archived before its prefix had been copied.
 
-**Fix.** The copy comes first. The replica still exits if there is no space for it.
+**Fix.** The copy comes first. Without space for it, the replica [waits](repair-waits-for-space.md).
 
 **Test.** `test_repair_that_fails_on_a_full_disk_keeps_the_intact_entries`.
 
