@@ -16,5 +16,5 @@ default unsafe.
 **Test.** `test_copy_of_a_kit_with_pending_keys_cannot_install_the_grant_of_a_later_request` in
 `tests/unit/test_enrolment_outputs.py`.
 
-**Cost.** A repeated request has another fingerprint, and the operator must use the last one. A request that never
-reached the ledger is not known to be outdated, so rotating to it later locks the member out until its next request.
+**Cost.** A repeated request has another fingerprint, and the operator must use the last one. An earlier request that
+never reached the ledger is [refused too](earlier-pending-request.md).

@@ -2,19 +2,16 @@
 
 import shutil
 import time
-from contextlib import suppress
 
 import pytest
 
 from ringvet.consortium import connection
 from ringvet.consortium.config import ClientConfig
 from ringvet.consortium.connection import fetch_state
-from ringvet.errors import RingvetError
 from ringvet.protocol.records import CommandApplied
 from ringvet.transport.client import RequestRefusedError
 from ringvet.transport.credentials import Credentials
 from tests.commands import wait_until
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.live_cluster import (
     create_cluster,
     get_state,
@@ -193,19 +190,24 @@ def test_only_operator_replaces_its_lost_kit(cluster, tmp_path, is_restored_from
         assert_is_served(cluster, lost_kit)
 
 
-@BROKEN_PROMISE
-def test_earlier_unused_request_does_not_displace_newer_keys(cluster, tmp_path):
-    kit, request_arguments = (
-        tmp_path / "kit",
-        ("enrol", "request", "auditor", "reordered", "-C", tmp_path),
-    )
+@pytest.mark.parametrize("is_kit_lost", [False, True])
+def test_earlier_unused_request_does_not_displace_newer_keys(
+    cluster, copy_options, tmp_path, is_kit_lost
+):
+    name, kit = f"reordered-{is_kit_lost}", tmp_path / "kit"
+    request_arguments = ("enrol", "request", "auditor", name, "-C", tmp_path)
     run_command(*request_arguments)
-    earlier_path = shutil.copy(get_request_path(kit), tmp_path / "earlier.json")
+    earlier_path = get_request_path(kit).rename(tmp_path / "earlier.json")
+    if is_kit_lost:
+        shutil.rmtree(kit)
     run_command(*request_arguments)
     run_as_operator(cluster, "member", "admit", get_request_path(kit))
-    run_command("enrol", "install", get_grant_path(cluster, "reordered"), "-C", tmp_path)
+    run_command("enrol", "install", get_grant_path(cluster, name), "-C", tmp_path)
+    # Only then does the copy issue a higher generation.
+    wait_until(lambda: time.time() > Credentials.load(kit).identity.generation + 1)
 
-    with suppress(RingvetError):
-        run_as_operator(cluster, "member", "rotate", earlier_path)
+    for options in ((), copy_options):
+        with pytest.raises(RequestRefusedError, match="replaced by newer ones"):
+            run_as_operator(cluster, "member", "rotate", earlier_path, *options)
 
-    assert get_state(cluster).is_member(Credentials.load(kit).identity), "promise: new keys stay"
+    assert_is_served(cluster, kit)

@@ -1,13 +1,14 @@
 """Enrolment commands keep the files that they did not create, and renew after a failed attempt."""
 
 import shutil
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
-from ringvet.consortium import authority, connection, expiry, issuer, membership
+from ringvet.consortium import authority, connection, expiry, issuer, kits, membership
 from ringvet.consortium.documents import EnrolmentError, Grant, SigningRequest, load_document
 from ringvet.consortium.kits import load_pending_keys
 from ringvet.protocol.identity import parse_certificate
@@ -126,3 +127,29 @@ def test_renewal_that_failed_before_expiry_succeeds_after_it(
     assert "has expired" in rotate_member(Path(directory, f"{name}.request.json"))
     grant = load_document(Grant, Path(f"operator/grants/{name}.grant.json"))
     assert parse_certificate(grant.certificate).renews(founder)
+
+
+def create_bank_request(monkeypatch, clock_offset_hours):
+    unix_nanoseconds = time.time_ns() + clock_offset_hours * 3600 * 10**9
+    monkeypatch.setattr(kits, "time", Mock(time_ns=lambda: unix_nanoseconds))
+    run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")
+    return load_document(SigningRequest, BANK_REQUEST_PATH)
+
+
+@pytest.mark.parametrize("is_installed", [False, True])
+def test_requests_stay_ordered_if_the_clock_steps_back(monkeypatch, is_installed):
+    earlier = create_bank_request(monkeypatch, clock_offset_hours=2)
+    if is_installed:
+        initialize_consortium()
+        install_bank(0)
+        BANK_REQUEST_PATH.unlink()
+    later = create_bank_request(monkeypatch, clock_offset_hours=0)
+    assert later.unix_microseconds > earlier.unix_microseconds
+
+
+def test_request_beyond_the_clock_skew_is_refused_and_does_not_affect_the_next(monkeypatch):
+    create_bank_request(monkeypatch, clock_offset_hours=25)
+    with pytest.raises(EnrolmentError, match="more than 1 day ahead"):
+        initialize_consortium()
+    create_bank_request(monkeypatch, clock_offset_hours=0)
+    initialize_consortium()

@@ -119,3 +119,24 @@ def test_roster_keeps_the_newest_key_in_any_order_and_passes_it_on(tmp_path, ord
     assert roster.certificates == {name: newest}
     assert roster.is_superseded(parse_certificate(returned))
     assert roster.get_trust_anchor(name) in newest
+
+
+@pytest.mark.parametrize("name", ["bank-00", "operator", REPLICAS[2]])
+@pytest.mark.parametrize("earlier_fields", [{}, {"unix_microseconds": 0}], ids=["dated", "undated"])
+def test_earlier_request_with_a_later_certificate_replaces_no_key(tmp_path, name, earlier_fields):
+    ring, founder, earlier_keys = RingDriver(4), get_member(name).identity, PrivateKeys()
+    address = "localhost:1" if founder.role is Role.REPLICA else None
+    request = earlier_keys.create_request(name, founder.role, address)
+    request = request.model_copy(update=earlier_fields).sign_with(earlier_keys.signing_key.sign)
+    (newest,) = issue_certificates(name, 1)
+    rotate_keys(ring, newest)
+    last_generation = parse_certificate(newest).generation
+    earlier = AUTHORITY.issue_certificate(request, timedelta(1), last_generation)
+
+    with pytest.raises(InvalidRecordError, match="replaced by newer ones"):
+        plan_command(ring.state, RotateKey(certificate=earlier))
+    with pytest.raises(InvalidRecordError, match="does not renew"):
+        ring.append(records.CertificateRenewed(certificate=earlier))
+    roster = create_roster(tmp_path / "roster.json")
+    roster.add_certificates([newest, earlier])
+    assert roster.certificates == ({name: newest} if address else {})

@@ -22,10 +22,11 @@ from ringvet.consortium.documents import (
     EnrolmentError,
     Grant,
     SigningRequest,
+    is_beyond_clock_skew,
 )
 from ringvet.consortium.issuer import Issuer, create_builder
 from ringvet.consortium.kits import SEED_BYTES, SEED_FILE, load_end_layer_seed
-from ringvet.protocol.identity import Role, format_identity_uri
+from ringvet.protocol.identity import MAX_CLOCK_SKEW, Role, format_identity_uri
 from ringvet.protocol.records import Charter
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.channels import get_tls_name
@@ -40,9 +41,13 @@ _ROOT_KEY_FILE = "root-key.pem"
 _REPLICA_KEY_FILE = "replica-authority-key.pem"
 
 
-def _create_member_subject(name: str, generation: int) -> x509.Name:
-    short_name = name.encode()[:_MAX_COMMON_NAME_BYTES].decode(errors="ignore")
-    attributes = {NameOID.COMMON_NAME: short_name, NameOID.GENERATION_QUALIFIER: str(generation)}
+def _create_member_subject(request: SigningRequest, generation: int) -> x509.Name:
+    short_name = request.name.encode()[:_MAX_COMMON_NAME_BYTES].decode(errors="ignore")
+    attributes = {
+        NameOID.COMMON_NAME: short_name,
+        NameOID.GENERATION_QUALIFIER: str(generation),
+        NameOID.DN_QUALIFIER: str(request.unix_microseconds),
+    }
     return x509.Name([x509.NameAttribute(oid, value) for oid, value in attributes.items()])
 
 
@@ -93,10 +98,13 @@ class Authority:
         last_generation is that of the member's previous certificate, which this one supersedes.
         """
         request.verify_signature()
+        if is_beyond_clock_skew(request.unix_microseconds):
+            raise EnrolmentError(
+                f"the request of {request.name!r} is dated more than {MAX_CLOCK_SKEW.days} day "
+                "ahead of this machine's clock. Correct the wrong clock, and ask for a new request."
+            )
         now = datetime.now(UTC)
-        subject = _create_member_subject(
-            request.name, max(int(now.timestamp()), last_generation + 1)
-        )
+        subject = _create_member_subject(request, max(int(now.timestamp()), last_generation + 1))
         uri = format_identity_uri(request.name, request.role, request.signing_key)
         names: list[x509.GeneralName] = [x509.UniformResourceIdentifier(uri)]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]

@@ -1,6 +1,7 @@
 """The files that members and the operator exchange to enrol. None holds a secret in the clear."""
 
 import os
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, Self
@@ -10,7 +11,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.hashes import SHA256
-from pydantic import ValidationError, model_validator
+from pydantic import NonNegativeInt, ValidationError, model_validator
 
 from ringvet.consortium.config import (
     MAX_PORT,
@@ -22,7 +23,13 @@ from ringvet.consortium.config import (
 )
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Document, compute_digest, encode_json
-from ringvet.protocol.identity import PublicKey, Role, load_certificates, validate_name
+from ringvet.protocol.identity import (
+    MAX_CLOCK_SKEW,
+    PublicKey,
+    Role,
+    load_certificates,
+    validate_name,
+)
 from ringvet.protocol.records import Charter
 from ringvet.protocol.statements import set_default_fields
 from ringvet.storage.files import write_atomically
@@ -62,6 +69,8 @@ class SigningRequest(SignedFile):
     signing_key: PublicKey
     encryption_key: PublicKey
     """The X25519 key to which a bank's copy of the end-layer seed is encrypted."""
+    unix_microseconds: NonNegativeInt = 0
+    """Orders one member's requests. See Identity.sort_key."""
 
     @model_validator(mode="after")
     def check_fields(self) -> Self:
@@ -112,6 +121,11 @@ class Grant(SignedFile):
             raise EnrolmentError(
                 "the grant was changed after it was signed. Ask the operator for it again."
             ) from None
+
+
+def is_beyond_clock_skew(unix_microseconds: int) -> bool:
+    """Return whether unix_microseconds is more than MAX_CLOCK_SKEW ahead of the local clock."""
+    return unix_microseconds > (time.time() + MAX_CLOCK_SKEW.total_seconds()) * 1e6
 
 
 def get_document_path(directory: Path, member_name: str, kind: str) -> Path:

@@ -1,5 +1,6 @@
 """A member's side of enrolment and key rotation: make a signing request, install the grant."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,6 +17,8 @@ from ringvet.consortium.documents import (
     Grant,
     SigningRequest,
     get_document_path,
+    is_beyond_clock_skew,
+    load_document,
     save_document,
 )
 from ringvet.consortium.kits import (
@@ -49,13 +52,24 @@ def write_request(
     their grant may still arrive.
     """
     kit_directory = directory / KIT_DIRECTORY
-    _load_own_identity(kit_directory, name, role)
-    keys, keys_path = PrivateKeys(), kit_directory / _PENDING_KEYS_FILE
-    request = keys.create_request(name, role, address)
-    save_pending_keys([*load_pending_keys(keys_path), keys], keys_path)
     path = get_document_path(directory, name, "request")
+    last_time = _find_last_request_time(_load_own_identity(kit_directory, name, role), path)
+    keys, keys_path = PrivateKeys(), kit_directory / _PENDING_KEYS_FILE
+    request = keys.create_request(name, role, address, last_time)
+    save_pending_keys([*load_pending_keys(keys_path), keys], keys_path)
     save_document(request, path)
     return request, path
+
+
+def _find_last_request_time(installed: Identity | None, request_path: Path) -> int:
+    """Return the Unix time in microseconds that a new request must exceed, even after a clock step.
+
+    A time that the authority would refuse is ignored, or it would pass to every later request.
+    """
+    times = [installed.request_unix_microseconds] if installed else []
+    with suppress(OSError, EnrolmentError):
+        times.append(load_document(SigningRequest, request_path).unix_microseconds)
+    return max((item for item in times if not is_beyond_clock_skew(item)), default=0)
 
 
 def _load_own_identity(kit_directory: Path, name: str, role: Role) -> Identity | None:

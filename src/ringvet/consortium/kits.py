@@ -1,5 +1,6 @@
 """Kits: the directory in which a member keeps its keys, certificates and what its grant held."""
 
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -64,7 +65,10 @@ class PrivateKeys:
     def public_signing_key(self) -> str:
         return self.signing_key.public_key().public_bytes_raw().hex()
 
-    def create_request(self, name: str, role: Role, address: str | None = None) -> SigningRequest:
+    def create_request(
+        self, name: str, role: Role, address: str | None = None, last_unix_microseconds: int = 0
+    ) -> SigningRequest:
+        """Return a request that is dated after last_unix_microseconds, whatever the clock says."""
         try:
             request = SigningRequest(
                 name=name,
@@ -75,6 +79,7 @@ class PrivateKeys:
                 ),
                 signing_key=self.public_signing_key,
                 encryption_key=self.decryption_key.public_key().public_bytes_raw().hex(),
+                unix_microseconds=max(time.time_ns() // 1000, last_unix_microseconds + 1),
             )
         except ValidationError as error:
             raise EnrolmentError(describe_validation_error(error)) from error

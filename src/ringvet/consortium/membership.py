@@ -132,7 +132,7 @@ def enrol_member(
         )
     # A certificate that was issued before the previous one expired does not renew it.
     if not stored or (previous and is_expired and not stored.renews(previous)):
-        generation = issued[-1].generation if issued else 0
+        generation = max((item.generation for item in issued), default=0)
         certificate = authority.issue_certificate(request, validity, generation)
         write_atomically(certificate_path, certificate.encode())
     certificate = certificate_path.read_text()
@@ -178,7 +178,7 @@ def _list_issued_identities(
     matches = (
         item for item in identities if (item.name, item.role) == (request.name, request.role)
     )
-    return sorted(matches, key=lambda identity: identity.generation)
+    return sorted(matches, key=lambda identity: identity.sort_key)
 
 
 def _list_replicas(config: ClientConfig, request: SigningRequest) -> list[ReplicaAddress]:

@@ -17,7 +17,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.x509.oid import NameOID
-from pydantic import StringConstraints
+from pydantic import Field, StringConstraints
 
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Document
@@ -64,13 +64,20 @@ class Identity(Document):
     fingerprint: str
     """SHA-256 of the member's certificate."""
     generation: int = 0
-    """Orders one member's certificates: the Unix time of issue, or more to exceed the last one."""
+    """The Unix time of issue, or more to exceed that of the member's last certificate."""
     expiry_unix_seconds: int = 0
+    request_unix_microseconds: int = Field(default=0, exclude_if=lambda item: not item)
+    """When the member generated the keys. 0 for a request of 0.3.0 or earlier."""
+
+    @property
+    def sort_key(self) -> tuple[int, int]:
+        """Orders one member's certificates by request, so the order of issue only breaks ties."""
+        return self.request_unix_microseconds, self.generation
 
     def is_newer_than(self, other: "Identity") -> bool:
-        """Return whether the authority issued this certificate after other, to the same member."""
+        """Return whether this certificate supersedes other, which names the same member."""
         is_same_member = (self.name, self.role) == (other.name, other.role)
-        return is_same_member and self.generation > other.generation
+        return is_same_member and self.sort_key > other.sort_key
 
     def has_same_key(self, other: "Identity") -> bool:
         """Each copy of the authority issues its own certificate for one request."""
@@ -130,6 +137,8 @@ def parse_certificate(pem: str) -> Identity:
         role, name = Role(match[1]), unquote(match[3], errors="strict")
         validate_name(name, role)
         generation = _read_generation(certificate)
+        qualifiers = certificate.subject.get_attributes_for_oid(NameOID.DN_QUALIFIER)
+        request_unix_microseconds = int(qualifiers[0].value) if qualifiers else 0
     except _DECODING_ERRORS as error:
         raise InvalidCertificateError(f"the certificate names no member: {error}") from error
     return Identity(
@@ -139,6 +148,7 @@ def parse_certificate(pem: str) -> Identity:
         fingerprint=certificate.fingerprint(SHA256()).hex(),
         generation=generation,
         expiry_unix_seconds=int(certificate.not_valid_after_utc.timestamp()),
+        request_unix_microseconds=request_unix_microseconds,
     )
 
 

@@ -1,7 +1,7 @@
 """The certificates of the replicas that a member knows. TLS accepts only each one's newest key.
 
-The authority signs and orders the certificates, so they can be taken from anyone. A key is as old
-as its first certificate, so a later one cannot bring it back. See journal/key-rotation.md.
+The certificates are signed and ordered, so they can be taken from anyone. A key is as old as its
+first certificate, so a later one cannot bring it back. See journal/key-rotation.md.
 """
 
 from collections.abc import Iterable, Iterator
@@ -71,10 +71,10 @@ class ReplicaRoster:
             return False
         return self._get_key_generation(identity) < self._get_key_generation(newest)
 
-    def _get_key_generation(self, identity: Identity) -> int:
-        """Return the generation of the first known certificate with the key of identity."""
+    def _get_key_generation(self, identity: Identity) -> tuple[int, int]:
+        """Return the sort_key of the first known certificate with the key of identity."""
         certified = filter(identity.has_same_key, (identity, *self._known_pems))
-        return min(item.generation for item in certified)
+        return min(item.sort_key for item in certified)
 
     def get_trust_anchor(self, replica: str | None) -> str:
         """Return the certificates of replica's newest key without their issuer, else the root."""
@@ -115,7 +115,7 @@ class ReplicaRoster:
     def _select_newest_key(self, name: str) -> None:
         identities = [item for item in self._known_pems if item.name == name]
         newest = max(identities, key=self._get_key_generation)
-        current = sorted(filter(newest.has_same_key, identities), key=lambda item: item.generation)
+        current = sorted(filter(newest.has_same_key, identities), key=lambda item: item.sort_key)
         pems = [self._known_pems[item] for item in current]
         self.identities[name], self.certificates[name] = current[-1], pems[-1]
         leaves = (load_certificates(pem)[0].public_bytes(Encoding.PEM) for pem in pems)
