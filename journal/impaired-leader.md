@@ -43,5 +43,5 @@ The row above has only SQLite on the frozen file system.
 ## Cost
 
 One field in the replicas' statuses. `status --wait healthy` waits while any replica is impaired and another is not.
-A leader that lacks at most half of the banks keeps its term, and skips their turns. So does one whose disk is
+A leader that has [enough banks for the votes](leader-lacks-voting-banks.md) keeps its term, and skips their turns. So does one whose disk is
 slow, as long as each operation ends within 8 s.

@@ -121,3 +121,17 @@ async def test_leader_keeps_term_if_every_replica_is_impaired(tmp_path, replica_
         assert await cluster.get_length("a") == 1
         for campaign in campaigns:
             campaign.cancel()
+
+
+@run_in_event_loop
+async def test_follower_without_banks_replaces_leader_with_a_blocked_disk(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        old_leadership = await cluster.ledgers["a"].acquire_leadership()
+        cluster.names_without_banks.update(cluster.names)
+        with block_disk(cluster, "a"):
+            async with run_campaign(cluster, "b") as campaign:
+                await cluster.wait_until(campaign.done)
+            cluster.entries.append(cluster.create_entry("b").to_bytes())
+            await campaign.result().append(0, cluster.entries[0])
+            await old_leadership.wait_until_lost()
+        await cluster.check_entries(cluster.names)

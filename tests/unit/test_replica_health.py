@@ -5,7 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from ringvet.protocol.decisions import decide_vote
+from ringvet.protocol.order import get_max_unavailable_count
 from ringvet.protocol.timeouts import Timeouts
+from ringvet.protocol.voting import Outcome
 from ringvet.replica.log import RingLog
 from ringvet.replica.recovery.admission import PeerStatus
 from ringvet.replica.recovery.health import HealthMonitor
@@ -63,7 +66,7 @@ async def test_bank_quorum_counts_connections_and_ignores_missed_heartbeats():
     for entry in ring.entries:
         await log.append(MemoryLeadership(), entry.record)
 
-    for bank in ring.banks[:3]:
+    for bank in ring.banks[:4]:
         assert not registry.has_quorum()
         registry.open_session(BankSession(bank, row_count=1))
     assert registry.has_quorum()
@@ -72,3 +75,44 @@ async def test_bank_quorum_counts_connections_and_ignores_missed_heartbeats():
     await log.changes.wait_until(lambda: not registry.list_connected_banks())
     informing.cancel()
     assert registry.has_quorum()
+
+
+def has_bank_quorum(ring, connected_banks):
+    log = RingLog(ring.entries[0].record.charter, get_member(REPLICAS[0]))
+    log.fold.state = ring.state
+    registry = SessionRegistry(log, Timeouts())
+    for bank in connected_banks:
+        registry.open_session(BankSession(bank, row_count=1))
+    return registry.has_quorum()
+
+
+def can_pass_vote(ring, absent_banks, is_panel):
+    """Seat the other banks first, as a leader does, and count their passing verdicts."""
+    if len(absent_banks) > get_max_unavailable_count(ring.state):
+        return False
+    ring.append(ring.build_seating(is_panel, absent_banks))
+    verdicts = ring.build_verdicts(silent=absent_banks)
+    return decide_vote(ring.state, ring.attempt, verdicts) is Outcome.PASSED
+
+
+@pytest.mark.parametrize("bank_count", [*range(2, 18), 40])
+@pytest.mark.parametrize("committee_size", [4, 7])
+def test_bank_quorum_holds_exactly_if_the_vote_on_a_turn_can_pass(bank_count, committee_size):
+    ring = RingDriver(bank_count, committee_size=committee_size)
+    ring.open_vote()
+    expected = dict.fromkeys(range(1, bank_count + 1), True)
+    for is_panel in (False, True):  # Beside a panel, the next turn still needs its committee.
+        for count in expected:
+            expected[count] &= can_pass_vote(ring, ring.banks[count:], is_panel)
+            assert has_bank_quorum(ring, ring.banks[:count]) == expected[count], (count, is_panel)
+
+
+@pytest.mark.parametrize("is_last_release", [False, True])
+def test_audit_counts_for_the_bank_quorum_only_if_turns_wait_for_it(is_last_release):
+    ring = RingDriver(12, lap_count=1)
+    ring.accept_attempts(12 if is_last_release else 3)
+    ring.open_vote(release=True)
+
+    assert not can_pass_vote(ring, ring.banks[6:], is_panel=True)
+    assert has_bank_quorum(ring, ring.banks[:6]) != is_last_release
+    assert has_bank_quorum(ring, ring.banks[:7])

@@ -25,6 +25,11 @@ def get_majority(seat_count: int) -> int:
     return seat_count // 2 + 1
 
 
+def get_decisive_count(seat_count: int) -> int:
+    """Return how many equal votes decide in a committee that a larger panel could overrule."""
+    return min(seat_count, get_majority(seat_count) + 1)
+
+
 def compute_capture_probability(
     bank_count: int, malicious_count: int, seat_count: int, required_count: int
 ) -> float:
@@ -77,7 +82,7 @@ def count_committee_vote(
     One vote more than a majority decides, unless two verifiers with standing dissent.
     """
     cast = {name: votes[name] for name in seats if name in votes}
-    decisive_count = min(len(seats), get_majority(len(seats)) + 1)
+    decisive_count = get_decisive_count(len(seats))
     for side, outcome in ((True, Outcome.PASSED), (False, Outcome.FAILED)):
         dissenters = [name for name, vote in cast.items() if vote != side]
         dissent_count = sum(name not in without_standing for name in dissenters)

@@ -8,11 +8,13 @@ from time import monotonic
 
 import structlog
 
+from ringvet.protocol.decisions import can_appeal
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.order import get_max_unavailable_count, iterate_successors
-from ringvet.protocol.state import Attempt
+from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.timeouts import Timeouts
+from ringvet.protocol.voting import get_decisive_count, get_majority
 from ringvet.replica.log import RingLog
 from ringvet.transport import ring_pb2 as messages
 
@@ -21,6 +23,23 @@ logger = structlog.get_logger()
 MAX_QUEUED_EVENT_COUNT = 256
 IDLE_EVENT = messages.FollowEvent(idle=messages.Empty())
 HEARTBEAT_EVENT = messages.FollowEvent(heartbeat=messages.Empty())
+
+
+def count_required_banks(state: RingState) -> int:
+    """Return how many voting banks, with the author, the ring needs to go on with its turns.
+
+    Unlike can_reach_quorum, it counts a panel only while the turns wait for it.
+    """
+    banks = state.list_members(Role.BANK)
+    seat_count = min(state.rules.committee_size, len(banks) - 1)
+    count_votes = get_decisive_count if can_appeal(state, banks[0]) else get_majority
+    counts = [len(banks) - get_max_unavailable_count(state), count_votes(seat_count) + 1]
+    counts += [
+        get_majority(len(attempt.panel)) + (attempt.opening.bank is not None)
+        for attempt in state.open_attempts.values()
+        if attempt.panel and (attempt is state.attempt or state.is_audit_awaited())
+    ]
+    return max(counts)
 
 
 @dataclass
@@ -134,7 +153,7 @@ class SessionRegistry:
         return [*filterfalse(self.can_vote, self._log.state.list_members(Role.BANK))]
 
     def has_quorum(self) -> bool:
-        """Return whether enough banks are connected to this replica to vote on a turn.
+        """Return whether enough banks are connected to this replica for the turns to go on.
 
         Missed heartbeats are ignored: only the leader sends any, so followers would seem healthier.
         """
@@ -142,7 +161,8 @@ class SessionRegistry:
             return False
         sessions = map(self._sessions.get, self.list_non_voting_banks())
         absent_count = sum(session is None or self._is_responsive(session) for session in sessions)
-        return absent_count <= get_max_unavailable_count(self._log.state)
+        state = self._log.state
+        return len(state.active_names[Role.BANK]) - absent_count >= count_required_banks(state)
 
     def list_banks_without_rows(self) -> list[str]:
         """Return the connected banks that cannot vote on turns and releases."""

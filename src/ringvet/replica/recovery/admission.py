@@ -60,6 +60,8 @@ class PeerStatus(Document):
     reachable_peers: tuple[str, ...] = ()
     is_impaired: bool = False
     """The replica could not do a leader's work. See HealthMonitor.find_impairment."""
+    is_disk_blocked: bool = False
+    """The worst impairment: the replica could not even append an operator's command."""
 
 
 class Start(Enum):

@@ -9,7 +9,7 @@ from ringvet.replica.recovery.peers import POLL_INTERVAL_SECONDS, Peers
 from ringvet.storage.entry_log import EntryLog
 
 IMPAIRMENT_TIMEOUT_FACTOR = 3
-"""For how many heartbeat timeouts one replica must be impaired, and another not, in every check."""
+"""For how many heartbeat timeouts one replica must be more impaired than another throughout."""
 
 
 class HealthMonitor:
@@ -52,13 +52,13 @@ class HealthMonitor:
 
     def compare_replicas(self) -> None:
         statuses = self._peers.list_latest_statuses()
-        is_impaired = {status.name: status.is_impaired for status in statuses}
-        is_impaired[self._name] = self.find_impairment() is not None
+        severities = {item.name: item.is_impaired + item.is_disk_blocked for item in statuses}
+        severities[self._name] = (self.find_impairment() is not None) + self.is_disk_blocked
         self._check_counts = {
             (healthy, impaired): self._check_counts.get((healthy, impaired), 0) + 1
-            for healthy in is_impaired
-            for impaired in is_impaired
-            if is_impaired[impaired] and not is_impaired[healthy]
+            for healthy in severities
+            for impaired in severities
+            if severities[impaired] > severities[healthy]
         }
 
     async def check_continuously(self) -> None:

@@ -122,6 +122,7 @@ class ReplicatedLedger(ReplicaLedger):
             term=leadership.term if leadership else None,
             reachable_peers=self.peers.list_reachable_names(),
             is_impaired=self._health.find_impairment() is not None,
+            is_disk_blocked=self._health.is_disk_blocked,
         )
 
     def _list_peer_statuses(self) -> list[PeerStatus]:
@@ -160,7 +161,7 @@ class ReplicatedLedger(ReplicaLedger):
         """End a replaced term, which _monitor_member cannot notice while it waits for the disk."""
         while True:
             if self._health.is_disk_blocked and any(
-                peer.term and not peer.is_impaired for peer in self._list_peer_statuses()
+                peer.term and not peer.is_disk_blocked for peer in self._list_peer_statuses()
             ):
                 self._end_term("another replica took over")
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
