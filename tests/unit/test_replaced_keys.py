@@ -5,15 +5,16 @@ from itertools import permutations
 
 import pytest
 
+from ringvet.consortium.authority import Authority
 from ringvet.consortium.kits import PrivateKeys
 from ringvet.protocol import records
 from ringvet.protocol.command_effects import plan_command
 from ringvet.protocol.commands import AdmitMember, RotateKey, SetMemberStatus
 from ringvet.protocol.identity import Role, parse_certificate
-from ringvet.protocol.ledger import fold_ledger
+from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.transport.roster import ReplicaRoster
-from tests.ring_driver import AUTHORITY, REPLICAS, RingDriver, get_member
+from tests.ring_driver import AUTHORITY, REPLICAS, RUN_ID, KeyHolder, RingDriver, get_member
 
 
 def issue_certificates(name, *key_numbers):
@@ -140,3 +141,39 @@ def test_earlier_request_with_a_later_certificate_replaces_no_key(tmp_path, name
     roster = create_roster(tmp_path / "roster.json")
     roster.add_certificates([newest, earlier])
     assert roster.certificates == ({name: newest} if address else {})
+
+
+def create_renewed_replica(authority=AUTHORITY):
+    keys = PrivateKeys()
+    certificate = authority.issue_certificate(keys.create_request(REPLICAS[0], Role.REPLICA, "a:1"))
+    return KeyHolder(parse_certificate(certificate), certificate, keys)
+
+
+def create_first_entry(ring, signer, leader_certificate, version=records.LEDGER_VERSION):
+    record = ring.entries[0].record.model_copy(update={"leader_certificate": leader_certificate})
+    fields = {"index": 0, "previous_hash": "", "unix_seconds": 0.0, "version": version}
+    entry = LedgerEntry.create(signer, RUN_ID, record=record, **fields)
+    return LedgerEntry.from_bytes(entry.to_bytes())
+
+
+def test_first_entry_carries_the_renewal_of_its_signer():
+    ring, founder, renewed = RingDriver(4), get_member(REPLICAS[0]), create_renewed_replica()
+
+    state = fold_ledger([create_first_entry(ring, renewed, renewed.certificate)])
+
+    assert state.is_member(renewed.identity)
+    assert state.replaced_keys == [founder.identity.public_key]
+
+
+def test_first_entry_needs_a_genuine_renewal_and_the_signature_of_its_key():
+    ring, founder, renewed = RingDriver(4), get_member(REPLICAS[0]), create_renewed_replica()
+    foreign = create_renewed_replica(Authority.create())
+    for arguments, message in (
+        ((renewed, None), "invalid signature"),
+        ((founder, renewed.certificate), "invalid signature"),
+        ((founder, founder.certificate), "does not renew"),
+        ((foreign, foreign.certificate), "not issued by this consortium"),
+        ((renewed, renewed.certificate, 3), "needs ledger version 4"),
+    ):
+        with pytest.raises(InvalidRecordError, match=message):
+            fold_ledger([create_first_entry(ring, *arguments)])

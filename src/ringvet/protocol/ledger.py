@@ -121,6 +121,11 @@ def create_initial_state(record: RunStarted, version: int) -> RingState:
         bank_count >= MINIMUM_BANK_COUNT,
         f"the charter has {bank_count} banks; vetting needs at least {MINIMUM_BANK_COUNT}",
     )
+    if record.leader_certificate is not None:
+        require(version >= 4, f"leader_certificate needs ledger version 4, not {version}")
+        renewal = CertificateRenewed(certificate=record.leader_certificate)
+        validate_record(state, renewal)
+        apply_record(state, renewal)
     return state
 
 

@@ -97,6 +97,10 @@ class RunStarted(Document):
     type: Literal["run_started"] = "run_started"
     charter: Charter
     initial_digest: Digest
+    leader_certificate: Certificate | None = Field(
+        default=None, exclude_if=lambda item: item is None
+    )
+    """Renews the signer's certificate of the charter, as CertificateRenewed would."""
 
 
 class LapPlanned(Document):

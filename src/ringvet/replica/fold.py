@@ -12,6 +12,7 @@ from ringvet.protocol.records import (
     CommandApplied,
     Record,
     ReviewConcluded,
+    RunStarted,
 )
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.replica.counters import LedgerCounters
@@ -91,3 +92,5 @@ class ReplicaFold:
             and parse_certificate(change.certificate).role is Role.REPLICA
         ):
             self.replica_certificates.append(change.certificate)
+        elif isinstance(record, RunStarted) and record.leader_certificate:
+            self.replica_certificates.append(record.leader_certificate)

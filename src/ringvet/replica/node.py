@@ -98,11 +98,15 @@ class Replica:
             is_replica = founder is not None and founder.role is Role.REPLICA
             return is_replica and not self.credentials.roster.is_superseded(identity)
         if not self.log.length:
-            return founder is not None and (identity == founder or identity.renews(founder))
+            return self._is_founder_or_renewal(identity)
         return self.log.state.is_member(identity) or self.log.state.is_renewal(identity)
 
+    def _is_founder_or_renewal(self, identity: Identity) -> bool:
+        founder = self._founders.get(identity.name)
+        return founder is not None and (identity.has_same_key(founder) or identity.renews(founder))
+
     def _observe(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
-        if isinstance(entry.record, CommandApplied | CertificateRenewed):
+        if isinstance(entry.record, RunStarted | CommandApplied | CertificateRenewed):
             self.credentials.roster.add_certificates(self.log.fold.replica_certificates)
             self.access.close_revoked_calls()
         if entry.signer != self.name:
@@ -224,7 +228,7 @@ class Replica:
         if self.credentials.roster.is_superseded(identity):
             return False
         if not self.log.length:
-            return identity == self._founders.get(self.name)
+            return self._is_founder_or_renewal(identity)
         return self.log.state.is_member(identity) or self.renewals.is_renewal(identity)
 
     async def _lead(self, ledger: ReplicaLedger, term: Term) -> None:
@@ -238,7 +242,11 @@ class Replica:
             )
             digest = await asyncio.to_thread(compute_weights_digest, weights)
             self.store.cache.weights.put(digest, weights)
-            await term.append(RunStarted(charter=charter, initial_digest=digest))
+            is_renewed = self.credentials.identity.renews(self._founders[self.name])
+            certificate = self.credentials.certificate_pem if is_renewed else None
+            await term.append(
+                RunStarted(charter=charter, initial_digest=digest, leader_certificate=certificate)
+            )
         elif is_new_epoch:
             await term.append(LedgerRecovered())
         self.coordinator = Coordinator(

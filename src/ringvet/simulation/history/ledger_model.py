@@ -73,6 +73,8 @@ class LedgerModel:
         self.rules: Json = record["charter"]["rules"]
         self.settings: Json = json.loads(record["charter"]["settings"])
         self.members = Membership(record["charter"])
+        if (pem := record.get("leader_certificate")) and self.members.is_renewal(pem):
+            self.members.admit(pem)
         initial = AttemptModel(0, {"kind": "initial"}, {"digest": record["initial_digest"]})
         self.attempts = {0: initial}
         self.open_attempts: dict[int, AttemptModel] = {}
