@@ -35,4 +35,4 @@ another key first.
 **Cost.** Each linearizable read of the length takes a second one at the fastest peers, which is one or two more round
 trips between replicas for a command, a download or `status`. Appends take none. A replica now needs a majority's client
 ports at all times, not only to rejoin. With one of three replicas down and another damaged, both wait for the third,
-since neither can tell which is right.
+unless [the entries show](leadership-leads.md) which is wrong.

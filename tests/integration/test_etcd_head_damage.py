@@ -8,12 +8,16 @@ import pytest
 from aetcd.rpc.rpc_pb2 import PutRequest
 from aetcd.rpc.rpc_pb2_grpc import KVStub
 
+from ringvet.replica.recovery.operations import request_recovery
 from ringvet.storage.etcd_client import LENGTH_KEY, TERM_KEY
 from ringvet.storage.ledger import LedgerUnavailableError
 from tests.etcd_programs import list_archives
+from tests.known_issues.marks import BROKEN_PROMISE
 from tests.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 
 ENTRY_COUNT = 5
+COMPACTED_WRITE_COUNT = 7000
+"""Exceeds snapshot-count plus the 5,000 entries that etcd keeps for a slow follower."""
 VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 VALUE_HEADER = rb"\x10%b\x18%b\x20%b\x2a." % (VARINT, VARINT, VARINT)
 DAMAGE_CASES = {
@@ -139,6 +143,103 @@ async def test_two_members_that_disagree_wait_for_the_third(tmp_path):
         await assert_lengths_until_repaired(cluster, "c")
         await cluster.append("c")
         await cluster.check_entries(cluster.names)
+
+
+async def force_snapshot_from(cluster, name):
+    """Make name the Raft leader, and compact its Raft log beyond a stopped member's end."""
+    clients = cluster.ledgers[name]._member._clients
+    names = {item.member_id: item.name for item in await clients[name].list_members()}
+    (member_id,) = (key for key in names if names[key] == name)
+    while True:
+        with suppress(LedgerUnavailableError, KeyError):  # An election is in progress.
+            if (leader_id := await clients[name].get_raft_leader_id()) == member_id:
+                break
+            await clients[names[leader_id]].move_raft_leader(member_id)
+        await asyncio.sleep(0.1)
+    async with connect_etcd(cluster, name) as channel:
+        for _ in range(COMPACTED_WRITE_COUNT // 100):
+            puts = (KVStub(channel).Put(PutRequest(key=b"other/key")) for _ in range(100))
+            await asyncio.gather(*puts, return_exceptions=True)
+        await KVStub(channel).Put(PutRequest(key=b"other/last"))
+    await cluster.wait_until(lambda: b"other/last" in get_database_path(cluster, name).read_bytes())
+
+
+@pytest.mark.parametrize("case", ["higher length", "term value"])
+@run_in_event_loop
+async def test_ring_survives_a_snapshot_from_the_damaged_member(tmp_path, case):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await (await start_term(cluster)).resign()
+        await cluster.kill("b")
+        await force_snapshot_from(cluster, "a")
+
+        flip_bit(cluster, "a", case)
+        await cluster.wait_until(
+            lambda: (
+                list_archives(cluster)
+                or "differs" in (cluster.ledgers["a"].get_wait_reason() or "")
+            )
+        )
+        await cluster.start("b")
+
+        await cluster.append("c")
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("is_recovered", [pytest.param(False, marks=BROKEN_PROMISE), True])
+@run_in_event_loop
+async def test_ring_resumes_after_a_power_loss_raised_the_length_of_the_snapshot_source(
+    tmp_path, is_recovered
+):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await (await start_term(cluster)).resign()
+        await cluster.kill("b")
+        await force_snapshot_from(cluster, "a")
+        await cluster.kill("c")
+        with suppress(LedgerUnavailableError):
+            # The longest Raft log wins the next election.
+            await cluster.ledgers["a"]._backend.client.write_barrier()
+        await cluster.kill("a")
+
+        flip_bit(cluster, "a", "higher length")
+        await cluster.start(cluster.names)
+        if is_recovered:
+            await cluster.wait_for_reason("a", "no reachable replica holds ledger entry 5")
+            request_recovery(cluster.configs["a"])
+
+        try:
+            await cluster.get_length("c")
+        except AssertionError as error:
+            raise AssertionError("promise: one damaged disk does not stop the ring") from error
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("case", ["lower length", "higher length", "length key"])
+@run_in_event_loop
+async def test_member_with_a_damaged_length_is_discarded_without_a_third(tmp_path, case):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await (await start_term(cluster)).resign()
+        await cluster.kill("b")
+
+        flip_bit(cluster, "c", case)
+
+        await cluster.wait_until(lambda: list_archives(cluster))
+        await cluster.start("b")
+        await cluster.append("c")
+        await cluster.check_entries(cluster.names)
+        assert list_archives(cluster) == ["c/etcd.corrupt"]
+
+
+@run_in_event_loop
+async def test_intact_length_fits_the_entries_that_trimming_leaves(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        client = cluster.ledgers["a"]._backend.client
+        await client.verify_length(0)
+        await cluster.append("a", ENTRY_COUNT)
+        await cluster.check_entries(cluster.names)
+        for stop in (0, ENTRY_COUNT - 1, ENTRY_COUNT):
+            await client.delete_entries(stop)
+            for length in (0, ENTRY_COUNT - 1, ENTRY_COUNT):  # A lower one is only outdated.
+                await client.verify_length(length)
 
 
 @run_in_event_loop

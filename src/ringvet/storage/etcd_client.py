@@ -100,6 +100,24 @@ class EtcdClient:
         except ValueError as error:
             raise CorruptEntryError(f"etcd holds a malformed length or term: {values}") from error
 
+    async def verify_length(self, length: int) -> None:
+        """Raise CorruptEntryError if this member holds length, and its entries end elsewhere.
+
+        An append writes both in one transaction, and delete_entries removes only a prefix.
+        """
+        end_key = _format_entry_key(10**ENTRY_INDEX_DIGITS - 1)
+        ranges = [rpc.RangeRequest(key=LENGTH_KEY)] + [
+            rpc.RangeRequest(key=_format_entry_key(start), range_end=end_key, count_only=True)
+            for start in (0, max(0, length - 1))
+        ]
+        request = rpc.TxnRequest(success=[rpc.RequestOp(request_range=item) for item in ranges])
+        responses = (await _call(self._kv.Txn, request)).responses
+        head, all_entries, last_entries = (item.response_range for item in responses)
+        stored_length = {item.key: item.value for item in head.kvs}.get(LENGTH_KEY, b"0")
+        is_current = stored_length == b"%d" % length
+        if is_current and all_entries.count and last_entries.count != min(length, 1):
+            raise CorruptEntryError(f"etcd's entries do not end at its length {length}")
+
     async def read_entries(self, start: int, stop: int) -> list[bytes]:
         """Return entries below a length that this member has reported, so it has applied them."""
         request = rpc.RangeRequest(

@@ -29,7 +29,8 @@ async def _compare_head(head: LedgerHead, client: EtcdClient, peer: EtcdClient) 
 async def read_confirmed_head(client: EtcdClient, peers: Sequence[EtcdClient]) -> LedgerHead:
     """Return the head of client's member as soon as it and the first peers form a majority.
 
-    Raises CorruptEntryError if a majority contradicts it, and otherwise LedgerUnavailableError.
+    Raises CorruptEntryError if a majority or the member's own entries contradict it, and otherwise
+    LedgerUnavailableError.
     """
     head, quorum = await client.read_head(), (len(peers) + 1) // 2 + 1
     tasks = [asyncio.create_task(_compare_head(head, client, peer)) for peer in peers]
@@ -44,5 +45,8 @@ async def read_confirmed_head(client: EtcdClient, peers: Sequence[EtcdClient]) -
     finally:
         for task in tasks:
             task.cancel()
+    if False in results:
+        # The absent member may return through a snapshot of this one, and then confirm its damage.
+        await client.verify_length(head.length)
     cause = "differs from another's" if False in results else "was not confirmed by a majority"
     raise LedgerUnavailableError(f"etcd: this member's head {cause}")
