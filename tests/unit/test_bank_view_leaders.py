@@ -70,3 +70,12 @@ def test_heartbeat_of_the_successor_ends_the_idleness_that_a_deposed_leader_orde
     bank.receive_event(SUCCESSOR, HEARTBEAT_EVENT)
 
     assert bank.view.leader == SUCCESSOR
+
+
+def test_snapshot_of_a_deposed_leader_does_not_redirect_calls(bank):
+    bank.receive_snapshots(SUCCESSOR)
+    bank.receive_opening(SUCCESSOR)
+
+    bank.receive_snapshots(DEPOSED)
+
+    bank.view._client.prefer_replica.assert_called_with(SUCCESSOR)

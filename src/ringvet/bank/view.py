@@ -248,7 +248,7 @@ class RingView:
         # A deposed leader sends snapshots for a moment, even with its successor's entries.
         self.leader = last_entry.signer if last_entry.signer in self._senders else replica
         self.snapshot_count += 1
-        self._client.prefer_replica(replica)
+        self._client.prefer_replica(self.leader)
         self._guard.record_admission()
         self._advance(state, last_entry)
 

@@ -56,6 +56,12 @@ class BaseService:
             raise LedgerUnavailableError(self._replica.get_status(self._ledger).activity.describe())
         await self._log.catch_up(self._ledger)
 
+    async def _confirm_leadership(self) -> None:
+        """Call before answering a verdict, even with a refusal, since a bank sends it only once."""
+        await self._ledger.get_length()  # A linearizable read of the term too.
+        if await self._ledger.get_leader() != self._replica.name:
+            raise LeadershipLostError("another replica took over")
+
 
 def limit_size(data: bytes, max_byte_count: int = MAX_STATEMENT_BYTES) -> bytes:
     if len(data) > max_byte_count:

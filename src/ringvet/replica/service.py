@@ -101,7 +101,11 @@ class RingService(ExpertService):
                 raise InvalidRecordError(
                     f"{identity.name!r} sent the verdict of {verdict.signer!r}"
                 )
-            await self._get_coordinator().add_verdict(verdict)
+            coordinator = self._get_coordinator()
+            try:
+                await coordinator.add_verdict(verdict)
+            finally:
+                await self._confirm_leadership()
         return messages.Empty()
 
     async def SubmitReceipt(self, request: messages.Json, context: Context) -> messages.Empty:

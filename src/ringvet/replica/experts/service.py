@@ -69,7 +69,12 @@ class ExpertService(BaseService):
                 verdict = ExpertVerdict.model_validate_json(limit_size(request.data))
                 is_own = verdict.signer == identity.name
                 require(is_own, f"{identity.name!r} sent the verdict of {verdict.signer!r}")
-                self._get_reviewer().add_verdict(verdict)
+            reviewer = self._get_reviewer()
+            try:
+                with self._replica.access.count_processor_time(identity):
+                    reviewer.add_verdict(verdict)
+            finally:
+                await self._confirm_leadership()
         return messages.Empty()
 
     async def StoreExperts(self, request: messages.Json, context: Context) -> messages.Json:
