@@ -195,6 +195,27 @@ def test_repeated_flag_of_an_abandoned_checkpoint_is_refused(tmp_path):
         assert "flag_checkpoint" not in [item["type"] for item in list_undone_commands(cluster)]
 
 
+def test_status_omits_lost_commands_that_later_ones_made_obsolete(tmp_path):
+    with run_paused_ring(tmp_path, replica_count=1) as cluster:
+        (name,), backup = cluster.spec.replica_names, tmp_path / "backup"
+        release_id = get_state(cluster).release.id
+        run_as_replica(cluster, name, "backup", backup)
+        run_as_operator(cluster, "checkpoint", "flag", release_id)
+        rotate_key(cluster, cluster.kits.auditor)
+        erase_disks(cluster, name)
+        run_as_replica(cluster, name, "restore", backup)
+        run_as_replica(cluster, name, "recover", "--yes")
+        start_processes(cluster, name)
+        wait_for(cluster, "healthy")
+        types = [item["type"] for item in list_undone_commands(cluster)]
+        assert types == ["flag_checkpoint", "rotate_key"]
+
+        run_as_operator(cluster, "checkpoint", "flag", release_id, "--reason", "another reason")
+        rotate_key(cluster, cluster.kits.auditor)
+
+        assert list_undone_commands(cluster) == []
+
+
 def test_bank_with_a_certificate_that_the_old_disk_lacks_exposes_it(tmp_path):
     with run_paused_ring(tmp_path, replica_count=1) as cluster:
         (name,), (bank, *other_banks) = cluster.spec.replica_names, cluster.bank_configs

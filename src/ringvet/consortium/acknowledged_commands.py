@@ -6,7 +6,7 @@ from pathlib import Path
 
 from ringvet.consortium.config import ClientConfig
 from ringvet.errors import RingvetError
-from ringvet.protocol.commands import Action, Command, FlagCheckpoint
+from ringvet.protocol.commands import Action, AdmitMember, Command, FlagCheckpoint, RotateKey
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied
@@ -113,4 +113,12 @@ async def list_undone_actions(
         and entry.record.command.command_id not in state.command_ids
         and not await _is_target_abandoned(client, entry, entries)
     ]
-    return tuple(actions)
+    # Any other command can become necessary again once an earlier one is repeated.
+    permanent_types = AdmitMember, RotateKey, FlagCheckpoint
+    needed_actions = [
+        action
+        for action in actions
+        if not isinstance(action, permanent_types)
+        or not await client.is_command_obsolete(action, READ_TIMEOUT_SECONDS)
+    ]
+    return tuple(needed_actions)

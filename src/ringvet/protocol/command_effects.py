@@ -11,7 +11,12 @@ from pydantic import Field
 from ringvet.protocol import commands
 from ringvet.protocol.document import Document, compute_digest
 from ringvet.protocol.state import RingState
-from ringvet.protocol.validation import get_current_role, validate_certificate, validate_new_key
+from ringvet.protocol.validation import (
+    get_current_role,
+    validate_certificate,
+    validate_flag,
+    validate_new_key,
+)
 
 _ACTION_DIGEST_LENGTH = 24
 
@@ -29,7 +34,7 @@ class CommandPlan(Document):
 
 
 def plan_command(state: RingState, action: commands.Action) -> CommandPlan:
-    """Raise InvalidRecordError if action would bring a replaced key or removed member back."""
+    """Raise InvalidRecordError for a replaced key, a removed member or an invalid flag."""
     prefix = f"{compute_digest(action.to_bytes())[:_ACTION_DIGEST_LENGTH]}-"
     applied_count = sum(command_id.startswith(prefix) for command_id in state.command_ids)
     if isinstance(action, commands.AdmitMember | commands.RotateKey):
@@ -41,6 +46,8 @@ def plan_command(state: RingState, action: commands.Action) -> CommandPlan:
             validate_new_key(state, identity)
     else:
         is_applied = applied_count > 0 and is_in_effect(state, action)
+        if isinstance(action, commands.FlagCheckpoint) and not is_applied:
+            validate_flag(state, action.checkpoint_id)
     return CommandPlan(
         run_id=state.run_id, command_id=f"{prefix}{applied_count}", is_applied=is_applied
     )

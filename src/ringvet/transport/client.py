@@ -25,6 +25,7 @@ from ringvet.transport.expert_client import ExpertClient
 from ringvet.transport.pool import (
     CALL_TIMEOUT_SECONDS,
     ClusterUnavailableError,
+    PermissionDeniedError,
     RequestRefusedError,
     describe,
 )
@@ -152,6 +153,13 @@ class RingClient(ExpertClient):
                 f"later. Run the same command again; it is applied only once. Cause: {error}"
             ) from error
         return True
+
+    async def is_command_obsolete(self, action: Action, timeout_seconds: float) -> bool:
+        """Return whether submitting action would change nothing, or be refused when planned."""
+        try:
+            return (await self._plan_command(action, timeout_seconds)).is_applied
+        except RequestRefusedError as error:
+            return not isinstance(error, PermissionDeniedError)
 
     async def _plan_command(self, action: Action, timeout_seconds: float) -> CommandPlan:
         request = messages.Json(data=ActionRequest(action=action).to_bytes())
