@@ -15,7 +15,7 @@ from ringvet.consortium.documents import save_document
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.consortium.local import provision_local_consortium
 from ringvet.protocol.commands import FlagCheckpoint
-from ringvet.protocol.records import CandidateSealed, RefusalReason
+from ringvet.protocol.records import CandidateSealed, LedgerRecovered, RefusalReason
 from ringvet.protocol.rules import RingRules
 from ringvet.replica.recovery import operations
 from ringvet.replica.recovery.layout import StateLayout
@@ -151,6 +151,32 @@ def test_ledger_that_shrinks_during_a_backup_leaves_the_earlier_backup(
 
     assert load_manifest(replica.backup) == earlier
     assert (replica.backup / "ledger.jsonl").read_bytes().splitlines() == earlier_entries
+
+
+@pytest.mark.parametrize(
+    ("backup_epoch", "stored_epoch", "expected_name"),
+    [(7, 0, "etcd.previous-epoch"), (7, 7, "etcd"), (7, 9, "etcd"), (0, 0, "etcd")],
+)
+def test_restore_archives_a_raft_log_only_if_it_is_of_an_earlier_epoch(
+    replica, backup_epoch, stored_epoch, expected_name
+):
+    directory = replica.layout.directory
+    (directory / "etcd").mkdir()
+    replica.layout.save_epoch(stored_epoch)
+    old_directory = shutil.copytree(directory, directory.with_name("old-state"))
+    if backup_epoch:
+        replica.ring.append_entry(replica.ring.build_entry(LedgerRecovered(), epoch=backup_epoch))
+        replica.store_ring()
+    else:
+        replica.accept_turns(1)
+    create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    old_directory.rename(directory)
+
+    restore_backup(replica.config, replica.backup)
+
+    assert [path.name for path in directory.glob("etcd*")] == [expected_name]
+    assert replica.list_stored_entries() == replica.list_ring_entries()
 
 
 def test_lost_delta_is_named_until_its_checkpoint_is_flagged(replica):

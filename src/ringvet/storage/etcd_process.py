@@ -7,6 +7,7 @@ import subprocess
 import time
 import weakref
 from ipaddress import ip_address
+from pathlib import Path
 
 from ringvet.storage import exec_child
 from ringvet.storage.etcd_binary import build_environment
@@ -103,12 +104,12 @@ class EtcdProcess:
             self._settings.pid_path.unlink(missing_ok=True)
 
 
-def remove_member_data(settings: EtcdSettings, archive_suffix: str | None = None) -> None:
+def remove_member_data(data_directory: Path, archive_suffix: str | None = None) -> None:
     """Atomically remove the stopped member's data, keeping it as etcd.SUFFIX if one is given."""
-    removed = settings.data_directory.with_suffix(f".{archive_suffix or 'removed'}")
-    if settings.data_directory.exists():
+    removed = data_directory.with_suffix(f".{archive_suffix or 'removed'}")
+    if data_directory.exists():
         shutil.rmtree(removed, ignore_errors=True)
-        settings.data_directory.rename(removed)
-        sync_directory(settings.state_directory)
+        data_directory.rename(removed)
+        sync_directory(data_directory.parent)
     if not archive_suffix:
         shutil.rmtree(removed, ignore_errors=True)

@@ -7,6 +7,7 @@ from pathlib import Path
 from ringvet.storage.etcd_binary import EtcdProgram
 from ringvet.storage.ledger import MAX_ENTRY_BYTES
 
+DATA_DIRECTORY_NAME = "etcd"
 QUOTA_BYTES = 8 << 30
 HEARTBEATS_PER_ELECTION_TIMEOUT = 10
 MIN_ELECTION_TIMEOUT_SECONDS = 0.1
@@ -40,7 +41,7 @@ class EtcdSettings:
 
     @property
     def data_directory(self) -> Path:
-        return self.state_directory / "etcd"
+        return self.state_directory / DATA_DIRECTORY_NAME
 
     @property
     def log_path(self) -> Path:

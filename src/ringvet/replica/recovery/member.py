@@ -78,7 +78,7 @@ class Member:
             self.position = None if self.is_running else LogPosition()
 
     async def remove_data(self, archive_suffix: str | None = None) -> None:
-        await asyncio.to_thread(remove_member_data, self.settings, archive_suffix)
+        await asyncio.to_thread(remove_member_data, self.settings.data_directory, archive_suffix)
         self.position = LogPosition()
 
     async def prepare_join(self, peer_names: Sequence[str]) -> None:

@@ -5,6 +5,7 @@ import fcntl
 import itertools
 import sqlite3
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -30,6 +31,8 @@ from ringvet.storage.entry_log import (
     iterate_entries,
     select_entries,
 )
+from ringvet.storage.etcd_process import remove_member_data
+from ringvet.storage.etcd_settings import DATA_DIRECTORY_NAME
 from ringvet.storage.files import (
     TEMPORARY_SUFFIX,
     choose_archive_path,
@@ -283,6 +286,10 @@ def _count_shared_entries(connection: sqlite3.Connection, file: BinaryIO) -> int
     return shared_count
 
 
+def _get_epoch(entry: bytes) -> int:
+    return LedgerEntry.from_bytes(entry).epoch
+
+
 def _restore_state(layout: StateLayout, file: BinaryIO, fold: ReplicaFold) -> ObjectCopy:
     """Add to the state directory what it lacks of the backup whose ledger file and fold hold."""
     with closing(connect_database(layout.ledger_path)) as connection:
@@ -298,6 +305,12 @@ def _restore_state(layout: StateLayout, file: BinaryIO, fold: ReplicaFold) -> Ob
         directories = [Path(file.name).with_name("objects"), *archives]
         copy.copy_objects([ObjectStore(item) for item in directories if item.is_dir()])
         if is_behind:
+            (backup_head,) = deque(_iterate_lines(file), maxlen=1)
+            local_head = select_entries(connection, max(0, shared_count - 1), 1)
+            epochs = [layout.load_epoch(), *map(_get_epoch, local_head)]
+            if _get_epoch(backup_head) > max(epochs):
+                # The replica takes its epoch from these entries, and would keep the old Raft log.
+                remove_member_data(layout.directory / DATA_DIRECTORY_NAME, "previous-epoch")
             write_atomically(get_incomplete_marker_path(layout.ledger_path), b"")
             lines = itertools.islice(_iterate_lines(file), shared_count, None)
             insert_entries(connection, shared_count, lines)
