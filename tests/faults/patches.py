@@ -11,6 +11,7 @@ from pathlib import Path
 import grpc
 from aetcd import rpc
 
+from ringvet.bank.agent import BankAgent
 from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.release_audit import ReleaseAuditor
 from ringvet.bank.verifier import Verifier
@@ -20,7 +21,10 @@ from ringvet.model.delta import encode_delta
 from ringvet.model.sessions import BackboneTrainer, BankSession
 from ringvet.protocol import decisions, transitions
 from ringvet.protocol.records import AttemptKind
+from ringvet.protocol.status import ReplicaStatus
 from ringvet.replica.candidates import CandidateBuilder
+from ringvet.replica.recovery import operations
+from ringvet.replica.recovery.backup_objects import ObjectCopy
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import AttackScenario
@@ -127,6 +131,27 @@ def plant_early_promotion(role: str, name: str) -> None:
         if (store.directory / "current").exists():
             end_layers.load_bytes((store.directory / "current").read_bytes())
         return end_layers
+
+
+def plant_healthy_before_copy(role: str, name: str) -> None:
+    ReplicaStatus.is_healthy = lambda status: status.is_ready
+
+
+def plant_backup_without_release(role: str, name: str) -> None:
+    @wrap_attribute(ObjectCopy, "list_absent_objects")
+    def list_absent_objects(original, copy):
+        return [item for item in original(copy) if item != copy._state.release.delta_digest]
+
+
+def plant_truncated_restore(role: str, name: str) -> None:
+    @wrap_attribute(operations, "insert_entries")
+    def insert_entries(original, connection, start, entries):
+        return original(connection, start, list(entries)[:-1])
+
+
+def plant_stale_rows(role: str, name: str) -> None:
+    """Keep training on the rows that the process started with."""
+    BankAgent._adopt_new_data = lambda agent: None
 
 
 def ruin_releases_on_request(request_path: Path, role: str, name: str) -> None:
@@ -252,3 +277,13 @@ def capture_messages(directory: Path, role: str, name: str) -> None:
         for call_type in ("unary_unary", "unary_stream", "stream_stream"):
             wrap_attribute(channel, call_type)(create_method)
         return channel
+
+
+def block_object_writes(gate_directory: Path, role: str, name: str) -> None:
+    """Store the object DIGEST only while gate_directory/DIGEST does not exist."""
+
+    @wrap_attribute(ObjectStore, "put")
+    def put(original, store, data, digest=None):
+        while digest and (gate_directory / digest).exists():
+            time.sleep(0.01)
+        return original(store, data, digest)

@@ -3,11 +3,12 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringvet.simulation.history import client_checks, event_checks
+from ringvet.simulation.history import client_checks, event_checks, recovery_checks
 from ringvet.simulation.history.events import OBJECT_DIRECTORY, RecordedHistory
 from ringvet.simulation.history.expert_event_checks import check_expert_events
 from ringvet.simulation.history.expert_ledger_checks import check_expert_records
 from ringvet.simulation.history.ledger_checks import Violation, check_ledger, expect
+from ringvet.simulation.history.ledger_model import LedgerModel
 from ringvet.simulation.history.quality_checks import (
     check_release_quality,
     check_vetting_limits,
@@ -28,24 +29,42 @@ class CheckResult:
 
 def check_history(history: RecordedHistory, run_directory: Path) -> CheckResult:
     """Find every broken promise. Call once the ring is idle and all faults have been undone."""
-    model, violations = check_ledger(history.entries)
+    (*earlier_epochs, history), violations = recovery_checks.split_epochs(history)
+    for epoch in earlier_epochs:
+        # Its ledger may end during a retraining, and its abandoned objects may be on no disk.
+        model, epoch_violations = check_epoch(epoch)
+        violations += epoch_violations
+        violations += check_rollbacks(epoch.entries, is_settled=False)
+        violations += check_expert_events(epoch, model, disks=())
+    model, epoch_violations = check_epoch(history)
+    violations += epoch_violations
     violations += check_rollbacks(history.entries)
+    states = run_directory.glob("replicas/*/state")
+    disks = [find_intact_objects(path / "objects") for path in states]
+    violations += check_stored_objects(model, disks)
+    violations += check_expert_events(history, model, disks)
+    pr_aucs = measure_releases(history, model, disks, run_directory / OBJECT_DIRECTORY)
+    violations += check_release_quality(model, pr_aucs)
+    return CheckResult(violations, pr_aucs)
+
+
+def check_epoch(history: RecordedHistory) -> tuple[LedgerModel, list[Violation]]:
+    """Like check_ledger, with the checks of the events that apply to every epoch."""
+    model, violations = check_ledger(history.entries)
     violations += event_checks.check_observers(history)
     violations += event_checks.check_durability(history, model)
     violations += event_checks.check_bases(history, model)
     violations += event_checks.check_verdicts(history, model)
     violations += event_checks.check_end_layers(history, model)
+    violations += event_checks.check_training_rows(history)
     violations += client_checks.check_releases(history, model)
     violations += client_checks.check_downloads(history, model)
     violations += client_checks.check_commands(history, model)
-    disks = [find_intact_objects(path) for path in run_directory.glob("replicas/*/state")]
-    violations += check_stored_objects(model, disks)
+    violations += recovery_checks.check_backups(history, model)
+    violations += recovery_checks.check_health(history, model)
     violations += check_expert_records(history.entries)
-    violations += check_expert_events(history, model, disks)
-    pr_aucs = measure_releases(history, model, disks, run_directory / OBJECT_DIRECTORY)
-    violations += check_release_quality(model, pr_aucs)
     violations += check_vetting_limits(model)
     traffic = event_checks.measure_checkpoint_traffic(history, model)
     description = f"banks downloaded {traffic:.1f} checkpoints a turn"
     violations += expect(traffic <= MAX_CHECKPOINTS_PER_TURN, "P8", description)
-    return CheckResult(violations, pr_aucs)
+    return model, violations

@@ -150,6 +150,28 @@ def check_end_layers(history: RecordedHistory, model: LedgerModel) -> Violations
         yield from expect(event["end_layers_digest"] in allowed_digests, "P6", description)
 
 
+def check_training_rows(history: RecordedHistory) -> Violations:
+    """A turn trains on its bank's newest admitted data file, which its row count identifies.
+
+    A file may be used from the start_time of its data_file_admitted event, and must be by its time.
+    """
+    timeline = Timeline(history.events["entry_applied"])
+    for event in history.events["turn_started"]:
+        bank, open_time = event["process"], timeline.get_first_time(event["attempt_id"])
+        files = [
+            item
+            for item in history.events["data_file_admitted"]
+            if item["process"] == bank and item["start_time"] < event["time"]
+        ]
+        if loaded_count := sum(item["time"] < open_time for item in files):
+            counts = [item["legitimate_count"] for item in files[loaded_count - 1 :]]
+            description = (
+                f"{bank} trained attempt {event['attempt_id']} on a file with "
+                f"{event['legitimate_count']} legitimate rows, not {counts[-1]}"
+            )
+            yield from expect(event["legitimate_count"] in counts, "data", description)
+
+
 def measure_checkpoint_traffic(history: RecordedHistory, model: LedgerModel) -> float:
     """Return the bytes that banks downloaded per candidate, in whole checkpoints (P8).
 

@@ -18,13 +18,14 @@ REFUSAL_REASONS = {"flooding": "false_positives", "oversized": "oversized"}
 def check_expert_events(
     history: RecordedHistory, model: LedgerModel, disks: Sequence[Mapping[str, Path]]
 ) -> Violations:
+    """disks is empty for a ledger that a forced recovery has ended."""
     timeline = Timeline(history.events["entry_applied"])
     yield from check_authors(history, model, timeline)
     yield from check_acceptances(history, model, timeline)
     yield from check_samples(history, model)
     yield from check_refusal_reasons(history)
     yield from check_readers(history, model, timeline)
-    for digest in sorted(model.experts.view.required_digests):
+    for digest in sorted(model.experts.view.required_digests) if disks else ():
         count = sum(digest in disk for disk in disks)
         yield from expect(
             2 * count > len(disks), "E2", f"{count} replicas hold the expert {digest[:16]}"

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from functools import wraps
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 from weakref import WeakKeyDictionary
 
 from safetensors import safe_open
@@ -157,11 +157,14 @@ def record_training(writer: EventWriter) -> None:
 
     def create_session(original: Function, *arguments: Any) -> Any:
         _, _, end_layers, base, attempt_id = arguments
+        participant: Participant = cast(Any, original).__self__
         writer.record(
             "turn_started",
             attempt_id=attempt_id,
             base_digest=compute_weights_digest(base),
             end_layers_digest=compute_digest(end_layers.to_bytes()),
+            legitimate_count=participant.dataset.legitimate_count
+            + participant.held_out.legitimate_count,
         )
         session = original(*arguments)
         attempt_ids[session] = attempt_id

@@ -17,12 +17,13 @@ DEFERRING_REASONS = ("timeout", "disconnected", "declined", "vote_undecided")
 Turn = tuple[int, str]
 
 
-def check_rollbacks(entries: Sequence[Json]) -> Violations:
-    """Call once the ring has finished its retraining."""
+def check_rollbacks(entries: Sequence[Json], is_settled: bool = True) -> Violations:
+    """With is_settled, the ring must have finished its retraining."""
     tracker = RollbackTracker(LedgerModel(entries[0]))
     for entry in entries:
         yield from tracker.check_entry(entry)
-    yield from tracker.check_offers("the ledger ends")
+    if is_settled:
+        yield from tracker.check_offers("the ledger ends")
 
 
 class RollbackTracker:
