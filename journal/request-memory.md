@@ -32,4 +32,9 @@ the traceback, so it was dropped. Checking the size after decoding would leave t
 **Test.** `tests/integration/test_request_memory.py`. The find's script names protocol version 2, so a replica
 refuses its calls as `UNIMPLEMENTED` whatever the fix does. It was run with version 3, plain and compressed.
 
+`test_refused_requests_are_freed_at_once` failed when run alone, at 350 MiB, and passed after the file's other tests. That was no
+leak: over 208 refused calls the replica levelled off 420 MiB higher, because each of gRPC's threads has a malloc arena that
+retains freed blocks. One arena alone left 111 to 160 MiB against the limit of 200, and a low mmap threshold 280 to 372. The
+test now has a new replica with one arena and no garbage collector, and measures a second round: 20 to 40 MiB with the fix, 489 to 493 without.
+
 **Cost.** A unary call reads its caller's certificate twice, and takes one more pass of the event loop. Not measured.

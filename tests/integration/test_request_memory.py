@@ -1,6 +1,8 @@
 """No caller makes a replica hold more than max_stream_count messages of MAX_MESSAGE_BYTES."""
 
 import asyncio
+import ctypes
+import gc
 from pathlib import Path
 
 import grpc
@@ -26,6 +28,7 @@ pytestmark = pytest.mark.xdist_group("request_memory")
 MAX_STREAM_COUNT = PeerLimits().max_stream_count
 MAX_BUFFERED_BYTES = MAX_STREAM_COUNT * MAX_MESSAGE_BYTES
 SMALL_GROWTH_BYTES = 200 << 20
+M_ARENA_MAX = -8
 LARGE_REQUEST = messages.Json(data=bytes(16_000_000)).SerializeToString()
 EMPTY_DIGESTS = b"\x0a\x00" * 8_000_000
 HELLO = [
@@ -38,6 +41,19 @@ HELLO = [
 def cluster(tmp_path_factory):
     timeouts = Timeouts(startup_timeout_seconds=1)
     with create_cluster(tmp_path_factory.mktemp("memory"), 4, timeouts) as cluster:
+        yield cluster
+
+
+def isolate_unfreed_memory(*_):
+    """Keep what only the garbage collector frees, and let all threads reuse what is freed."""
+    gc.disable()
+    ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)
+
+
+@pytest.fixture
+def uncollected_cluster(tmp_path):
+    timeouts = Timeouts(startup_timeout_seconds=1)
+    with create_cluster(tmp_path, 4, timeouts, initializer=isolate_unfreed_memory) as cluster:
         yield cluster
 
 
@@ -96,13 +112,14 @@ def test_concurrent_large_requests_stay_within_the_limit(cluster, status):
 
 
 @pytest.mark.parametrize("method", ["Ring/SubmitVerdict", "Ring/Train", "Link/Echo"])
-def test_refused_requests_are_freed_at_once(cluster, method):
+def test_refused_requests_are_freed_at_once(uncollected_cluster, method):
     request = messages.TrainRequest(frame=bytes(16_000_000)).SerializeToString()
 
     async def send(channel):
         return {await send_request(channel, method, request) for _ in range(32)}
 
-    codes, growth_bytes = measure_growth(cluster, send)
+    measure_growth(uncollected_cluster, send)  # The heap first grows to its working size.
+    codes, growth_bytes = measure_growth(uncollected_cluster, send)
     assert codes <= {grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.RESOURCE_EXHAUSTED}
     assert growth_bytes < SMALL_GROWTH_BYTES
 
