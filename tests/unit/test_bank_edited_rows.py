@@ -1,5 +1,7 @@
 """Edited rows get no second privacy budget, whatever else the file holds."""
 
+from itertools import combinations
+
 import numpy as np
 import polars as pl
 import pytest
@@ -122,3 +124,68 @@ def test_rows_that_differ_in_one_column_do_not_hide_edited_ones(tmp_path, monkey
     fraud_count, legitimate_count = bank.class_counts[1]
     assert fraud_count <= EDITED_ROW_COUNT
     assert legitimate_count > 0.95 * ROW_COUNT
+
+
+def add_split_payments(frame):
+    return pl.concat([frame, frame.tail(500).with_columns(pl.col("c0") / 2 + 1)])
+
+
+@pytest.mark.parametrize(
+    ("edited_count", "column_indexes", "retained_count"),
+    [
+        (1, [0], ROW_COUNT),
+        (EDITED_ROW_COUNT, [0], ROW_COUNT),
+        (EDITED_ROW_COUNT, [0], 0),
+        (20, [0, 5, 9], ROW_COUNT),
+        (EDITED_ROW_COUNT, [0, 5, 9], ROW_COUNT // 2),
+        pytest.param(
+            EDITED_ROW_COUNT,
+            [0, 5, 9],
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no retained row measures chance matches"
+            ),
+        ),
+    ],
+)
+def test_split_payments_among_old_and_added_rows_do_not_hide_edited_ones(
+    tmp_path, monkeypatch, edited_count, column_indexes, retained_count
+):
+    use_columns(monkeypatch, 16)
+    bank = Bank(tmp_path)
+    old_rows, new_rows = (add_split_payments(generate_rows(seed)) for seed in (0, 1))
+    bank.load_rows(old_rows)
+    edited = recompute_columns(old_rows.head(edited_count), column_indexes)
+    bank.load_rows(edited, old_rows.slice(edited_count, retained_count), new_rows)
+
+    fraud_count, legitimate_count = bank.class_counts[1]
+    assert fraud_count <= EDITED_ROW_COUNT
+    assert legitimate_count > 0.95 * new_rows.height
+
+
+@pytest.mark.parametrize("column_count", [2, 3, 4])
+@pytest.mark.parametrize("edited_count", [1, 5])
+def test_few_edited_rows_of_a_narrow_schema_get_no_new_budget(
+    tmp_path, monkeypatch, column_count, edited_count
+):
+    use_columns(monkeypatch, column_count)
+    bank, old_rows = Bank(tmp_path), generate_rows(0, column_count)
+    bank.load_rows(old_rows)
+    edited = recompute_columns(old_rows.head(edited_count), [0])
+    new_rows = generate_rows(1, column_count).with_columns(fraud=False)
+    bank.load_rows(edited, old_rows.slice(edited_count), new_rows)
+
+    fraud_count, legitimate_count = bank.class_counts[1]
+    assert fraud_count == 0
+    assert legitimate_count > 0.99 * ROW_COUNT
+
+
+@pytest.mark.parametrize("column_indexes", list(combinations(range(5), 2)), ids=str)
+def test_any_two_of_five_coarse_columns_may_be_recomputed(column_indexes):
+    old_codes, other_codes = np.random.default_rng(0).integers(
+        200, size=(2, ROW_COUNT, 5), dtype=np.uint16
+    )
+    is_edited = np.isin(np.arange(5), column_indexes)
+    fingerprints = RowFingerprints.from_codes(old_codes)
+
+    assert fingerprints.mask_matches(np.where(is_edited, other_codes, old_codes)[:100]).all()

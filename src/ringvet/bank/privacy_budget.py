@@ -154,9 +154,12 @@ class PrivacyBudget:
         return MatchedRows(row_hashes, labelled_hashes, codes, shares, label_shares == 0)
 
     def compute_total_shares(
-        self, hashes: NDArray[np.uint64], rows: MatchedRows
+        self, hashes: NDArray[np.uint64], rows: MatchedRows, sources: Sequence[str]
     ) -> NDArray[np.float64]:
-        """Return rows.spent_shares plus what each row has spent with other, earlier values."""
+        """Return rows.spent_shares plus what each row has spent with other, earlier values.
+
+        sources names the source column of each feature.
+        """
         shares = rows.spent_shares.copy()
         # match_rows has decided which exact copies of a spent row are new.
         is_decided = np.isin(hashes, hashes[shares >= 1])
@@ -169,11 +172,16 @@ class PrivacyBudget:
                 )
                 codes = rows.codes[mask][first_indexes]
                 is_distinct = mask_first_numbered_copies(entry.row_hashes)
-                is_match = entry.fingerprints.select_rows(is_distinct).mask_matches(codes)
+                distinct = entry.fingerprints.select_rows(is_distinct)
+                is_match = distinct.mask_matches(codes)
                 # So would unchanged rows that differ in few columns, such as split payments.
                 is_absent = is_distinct & ~np.isin(entry.row_hashes, rows.row_hashes)
+                absent = entry.fingerprints.select_rows(is_absent)
+                if is_absent.any():
+                    is_match |= absent.mask_single_column_edits(codes, sources)
                 if 0 < is_absent.sum() < is_distinct.sum():
-                    is_match |= entry.fingerprints.select_rows(is_absent).mask_matches(codes)
+                    is_match |= absent.mask_matches(codes)
+                    is_match |= distinct.mask_replacements(codes, is_absent[is_distinct])
                 shares[mask] += entry.spent_share * is_match[copy_indexes]
         return shares
 

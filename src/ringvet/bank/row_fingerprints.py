@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import product
+from itertools import combinations, product
+from math import comb
 from typing import Self
 
 import numpy as np
@@ -12,11 +13,19 @@ from scipy import special
 MAX_COLUMN_COUNT = 16
 """Of one group of columns. A subset that is compared lies within one group."""
 SUBSET_SIZES = (8, 6, 4, 3, 2, 1)
+MAX_ENUMERATED_SUBSET_COUNT = 70
+"""Every subset of a size is compared if there are at most so many, as with up to 8 columns."""
 STEPS_PER_UNIT = 4096
 DROPPED_BIT_COUNTS = (0, 7, 10)
 """Encoded numbers are compared in steps of 1/4096, 1/32 and 1/4."""
 SIGNIFICANCE_LEVEL = 1e-6
 MIN_IDENTIFYING_COLUMN_COUNT, MAX_COLLISION_RATE = 4, 0.001
+MAX_GROUP_ROW_COUNT = 4
+"""A key that more new rows share does not identify an edited row."""
+MAX_CHANCE_MATCH_SHARE, MAX_NEAR_DUPLICATE_SHARE = 0.01, 0.25
+"""Of the new rows, when one source column is left out of the comparison."""
+MIN_MATCH_RATE_RATIO = 50
+"""Of removed to retained rows. Drift, or the removal of one class, can cause a lower ratio."""
 _MISSING_VALUE = -6.0
 _LEVEL_MULTIPLIER = 40503
 """Spreads level indexes over 16 bits, so that they differ after low bits are dropped."""
@@ -56,7 +65,7 @@ class RowFingerprints:
         """
         is_match, is_rewritten = np.zeros(len(codes), np.bool_), False
         columns = codes.T[self.column_indexes]
-        large_size = max(MIN_IDENTIFYING_COLUMN_COUNT, 3 * min(len(columns), MAX_COLUMN_COUNT) // 4)
+        large_size = _compute_large_size(len(columns))
         min_old_count, min_new_count = (
             (1 - MAX_COLLISION_RATE) * _count_distinct(_hash_projection(item, range(len(item)), 0))
             for item in (self.codes, columns)
@@ -83,6 +92,70 @@ class RowFingerprints:
                 is_match |= np.isin(new_keys, old_keys)
         return is_match
 
+    def mask_single_column_edits(
+        self, codes: NDArray[np.uint16], sources: Sequence[str]
+    ) -> NDArray[np.bool_]:
+        """Return whether each row of codes equals a fingerprinted row but for one source column.
+
+        sources names the source column of each column of codes. Chance matches are estimated from
+        each column's frequencies, since near-duplicate rows inflate the observed collisions.
+        """
+        columns, names = codes.T[self.column_indexes], np.array(sources)[self.column_indexes]
+        # The count of 1 that is subtracted is the edited version of the row itself.
+        other_counts = [
+            (np.bincount(column, minlength=1 << 16) - 1).clip(min=0) for column in columns
+        ]
+        is_match = np.zeros(len(codes), np.bool_)
+        for name in dict.fromkeys(names):
+            subset = np.flatnonzero(names != name).tolist()
+            new_keys = _hash_projection(columns, subset, 0)
+            chance_shares = np.ones(self.codes.shape[1])
+            for index in subset:
+                chance_shares *= other_counts[index][self.codes[index]] / max(1, len(codes))
+            is_identifying = chance_shares.sum() <= MAX_CHANCE_MATCH_SHARE and _count_distinct(
+                new_keys
+            ) >= (1 - MAX_NEAR_DUPLICATE_SHARE) * len(codes)
+            if is_identifying:
+                old_keys = _hash_projection(self.codes, subset, 0)
+                is_match |= np.isin(new_keys, np.intersect1d(old_keys, _list_rare_keys(new_keys)))
+        return is_match
+
+    def mask_replacements(
+        self, codes: NDArray[np.uint16], is_removed: NDArray[np.bool_]
+    ) -> NDArray[np.bool_]:
+        """Return whether each row of codes may be a version of a row at which is_removed is true.
+
+        The retained rows measure how often a projection matches by chance. Unlike the pairs in
+        mask_matches, that rate does not depend on near-duplicates within either set of rows.
+        """
+        is_match, columns = np.zeros(len(codes), np.bool_), codes.T[self.column_indexes]
+        removed_share = is_removed.mean()
+        large_size = _compute_large_size(len(columns))
+        for subset, dropped_bit_count in _iterate_projections(len(columns), large_size):
+            if dropped_bit_count:
+                continue
+            old_keys, new_keys = (
+                _hash_projection(item, subset, 0) for item in (self.codes, columns)
+            )
+            has_match = np.isin(old_keys, _list_rare_keys(new_keys[~is_match]))
+            match_count, retained_count = has_match.sum(), has_match[~is_removed].sum()
+            if (
+                special.bdtr(retained_count, match_count, 1 - removed_share) < SIGNIFICANCE_LEVEL
+                and has_match[is_removed].mean()
+                >= MIN_MATCH_RATE_RATIO * has_match[~is_removed].mean()
+            ):
+                is_match |= np.isin(new_keys, old_keys[has_match & is_removed])
+        return is_match
+
+
+def _compute_large_size(column_count: int) -> int:
+    return max(MIN_IDENTIFYING_COLUMN_COUNT, 3 * min(column_count, MAX_COLUMN_COUNT) // 4)
+
+
+def _list_rare_keys(keys: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    distinct_keys, counts = np.unique(keys, return_counts=True)
+    return distinct_keys[counts <= MAX_GROUP_ROW_COUNT]
+
 
 def _iterate_projections(column_count: int, large_size: int) -> Iterator[tuple[list[int], int]]:
     """Yield (column indexes, dropped bit count), in each group the largest subsets first."""
@@ -92,6 +165,10 @@ def _iterate_projections(column_count: int, large_size: int) -> Iterator[tuple[l
         sizes = {min(size, group_size) for size in (group_size, large_size, *SUBSET_SIZES)}
         for size, dropped_bit_count in product(sorted(sizes, reverse=True), DROPPED_BIT_COUNTS):
             order = start + generator.permutation(group_size)
+            if group_size < comb(group_size, size) <= MAX_ENUMERATED_SUBSET_COUNT:
+                for subset in combinations(order.tolist(), size):
+                    yield list(subset), dropped_bit_count
+                continue
             for offset in range(group_size if size < group_size else 1):
                 yield np.roll(order, offset)[:size].tolist(), dropped_bit_count
 
