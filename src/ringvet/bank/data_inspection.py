@@ -3,22 +3,28 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from ringvet.bank.accepted_data import AcceptedData, DataSummary, load_accepted_data
 from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.profile_store import ProfileStore
+from ringvet.bank.row_fingerprints import MAX_COLUMN_COUNT, RowFingerprints, quantize_rows
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks import check_batch
 from ringvet.data.checks.findings import Finding
-from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, read_profile
+from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, TrainingProfile, read_profile
 from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.checks.sampling import RowSampler
 from ringvet.data.checks.statistics import compute_statistics
+from ringvet.data.encoding import encode_features
 from ringvet.data.errors import DataError
+from ringvet.data.options import InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.reading_errors import convert_unexpected_errors
 from ringvet.data.schema import Schema
+from ringvet.data.split import hash_rows, mask_first_copies
 from ringvet.data.tables.sources import compute_source_digest
 from ringvet.vetting.settings import LearningSettings
 
@@ -28,6 +34,8 @@ MIN_CLASS_FRACTION = 0.5
 _CHUNK_BYTES = 1 << 20
 # A second defect turns another unit into one of the others.
 _UNIT_CAUSES = ("unit", "range", "swap")
+# A sentinel that is accepted enters the profile, which weakens every later check for it.
+_ADDED_ROW_CAUSES = (*_UNIT_CAUSES, "sentinel")
 
 
 def inspect_data_file(
@@ -64,7 +72,7 @@ def _compare_with_accepted_data(
     if accepted and accepted.has_same_rows(candidate):
         return candidate, []
     reasons: list[str] = []
-    # After an upgrade or a restore, only the profiles of the end layers describe the previous rows.
+    # After an upgrade or a restore, only the stored profiles describe the previous rows.
     if previous := accepted.summary if accepted else ProfileStore(config).find_newest_summary():
         reasons += _compare_row_counts(summary, previous)
         expected = previous.profile
@@ -84,28 +92,61 @@ def _compare_with_accepted_data(
 def _compare_added_units(config: BankConfig, schema: Schema, accepted: AcceptedData) -> list[str]:
     """Check the added rows alone, since unchanged rows hide a new unit in the whole file."""
     copy_path, profile = accepted.get_copy_path(config.state_directory), accepted.summary.profile
-    sampler, legitimate_sampler = RowSampler(), RowSampler()
-    previous_hashes = pl.Series(dtype=pl.UInt64)
+    if not profile.columns:
+        return []
     try:
-        for frame, _ in FileReader(copy_path, schema, accepted.input).iterate_frames(True):
-            previous_hashes.append(frame.hash_rows())
+        old_hashes, old_codes = _fingerprint_file(copy_path, schema, accepted.input)
     except DataError as error:
         if isinstance(error.__cause__, OSError):
             raise
         return []  # An earlier release may have accepted a file that this one refuses.
-    find_index = previous_hashes.sort().search_sorted
-    for frame, labels in FileReader(config.data_path, schema, config.input).iterate_frames(True):
-        hashes = frame.hash_rows()
-        is_added = (find_index(hashes, "left") == find_index(hashes, "right")).to_numpy()
-        sampler.add_rows(frame.filter(is_added))
-        legitimate_sampler.add_rows(frame.filter(is_added & (labels == 0)))
-    if not profile.columns:
+    hashes, codes = _fingerprint_file(config.data_path, schema, config.input)
+    if not (is_added := ~np.isin(hashes, old_hashes)).any():
         return []
+    messages = _check_selected_rows(config, schema, profile, is_added)
+    is_removed = ~np.isin(old_hashes, hashes) & mask_first_copies(old_hashes)
+    if not messages and is_removed.any():
+        # Old rows with a rounded or recomputed column hide the added rows as unchanged ones do.
+        is_edited = RowFingerprints.from_codes(old_codes[is_removed]).mask_matches(codes[is_added])
+        if is_edited.any() and not is_edited.all():
+            is_added[np.flatnonzero(is_added)[is_edited]] = False
+            messages = _check_selected_rows(config, schema, profile, is_added)
+    return messages
+
+
+def _fingerprint_file(
+    path: Path, schema: Schema, options: InputOptions
+) -> tuple[NDArray[np.uint64], NDArray[np.uint16]]:
+    """Return each row's hash, which no file format affects, and the codes of some features."""
+    column_count = len(schema.columns)
+    indexes = np.linspace(0, column_count - 1, min(column_count, MAX_COLUMN_COUNT)).astype(int)
+    level_counts = [schema.level_counts[index] for index in indexes]
+    hashes, codes = [np.empty(0, np.uint64)], [np.empty((0, len(indexes)), np.uint16)]
+    for frame, _ in FileReader(path, schema, options).iterate_frames(True):
+        rows = encode_features(frame, schema)
+        codes.append(quantize_rows(rows[:, indexes], level_counts))
+        # Encoding clips numbers, which would hide a change of unit.
+        for index, column in enumerate(schema.columns):
+            if column.kind == "numeric":
+                rows[:, index] = frame[column.source].cast(pl.Float32).to_numpy()
+        hashes.append(hash_rows(rows))
+    return np.concatenate(hashes), np.concatenate(codes)
+
+
+def _check_selected_rows(
+    config: BankConfig, schema: Schema, profile: TrainingProfile, mask: NDArray[np.bool_]
+) -> list[str]:
+    """Describe the gross findings of the data file's rows at which mask is true."""
+    sampler, legitimate_sampler = RowSampler(), RowSampler()
+    for frame, labels in FileReader(config.data_path, schema, config.input).iterate_frames(True):
+        is_selected, mask = mask[: frame.height], mask[frame.height :]
+        sampler.add_rows(frame.filter(is_selected))
+        legitimate_sampler.add_rows(frame.filter(is_selected & (labels == 0)))
     findings = [
         [
             finding
             for finding in check_batch(compute_statistics(rows.sample, schema), expected)
-            if finding.cause in _UNIT_CAUSES
+            if finding.cause in _ADDED_ROW_CAUSES
         ]
         for rows, expected in ((sampler, profile), (legitimate_sampler, profile.exclude_fraud()))
     ]

@@ -36,6 +36,11 @@ class Sentinel:
     def is_round(self) -> bool:
         return self.value in _ROUND_CANDIDATES
 
+    @property
+    def is_placeholder(self) -> bool:
+        """True for a value such as -999, which is neither a price nor a round amount."""
+        return self.value <= -_MIN_DISTINCTIVE_MAGNITUDE and not self.is_round
+
     def describe(self, row_count: int) -> str:
         text = f"{self.value:.15g}"
         return (

@@ -7,6 +7,7 @@ from ringvet.data.checks.findings import (
     MIN_GROSS_ROW_COUNT,
     Finding,
     compute_lower_bound,
+    is_grossly_empty,
     select_explanation,
 )
 from ringvet.data.checks.magnitudes import (
@@ -94,9 +95,13 @@ def has_legitimate_distribution(numbers: NumberStatistics, reference: Reference)
 def _compare_sentinel(
     numbers: NumberStatistics, sentinel: Sentinel, profile: NumberProfile, reference: Reference
 ) -> Finding | None:
-    if sentinel.value in profile.sentinels:
-        return None
     training_share = reference.envelope[find_bins(np.array([sentinel.value]))[0]]
+    if sentinel.value in profile.sentinels:
+        # A price may become frequent. A placeholder that fills the column leaves it empty.
+        share = sentinel.count / numbers.value_count
+        if sentinel.is_placeholder and is_grossly_empty(share, training_share, numbers.value_count):
+            return report_sentinel(numbers, sentinel, True, _MIN_GROSS_SPIKE_SHARE)
+        return None
     if (sentinel.is_round or sentinel.is_ambiguous) and training_share > 0:
         return None
     # A file of a few rows has too few other values to show that one of them stands apart.
