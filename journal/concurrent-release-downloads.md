@@ -10,5 +10,5 @@ at the replica would not help, because it cannot tell a command's download from 
 
 **Test.** `tests/unit/test_bank_release_download.py`.
 
-**Cost.** A command that is suspended during its download delays the others until it continues or exits. Commands with
+**Cost.** A command that is suspended during its download delays the others [by 10 s](paused-command-blocks-scoring.md). Commands with
 different state directories, and downloads of experts, are not coordinated.

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import fcntl
 import os
 from pathlib import Path
 from types import SimpleNamespace
@@ -53,3 +54,38 @@ def test_parts_are_returned_if_their_caches_cannot_be_written(
     parts = asyncio.run(fetch_parts(client, selection, tmp_path, None))
 
     assert parts == (b"weights", {"bank-00": b"expert"})
+
+
+@run_in_event_loop
+async def test_commands_share_another_download_if_the_holder_of_the_lock_is_paused(
+    tmp_path, monkeypatch
+):
+    async def fetch_object(digest):
+        requested_digests.append(digest)
+        for _ in range(5):  # Half of the timeout passes between two heartbeats.
+            clock.seconds += 5
+            heartbeat = tmp_path.stat().st_mtime_ns
+            while tmp_path.stat().st_mtime_ns == heartbeat:
+                await asyncio.sleep(0.01)
+        return b"weights"
+
+    def read_clock():
+        clock.seconds += 0.5 * (not requested_digests)
+        return clock.seconds
+
+    clock, requested_digests = SimpleNamespace(seconds=0, monotonic=read_clock), []
+    monkeypatch.setattr("ringvet.bank.release_download.time", clock, raising=False)
+    release = SimpleNamespace(digest=compute_digest(b"weights"))
+    client = SimpleNamespace(fetch_object=fetch_object)
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        async with asyncio.timeout(60):
+            results = await asyncio.gather(
+                *(_fetch_weights(client, tmp_path, release) for _ in range(5))
+            )
+    finally:
+        os.close(descriptor)
+
+    assert results == 5 * [b"weights"]
+    assert len(requested_digests) == 1

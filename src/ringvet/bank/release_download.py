@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import os
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +19,8 @@ from ringvet.transport.client import RingClient
 
 EXPERT_CACHE_DIRECTORY = "experts"
 LOCK_RETRY_SECONDS = 0.1
+HEARTBEAT_TIMEOUT_SECONDS = 10.0
+"""A command whose download has no heartbeat for this long is taken to be paused."""
 
 
 class ReleaseUnavailableError(RingvetError):
@@ -106,17 +109,22 @@ async def _fetch_weights(
         cache = ObjectStore(cache_directory)
     except (DiskFullError, OSError):
         return await client.fetch_object(digest)
+    last_heartbeat, deadline = None, 0.0
     while True:
         with suppress(ObjectUnavailableError, OSError):  # A read-only cache cannot quarantine.
             return bytearray(cache.get(digest))  # PyTorch warns about read-only buffers.
         # Concurrent commands share one download, or they would use up the bank's max_stream_count.
         descriptor = os.open(cache_directory, os.O_RDONLY)
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            await asyncio.sleep(LOCK_RETRY_SECONDS)
-        else:
-            data = await client.fetch_object(digest)
+            if (heartbeat := os.fstat(descriptor).st_mtime_ns) != last_heartbeat:
+                last_heartbeat, deadline = heartbeat, time.monotonic() + HEARTBEAT_TIMEOUT_SECONDS
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                if time.monotonic() < deadline:
+                    await asyncio.sleep(LOCK_RETRY_SECONDS)
+                    continue
+            data = await _fetch_with_heartbeat(client, digest, descriptor)
             with suppress(DiskFullError, OSError):  # The next command downloads it again.
                 for stale_digest in cache.list_digests():
                     cache.delete(stale_digest)
@@ -124,3 +132,16 @@ async def _fetch_weights(
             return data
         finally:
             os.close(descriptor)
+
+
+async def _fetch_with_heartbeat(client: RingClient, digest: str, descriptor: int) -> Buffer:
+    """Update the modification time of descriptor until the object with digest has arrived."""
+    download = asyncio.ensure_future(client.fetch_object(digest))
+    try:
+        while not download.done():
+            with suppress(OSError):
+                os.utime(descriptor)
+            await asyncio.wait([download], timeout=LOCK_RETRY_SECONDS)
+        return download.result()
+    finally:
+        download.cancel()
