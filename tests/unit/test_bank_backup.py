@@ -10,6 +10,7 @@ from ringvet.bank.accepted_data import DataSummary
 from ringvet.bank.backup import BackupError, back_up_end_layers, restore_end_layers
 from ringvet.bank.data_admission import DataHeldError, admit_data_file
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, SHORT_CHECKSUM_LENGTH, EndLayerStore
+from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model
 from ringvet.bank.private_seed import (
     derive_private_seed,
     load_private_seed,
@@ -22,7 +23,11 @@ from ringvet.consortium.local import provision_local_consortium
 from ringvet.data.checks.profile import create_file_profile
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.rules import RingRules
-from tests.unit.test_bank_data_replacement import accept_rows
+from tests.unit.test_bank_data_replacement import (
+    accept_rows,
+    downgrade_local_model,
+    update_local_model,
+)
 from tests.unit.test_bank_data_watcher import CENT_ROWS, OLD_ROWS, SCHEMA, SETTINGS, generate_rows
 from tests.unit.test_bank_end_layer_versions import deny_listing
 
@@ -193,3 +198,60 @@ def test_backup_fails_if_a_directory_cannot_be_listed(config, tmp_path, monkeypa
 
     with pytest.raises(PermissionError, match=name):
         back_up_end_layers(config, tmp_path / "later-backup")
+
+
+@pytest.mark.parametrize("names", [("older", "newer"), ("newer", "older")])
+@pytest.mark.parametrize("has_old_format", [False, True])
+def test_later_local_model_is_restored_in_any_order(config, tmp_path, names, has_old_format):
+    path, store = (
+        config.state_directory / LOCAL_MODEL_FILE,
+        EndLayerStore(config.state_directory, SETTINGS, b"seed"),
+    )
+    for name, row_count in (("older", 1000), ("newer", 2000)):
+        accept_rows(config, generate_rows(row_count))
+        update_local_model(config)
+        if has_old_format:
+            downgrade_local_model(config)
+            store.store_pending(row_count, store.load(None))
+        back_up_end_layers(config, tmp_path / name)
+    expected = path.read_bytes()
+    shutil.rmtree(config.state_directory)
+
+    for name in names:
+        restore_end_layers(config, tmp_path / name)
+    assert path.read_bytes() == expected
+
+
+def test_restore_keeps_the_local_model_of_the_accepted_file_after_a_clock_step(
+    config, tmp_path, monkeypatch
+):
+    accept_rows(config, OLD_ROWS)
+    update_local_model(config)
+    back_up_end_layers(config, tmp_path / "older")
+    monkeypatch.setattr("time.time_ns", lambda: 1)
+    accept_rows(config, generate_rows(2000))
+    update_local_model(config)
+    expected = load_local_model(config).file_digest
+
+    restore_end_layers(config, tmp_path / "older")
+    assert load_local_model(config).file_digest == expected
+
+
+@pytest.mark.parametrize("names", [["later"], ["later", "backup"], ["backup", "later"]])
+def test_restored_bank_compares_its_file_with_one_accepted_after_its_last_turn(
+    config, tmp_path, names
+):
+    accept_rows(config, OLD_ROWS)
+    back_up_end_layers(config, tmp_path / "first")
+    shutil.rmtree(config.state_directory)
+    restore_end_layers(config, tmp_path / "first")
+    back_up_end_layers(config, tmp_path / "later")  # The restored bank has not run yet.
+    shutil.rmtree(config.state_directory)
+    for name in names:
+        restore_end_layers(config, tmp_path / name)
+
+    CENT_ROWS.write_csv(config.data_path)
+    with pytest.raises(DataHeldError, match='column "amount"'):
+        admit_data_file(config, SETTINGS)
+    OLD_ROWS.write_csv(config.data_path)
+    admit_data_file(config, SETTINGS)

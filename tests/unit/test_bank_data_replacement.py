@@ -25,8 +25,11 @@ from ringvet.bank.local_model_store import (
     load_or_train_local_model,
     store_local_model,
 )
+from ringvet.bank.private_files import encode_private_file, read_private_file
 from ringvet.bank.profile_store import ProfileStore
+from ringvet.data.errors import DataError
 from ringvet.model.weights import create_initial_weights
+from ringvet.protocol.document import Document
 from tests.unit.test_bank_data_watcher import (
     SCHEMA,
     SETTINGS,
@@ -215,3 +218,37 @@ def test_new_reading_version_outdates_the_profile_and_the_local_model(config, mo
     source_key = data_file.compute_source_key(get_accepted_config(config), SCHEMA)
     assert load_local_model(config).source_key != source_key
     assert run_watcher(config) == (OLD_ROWS.height, False)
+
+
+def downgrade_local_model(config):
+    """Replace the stored model's header with one of 0.3.0."""
+
+    class ReleasedHeader(Document):
+        version: int = 1
+        source_key: str = "0" * 64
+
+    path = config.state_directory / local_model_store.LOCAL_MODEL_FILE
+    arrays = read_private_file(path, local_model_store.LocalModelHeader)[1]
+    path.write_bytes(encode_private_file(ReleasedHeader(), **arrays))
+
+
+@pytest.mark.parametrize("copy_state", ["intact", "absent", "invalid"])
+def test_local_model_of_an_earlier_reader_is_trained_again_or_causes_a_warning(
+    config, monkeypatch, copy_state
+):
+    def refuse_file(*arguments):
+        raise DataError("stray quotes")
+
+    accept_rows(config, OLD_ROWS)
+    update_local_model(config)
+    downgrade_local_model(config)
+    old_digest = load_local_model(config).file_digest
+    if copy_state == "absent":
+        get_accepted_config(config).data_path.unlink()
+    elif copy_state == "invalid":
+        monkeypatch.setattr(local_model_store, "open_bank_dataset", refuse_file)
+
+    warnings = assemble_model(config).warnings
+
+    is_kept = load_local_model(config).file_digest == old_digest
+    assert is_kept == (copy_state != "intact") == ("earlier release" in "".join(warnings))

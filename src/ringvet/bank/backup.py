@@ -8,15 +8,22 @@ from typing import Annotated, Literal
 
 from pydantic import Field, StringConstraints
 
+from ringvet.bank.accepted_data import get_accepted_config, load_accepted_data
+from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.end_layer_store import (
     END_LAYER_DIRECTORY,
     get_stem,
     has_valid_checksum,
     parse_version,
 )
-from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, store_local_model
+from ringvet.bank.local_model_store import (
+    LOCAL_MODEL_FILE,
+    LocalModelHeader,
+    StoredLocalModel,
+    store_local_model,
+)
 from ringvet.bank.privacy_budget import BUDGET_DIRECTORY, ENTRY_PATTERN
-from ringvet.bank.private_files import is_intact
+from ringvet.bank.private_files import decode_private_file, is_intact
 from ringvet.bank.private_seed import (
     PRIVATE_SEED_FILE,
     derive_private_seed,
@@ -26,6 +33,7 @@ from ringvet.bank.private_seed import (
 from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore, has_valid_digest
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.documents import load_document, save_document
+from ringvet.consortium.kits import load_settings
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.protocol.identity import compute_fingerprint
@@ -100,6 +108,7 @@ def back_up_end_layers(
     credentials = config.load_credentials()
     versions, damaged_versions = _read_versions(config.state_directory / END_LAYER_DIRECTORY)
     profiles, damaged_profiles = ProfileStore(config).collect_version_files()
+    profiles |= ProfileStore(config).encode_accepted_summary()
     budget, damaged_budget = _read_intact_files(
         config.state_directory / BUDGET_DIRECTORY, ENTRY_PATTERN
     )
@@ -154,11 +163,11 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreRes
     is_seed_replaced = False
     if seed := files.get(PRIVATE_SEED_FILE):
         is_seed_replaced = _restore_seed(config, seed, stored_stems, manifest.digests)
+    if local_model := files.get(LOCAL_MODEL_FILE):
+        _restore_local_model(config, local_model, stored_stems, manifest)
     for name in manifest.budget_digests.keys() & files.keys():
         # A name includes its checksum, so this can only repair.
         _write_file(directory / BUDGET_DIRECTORY / name, files[name])
-    if local_model := files.get(LOCAL_MODEL_FILE):
-        store_local_model(config, local_model, replace=False)
     for name in manifest.profile_digests.keys() & files.keys():
         path = directory / PROFILE_DIRECTORY / name
         if not (path.exists() and has_valid_digest(path.read_bytes())):
@@ -196,6 +205,36 @@ def _read_verified_files(
             if is_valid and compute_digest(data) == digests[name]:
                 files[name] = data
     return files, [name for name in names if name not in files]
+
+
+def _restore_local_model(
+    config: BankConfig, content: bytes, stored_stems: set[str], manifest: EndLayerBackup
+) -> None:
+    """Keep the later of two local models. Call before the other files of manifest are restored.
+
+    Files of 0.3.0 have no creation time, so the last submission and then the last turn decide.
+    """
+
+    def find_highest_ids(*name_groups: Collection[str]) -> list[int]:
+        return [
+            max((int(name.partition(".")[0]) for name in names), default=0) for names in name_groups
+        ]
+
+    def can_replace(stored: StoredLocalModel) -> bool:
+        directory = config.state_directory
+        accepted = load_accepted_data(directory)
+        if accepted and accepted.has_intact_copy(directory):
+            schema = load_settings(config.kit_directory).data_schema
+            if stored.source_key == compute_source_key(get_accepted_config(config), schema):
+                return False  # The bank would train it again.
+        header = decode_private_file(content, LocalModelHeader)[0]
+        if header.creation_unix_nanoseconds or stored.creation_unix_nanoseconds:
+            return header.creation_unix_nanoseconds > stored.creation_unix_nanoseconds
+        paths = list_matching_paths(directory / BUDGET_DIRECTORY, ENTRY_PATTERN)
+        stored_ids = find_highest_ids([path.name for path in paths], stored_stems)
+        return find_highest_ids(manifest.budget_digests, manifest.digests) >= stored_ids
+
+    store_local_model(config, content, can_replace)
 
 
 def _restore_seed(

@@ -43,6 +43,11 @@ def read_private_file(path: Path, header_type: type[Header]) -> tuple[Header, Ar
     if not is_intact(content):
         logger.error("private_file_damaged", path=str(path))
         return None
+    return decode_private_file(content, header_type)
+
+
+def decode_private_file(content: bytes, header_type: type[Header]) -> tuple[Header, Arrays, str]:
+    """Return the header, the arrays and the digest of content, for which is_intact is true."""
     arrays = safetensors.numpy.load(content[_DIGEST_LENGTH:])
     header = header_type.model_validate_json(arrays.pop(_HEADER_KEY).tobytes())
     return header, arrays, content[:_DIGEST_LENGTH].decode()

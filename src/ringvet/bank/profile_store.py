@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -113,12 +114,24 @@ class ProfileStore:
             return None
 
     def find_newest_summary(self) -> DataSummary | None:
-        if current := self._load(_CURRENT_FILE):
-            return current
         names = [path.name for path in list_matching_paths(self._directory, "[0-9]*.json")]
         names.sort(key=lambda name: int(name.partition(".")[0]), reverse=True)
-        summaries = filter(None, map(self._load, names))  # max keeps the first of equal items.
+        summaries = filter(None, map(self._load, [_CURRENT_FILE, *names]))
+        # max keeps the first of equal items.
         return max(summaries, key=lambda item: item.acceptance_unix_nanoseconds, default=None)
+
+    def encode_accepted_summary(self) -> dict[str, bytes]:
+        """Return the summary of the last accepted file by file name. No turn may have used it.
+
+        The name has attempt id 0, which no turn has, so only find_newest_summary reads the file.
+        """
+        accepted = load_accepted_data(self._config.state_directory)
+        if not (summary := accepted.summary if accepted else self.find_newest_summary()):
+            return {}
+        if accepted and not summary.acceptance_unix_nanoseconds:
+            summary = summary.model_copy(update={"acceptance_unix_nanoseconds": time.time_ns()})
+        content = encode_profile(summary)
+        return {f"0.{compute_digest(content)[:16]}.json": content}
 
     def collect_version_files(self) -> tuple[dict[str, bytes], list[Path]]:
         """Return the content of each version's profile by file name, and the damaged files."""

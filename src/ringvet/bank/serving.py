@@ -209,6 +209,13 @@ def _add_ensemble(
             f"no expert is accepted, and {config.data_path} has too few rows of a class for a "
             "local model"
         )
+    if not local.has_current_reading:
+        warning = (
+            "the local model and the calibration are from an earlier release, which may have "
+            f"misread {config.data_path}. Run the bank with a valid file until it logs "
+            "local_model_stored, then repeat this command."
+        )
+        release = replace(release, warnings=(*release.warnings, warning))
     backbone_key = None
     if release.end_layers is not None:
         end_layers_digest = compute_digest(release.end_layers.to_bytes())
