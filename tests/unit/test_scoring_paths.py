@@ -125,3 +125,12 @@ def test_warnings_of_many_files_are_merged_and_ranked():
 
     assert first.startswith('9.csv: column "amount"')
     assert all(path.name in second for path in paths)
+
+
+def test_export_that_was_trained_by_an_earlier_reader_causes_a_warning():
+    create_export()
+    profile = load_model(Path("model")).profile
+    profile = type(profile)(columns=profile.columns)  # The fields of 0.3.0.
+    export_model(Path("model"), CONFIG, SCHEMA, WEIGHTS, END_LAYERS, RELEASE, profile=profile)
+
+    assert "trained by 0.3.0 or earlier" in predict_rows(ROWS)[1]

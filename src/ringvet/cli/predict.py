@@ -63,6 +63,16 @@ def predict(
         )
     if scoring_model.ensemble is None:
         print_warning(f"{model} scores with the backbone alone, with no floor.")
+    profile = scoring_model.profile
+    if (
+        profile
+        and profile.columns
+        and not (profile.legitimate_missing_shares or profile.max_clipped_shares)
+    ):
+        print_warning(
+            f"{model} was trained by 0.3.0 or earlier, which read some missing values and times "
+            "differently. If its file had any, these scores are wrong. Export it again."
+        )
     retain_freed_memory()
     set_thread_count(scoring_model.config)
     options = scoring_model.input_options.apply_overrides(input_flags)
