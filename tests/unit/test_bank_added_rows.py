@@ -87,3 +87,11 @@ def test_column_full_of_a_sentinel_is_refused_if_that_was_rare_in_training(
     findings = check_batch(compute_statistics(sentinel_rows, SCHEMA), profile)
 
     assert any(finding.is_gross for finding in findings) == is_refused
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="valid added rows can look the same")
+@pytest.mark.parametrize("defect", [{"balance": None}, {"balance": 0.0}, {"shop": pl.lit("0001")}])
+def test_added_rows_with_an_emptied_or_recoded_column_are_held(config, defect):
+    rows = pl.concat([OLD_ROWS, generate_rows(500).with_columns(**defect)], how="vertical_relaxed")
+
+    assert list_reasons(config, OLD_ROWS, rows)

@@ -189,3 +189,22 @@ def test_any_two_of_five_coarse_columns_may_be_recomputed(column_indexes):
     fingerprints = RowFingerprints.from_codes(old_codes)
 
     assert fingerprints.mask_matches(np.where(is_edited, other_codes, old_codes)[:100]).all()
+
+
+@pytest.mark.parametrize("filled_count", [10, ROW_COUNT])
+def test_rows_whose_missing_values_are_filled_get_no_new_budget(
+    tmp_path, monkeypatch, filled_count
+):
+    use_columns(monkeypatch, 16)
+    bank, rows = Bank(tmp_path), generate_rows(0).with_columns(fraud=True)
+    is_present = np.random.default_rng(2).random((16, ROW_COUNT)) > 0.4
+    old_rows = rows.with_columns(
+        pl.when(pl.Series(mask)).then(f"c{index}") for index, mask in enumerate(is_present)
+    )
+    bank.load_rows(old_rows)
+    new_rows = generate_rows(1).with_columns(fraud=False)
+    bank.load_rows(old_rows.head(filled_count).fill_null(0), old_rows.slice(filled_count), new_rows)
+
+    fraud_count, legitimate_count = bank.class_counts[1]
+    assert fraud_count == 0
+    assert legitimate_count > 0.95 * ROW_COUNT

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from ringvet.bank.private_files import Arrays, encode_private_file, get_bytes, read_private_file
 from ringvet.bank.row_fingerprints import RowFingerprints
 from ringvet.data.options import InputOptions
+from ringvet.data.schema import Schema
 from ringvet.data.split import mask_first_numbered_copies, number_copies
 from ringvet.model.ensemble.expert_rows import COUNT_SHARE
 from ringvet.protocol.document import Digest, Document, compute_digest
@@ -154,12 +155,10 @@ class PrivacyBudget:
         return MatchedRows(row_hashes, labelled_hashes, codes, shares, label_shares == 0)
 
     def compute_total_shares(
-        self, hashes: NDArray[np.uint64], rows: MatchedRows, sources: Sequence[str]
+        self, hashes: NDArray[np.uint64], rows: MatchedRows, schema: Schema
     ) -> NDArray[np.float64]:
-        """Return rows.spent_shares plus what each row has spent with other, earlier values.
-
-        sources names the source column of each feature.
-        """
+        """Return rows.spent_shares plus what each row has spent with other, earlier values."""
+        sources = [column.source for column in schema.columns]
         shares = rows.spent_shares.copy()
         # match_rows has decided which exact copies of a spent row are new.
         is_decided = np.isin(hashes, hashes[shares >= 1])
@@ -179,6 +178,7 @@ class PrivacyBudget:
                 absent = entry.fingerprints.select_rows(is_absent)
                 if is_absent.any():
                     is_match |= absent.mask_single_column_edits(codes, sources)
+                    is_match |= absent.mask_filled_rows(codes, schema.level_counts)
                 if 0 < is_absent.sum() < is_distinct.sum():
                     is_match |= absent.mask_matches(codes)
                     is_match |= distinct.mask_replacements(codes, is_absent[is_distinct])

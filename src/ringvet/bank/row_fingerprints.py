@@ -10,6 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import special
 
+from ringvet.data.columns import MISSING_INDEX
+
 MAX_COLUMN_COUNT = 16
 """Of one group of columns. A subset that is compared lies within one group."""
 SUBSET_SIZES = (8, 6, 4, 3, 2, 1)
@@ -101,23 +103,47 @@ class RowFingerprints:
         each column's frequencies, since near-duplicate rows inflate the observed collisions.
         """
         columns, names = codes.T[self.column_indexes], np.array(sources)[self.column_indexes]
-        # The count of 1 that is subtracted is the edited version of the row itself.
-        other_counts = [
-            (np.bincount(column, minlength=1 << 16) - 1).clip(min=0) for column in columns
-        ]
+        shares = _compute_code_shares(columns)
         is_match = np.zeros(len(codes), np.bool_)
         for name in dict.fromkeys(names):
             subset = np.flatnonzero(names != name).tolist()
             new_keys = _hash_projection(columns, subset, 0)
             chance_shares = np.ones(self.codes.shape[1])
             for index in subset:
-                chance_shares *= other_counts[index][self.codes[index]] / max(1, len(codes))
+                chance_shares *= shares[index][self.codes[index]]
             is_identifying = chance_shares.sum() <= MAX_CHANCE_MATCH_SHARE and _count_distinct(
                 new_keys
             ) >= (1 - MAX_NEAR_DUPLICATE_SHARE) * len(codes)
             if is_identifying:
                 old_keys = _hash_projection(self.codes, subset, 0)
                 is_match |= np.isin(new_keys, np.intersect1d(old_keys, _list_rare_keys(new_keys)))
+        return is_match
+
+    def mask_filled_rows(
+        self, codes: NDArray[np.uint16], level_counts: Sequence[int]
+    ) -> NDArray[np.bool_]:
+        """Return whether each row of codes equals a fingerprinted row but for its missing values.
+
+        Filling edits other columns in each row, so no fixed subset of columns matches them all.
+        """
+        indexes, old_columns = self.column_indexes[:MAX_COLUMN_COUNT], self.codes[:MAX_COLUMN_COUNT]
+        missing_row = np.where(np.equal(level_counts, 0), np.nan, MISSING_INDEX).astype(np.float32)
+        is_present = old_columns != quantize_rows(missing_row, level_counts)[indexes, None]
+        columns, is_match = codes.T[indexes], np.zeros(len(codes), np.bool_)
+        chance_shares = np.ones(old_columns.shape[1])
+        for index, shares in enumerate(_compute_code_shares(columns)):
+            chance_shares *= np.where(is_present[index], shares[old_columns[index]], 1)
+        is_used = ~is_present.all(axis=0) & is_present.any(axis=0)
+        is_used &= chance_shares * is_used.sum() <= MAX_CHANCE_MATCH_SHARE
+        old_columns = old_columns[:, is_used]
+        patterns = (1 << np.arange(len(indexes))) @ is_present[:, is_used]
+        for pattern in np.unique(patterns):
+            subset = [index for index in range(len(indexes)) if pattern >> index & 1]
+            old_rows = old_columns[:, patterns == pattern]
+            candidates = np.flatnonzero(np.isin(columns[subset[0]], old_rows[subset[0]]))
+            new_keys = _hash_projection(columns[:, candidates], subset, 0)
+            keys = np.intersect1d(_hash_projection(old_rows, subset, 0), _list_rare_keys(new_keys))
+            is_match[candidates] |= np.isin(new_keys, keys)
         return is_match
 
     def mask_replacements(
@@ -146,6 +172,12 @@ class RowFingerprints:
             ):
                 is_match |= np.isin(new_keys, old_keys[has_match & is_removed])
         return is_match
+
+
+def _compute_code_shares(columns: NDArray[np.uint16]) -> list[NDArray[np.float64]]:
+    """Return each column's share of rows by code, without one row: the edited version itself."""
+    counts = (np.bincount(column, minlength=1 << 16) for column in columns)
+    return [(item - 1).clip(min=0) / max(1, columns.shape[1]) for item in counts]
 
 
 def _compute_large_size(column_count: int) -> int:

@@ -93,7 +93,7 @@ def create_budget_entry(
     # This upper bound avoids the slower comparison of fingerprints after most changes of a file.
     if (rows.spent_shares <= MAX_SPENT_SHARE).sum() < required_count:
         return None
-    shares = budget.compute_total_shares(hashes, rows, [column.source for column in schema.columns])
+    shares = budget.compute_total_shares(hashes, rows, schema)
     is_used = is_original & (shares <= MAX_SPENT_SHARE)
     if latest.generation and (
         is_used.sum() < max(1, required_count)
