@@ -148,6 +148,8 @@ are from a review of the project's records.
 | Leads: a verdict to a deposed leader; obsolete commands in `status` | Fixed | [leadership-leads](leadership-leads.md) |
 | Lead: a damaged `head/length` spreads through an etcd snapshot | Open after a power loss: known issue 18 | `test_etcd_head_damage.py`, [leadership-leads](leadership-leads.md) |
 | New, in reading files and resuming `simulate` | Fixed | [interrupted-extension](interrupted-extension.md), [ambiguous-missing-value](ambiguous-missing-value.md), [literal-field-as-offset](literal-field-as-offset.md), [padded-title](padded-title.md), [serial-dates-as-numbers](serial-dates-as-numbers.md), [second-sentinel-in-scale](second-sentinel-in-scale.md), [stray-quotes-with-extra-separators](stray-quotes-with-extra-separators.md), [released-profile-emptied-column](released-profile-emptied-column.md), [old-copy-reread-for-profile](old-copy-reread-for-profile.md) |
+| New, in a bank's stored files, data admission and privacy budget | Fixed | [bank-split-payments-hide-edits](bank-split-payments-hide-edits.md), [upgrade-export-stale-local-model](upgrade-export-stale-local-model.md), [bank-second-restore-keeps-old-local-model](bank-second-restore-keeps-old-local-model.md), [bank-restore-compares-with-obsolete-file](bank-restore-compares-with-obsolete-file.md), [bank-appended-sentinel](bank-appended-sentinel.md), [bank-added-cents-hidden-by-reexport](bank-added-cents-hidden-by-reexport.md), [paused-command-blocks-scoring](paused-command-blocks-scoring.md) |
+| New: edits of several columns beside split payments, without retained rows; an emptied or recoded column in added rows | Open: known issues 9 and 16 | `test_bank_edited_rows.py`, `test_bank_added_rows.py` |
 | New: typographic punctuation in a category | Open | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |
 
 ## The margins of the expected failures
