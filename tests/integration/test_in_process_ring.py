@@ -10,6 +10,8 @@ from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
 from ringvet.protocol.experts.decisions import build_submission_record
 from ringvet.protocol.experts.documents import ExpertSubmission
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
+from ringvet.replica.candidates import CandidateBuilder
+from ringvet.replica.store import MAXIMUM_CACHE_CAPACITY
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment, create_ring, run_experiment
 from ringvet.simulation.attacks.late_flag import FLAG_AGE_TURNS, LATE_FLAG_ATTACK, run_late_flag
@@ -65,6 +67,28 @@ def test_non_finite_update_from_valid_frames_costs_only_its_turn(monkeypatch) ->
 
     assert outcomes.refusal_counts == {"non_finite": 1}
     assert outcomes.kept_honest_turn_count == 19
+
+
+def test_downloads_before_the_sealing_do_not_evict_the_only_copy_of_a_delta(monkeypatch) -> None:
+    apply_delta, kinds = CandidateBuilder._apply_delta, set()
+
+    async def apply_and_fill_cache(builder, state, attempt, delta):
+        record, deltas = (
+            await apply_delta(builder, state, attempt, delta),
+            builder._store.cache.deltas,
+        )
+        previous_digests = [item.delta_digest for item in state.checkpoints.values() if item.bank]
+        for index in range(MAXIMUM_CACHE_CAPACITY):
+            deltas.put(f"download {index}", delta)
+        assert deltas.peek(record.delta_digest) is delta
+        assert not any(map(deltas.peek, previous_digests))
+        kinds.add(attempt.opening.kind)
+        return record
+
+    monkeypatch.setattr(CandidateBuilder, "_apply_delta", apply_and_fill_cache)
+
+    assert run_experiment(EXPERIMENT).outcomes.kept_honest_turn_count == 20
+    assert kinds == {"train", "release"}
 
 
 def test_late_flag_removes_the_poison_and_retrains_every_later_turn() -> None:

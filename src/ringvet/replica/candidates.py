@@ -131,6 +131,7 @@ class CandidateBuilder:
             asyncio.to_thread(hash_object, delta.payload),
         )
         cache.weights.put(digest, weights)
+        self._store.pin_delta(attempt.id, delta_digest)
         cache.deltas.put(delta_digest, delta)
         return CandidateSealed(
             attempt_id=attempt.id, digest=digest, artifacts={DELTA: delta_digest}

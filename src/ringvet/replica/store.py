@@ -51,6 +51,8 @@ class CheckpointStore:
         self.changes = ChangeNotifier()
         self.write_error: str | None = None
         """Why the last write failed, until one succeeds."""
+        self._built_digests: dict[int, str] = {}
+        """By attempt id, the delta that this replica built. Until it is sealed, no disk has it."""
         self._writes = AsyncCache[None](capacity=0)
         parameter_count = count_parameters(model)
         capacity = max(MINIMUM_CACHE_CAPACITY, CACHED_PARAMETER_COUNT // parameter_count)
@@ -68,6 +70,8 @@ class CheckpointStore:
         return self._log.fold.objects
 
     def _observe(self, _entry: LedgerEntry, _attempt: Attempt | None) -> None:
+        for attempt_id in self._built_digests.keys() - self._log.state.open_attempts.keys():
+            del self._built_digests[attempt_id]
         for digest in self.index.newly_required:
             if not self._objects.contains(digest):
                 self.missing[digest] = None
@@ -88,7 +92,12 @@ class CheckpointStore:
         if state.audit:
             parent = state.checkpoints[state.audit.opening.parent_id]
             checkpoints += [parent, state.reference_release, *state.list_candidates()]
-        return self.index.open_objects | {item.digest for item in checkpoints if item}
+        digests = {item.digest for item in checkpoints if item}
+        return self.index.open_objects | digests | {*self._built_digests.values()}
+
+    def pin_delta(self, attempt_id: int, digest: str) -> None:
+        """Exempt digest from eviction until attempt_id closes. Call before caching the delta."""
+        self._built_digests[attempt_id] = digest
 
     def set_experts(self, required: set[str], retained: set[str]) -> None:
         """Repair the required experts, and delete those that are no longer retained."""
