@@ -135,3 +135,36 @@ async def test_follower_without_banks_replaces_leader_with_a_blocked_disk(tmp_pa
             await campaign.result().append(0, cluster.entries[0])
             await old_leadership.wait_until_lost()
         await cluster.check_entries(cluster.names)
+
+
+def block_both_directions(cluster: LedgerCluster, name: str, peer_names: str):
+    links = [link for peer in peer_names for link in ((name, peer), (peer, name))]
+    return block_calls(cluster, links)
+
+
+@run_in_event_loop
+async def test_takeover_needs_a_majority_without_the_leader_and_no_more(tmp_path):
+    async with run_ledger_cluster(tmp_path, 5) as cluster:
+        await cluster.append("a", 2)
+        old_leadership = await cluster.ledgers["a"].acquire_leadership()
+        await cluster.get_length("b")
+        async with run_campaign(cluster, "b") as campaign:
+            with block_both_directions(cluster, "a", "bc"):
+                await asyncio.sleep(OBSERVATION_SECONDS)
+                assert not campaign.done()
+                with block_both_directions(cluster, "a", "d"):  # e does not campaign.
+                    await cluster.wait_until(campaign.done)
+                    await old_leadership.wait_until_lost()
+        await cluster.check_entries(cluster.names)
+
+
+@run_in_event_loop
+async def test_outdated_reply_of_a_peer_does_not_protect_a_dead_leader(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.ledgers["a"].acquire_leadership()
+        await cluster.get_length("b")
+        with block_calls(cluster, [("b", "c")]):
+            await asyncio.sleep(1)
+            await cluster.kill("a")
+            async with run_campaign(cluster, "b") as campaign:
+                await cluster.wait_until(campaign.done)

@@ -13,7 +13,7 @@ from pydantic import NonNegativeInt, ValidationError
 from ringvet.concurrency import run_until_first_completes
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Role
-from ringvet.replica.recovery.admission import PeerStatus
+from ringvet.replica.recovery.admission import PeerStatus, compute_quorum
 from ringvet.storage.entry_log import EntryLog
 from ringvet.storage.etcd_client import Term
 from ringvet.storage.ledger import LedgerUnavailableError
@@ -126,9 +126,9 @@ class Peers:
             statuses = self.list_statuses(since)
             return any(item.name == term.replica and item.term != term for item in statuses)
         # A majority must have lost the holder, or the holder would take the term straight back.
-        statuses = self.list_statuses()
-        has_majority = 2 * (len(statuses) + 1) > len(self._peers) + 1
-        return has_majority and not any(term.replica in item.reachable_peers for item in statuses)
+        statuses = self.list_latest_statuses()
+        lost_count = 1 + sum(term.replica not in item.reachable_peers for item in statuses)
+        return lost_count >= compute_quorum(len(self._peers) + 1)
 
     def add_to_server(self, server: grpc.aio.Server, access: AccessControl) -> None:
         async def exchange_status(request: bytes, context: Context) -> PeerStatus:
