@@ -1,12 +1,17 @@
 """A ring of real processes gets a leader that can work."""
 
+import asyncio
 import json
+from dataclasses import replace
 
 import pytest
 
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.faults.network import FaultNetwork
+from ringvet.simulation.faults.network import FaultNetwork, get_etcd_name
 from ringvet.simulation.links import LinkConditions, LinkEmulator
+from ringvet.storage.etcd_client import EtcdClient
+from ringvet.transport.channels import create_channel
+from ringvet.transport.credentials import Credentials
 from tests.commands import wait_until
 from tests.live_cluster import (
     TIMEOUT_SECONDS,
@@ -26,6 +31,8 @@ from tests.procedures import (
     wait_for_state,
 )
 
+BLOCKED = LinkConditions(block_upstream=True, block_downstream=True)
+
 
 def get_leader(cluster):
     return json.loads(run_as_operator(cluster, "status", "--json"))["leader"]
@@ -40,8 +47,7 @@ def test_leader_that_reaches_two_of_four_banks_is_replaced(tmp_path):
             leader, entries = wait_for(cluster, "healthy")["leader"], read_ledger(cluster)
 
             for bank in list(cluster.bank_configs)[:2]:
-                conditions = LinkConditions(block_upstream=True, block_downstream=True)
-                emulator.set_conditions(f"{bank}>{leader}", conditions)
+                emulator.set_conditions(f"{bank}>{leader}", BLOCKED)
 
             wait_until(lambda: get_leader(cluster) not in (None, leader), TIMEOUT_SECONDS)
             height = get_state(cluster).tip.height
@@ -71,3 +77,35 @@ def test_renewed_replicas_start_an_empty_ledger(tmp_path, replica_count):
         assert sorted(get_state(cluster).replaced_keys) == sorted(replaced_keys)
         run_as_operator(cluster, "ledger", "export", "--output", tmp_path / "ledger.jsonl")
         run_command("ledger", "verify", tmp_path / "ledger.jsonl")
+
+
+async def get_raft_leader(cluster):
+    name = cluster.spec.replica_names[0]
+    address = cluster.replica_configs[name].etcd_client_bind_address
+    async with create_channel(address, Credentials.load(cluster.kits.replicas[name]), name) as link:
+        client = EtcdClient(link)
+        names = {member.member_id: member.name for member in await client.list_members()}
+        return names[await client.get_raft_leader_id()]
+
+
+def test_ring_runs_on_if_only_one_etcd_member_reaches_the_raft_leader(tmp_path):
+    with LinkEmulator() as emulator:
+        spec = create_procedure_spec(tmp_path)
+        network = FaultNetwork(emulator, spec.replica_names)
+        spec = replace(
+            spec, route_address=network.route_address, relay_etcd_peer=network.relay_etcd_peer
+        )
+        with LocalCluster(tmp_path, spec) as cluster:
+            wait_for_state(cluster, lambda state: state.tip.height >= 2)
+            wait_for(cluster, "healthy")
+            entries, raft_leader = read_ledger(cluster), asyncio.run(get_raft_leader(cluster))
+            peers = [name for name in spec.replica_names if name != raft_leader]
+
+            pairs = [(raft_leader, peer) for peer in peers]
+            pairs.append((get_etcd_name(raft_leader), get_etcd_name(peers[0])))
+            for first, second in pairs:
+                emulator.set_conditions(f"{first}>{second}", BLOCKED)
+                emulator.set_conditions(f"{second}>{first}", BLOCKED)
+
+            wait_for_state(cluster, lambda state: state.length > len(entries) + 100)
+            assert read_ledger(cluster)[: len(entries)] == entries

@@ -1,6 +1,7 @@
 """Starting a replica's etcd member once it is admitted, and judging why it exited."""
 
 import asyncio
+import random
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
@@ -103,6 +104,26 @@ class Member:
             raise LedgerUnavailableError("the other members have no Raft leader")
         successors = successors or [peer for peer in members if peer not in (name, *leaders)]
         await self._clients[leaders[0]].move_raft_leader(members[successors[0]].member_id)
+
+    async def is_raft_leader(self) -> bool:
+        client = self._clients[self.settings.name]
+        with suppress(LedgerUnavailableError):
+            leader_id, members = await client.get_raft_leader_id(), await client.list_members()
+            return any((m.member_id, m.name) == (leader_id, self.settings.name) for m in members)
+        return False
+
+    async def transfer_raft_leadership(self) -> None:
+        """Try the peers in random order, so that two members cannot keep it between them."""
+        client = self._clients[self.settings.name]
+        with suppress(LedgerUnavailableError):
+            peers = [
+                item for item in await client.list_members() if item.name != self.settings.name
+            ]
+            for peer in random.sample(peers, len(peers)):
+                with suppress(LedgerUnavailableError):
+                    await client.move_raft_leader(peer.member_id)
+                    logger.warning("raft_leadership_transferred", peer=peer.name)
+                    return
 
     def record_success(self) -> None:
         self.failure, self._crash_count = None, 0

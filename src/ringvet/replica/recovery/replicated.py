@@ -43,6 +43,8 @@ from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
 FAILURE_RETRY_SECONDS = 1.0
 CLUSTER_STALL_FACTOR = 5
 """How many heartbeat timeouts a term outlasts while no member of a running majority answers."""
+RAFT_TRANSFER_FACTOR = 3
+"""For how many heartbeat timeouts a Raft leader stays while most replicas have no quorum."""
 
 logger = structlog.get_logger()
 
@@ -166,11 +168,30 @@ class ReplicatedLedger(ReplicaLedger):
                 self._end_term("another replica took over")
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
+    async def _replace_isolated_raft_leader(self) -> None:
+        """Give up a Raft leadership under which no majority of the replicas can read the head.
+
+        One follower keeps a Raft leader in place, even if the leader is cut off from the rest.
+        """
+        failure_count, max_count = 0, RAFT_TRANSFER_FACTOR
+        while True:
+            await asyncio.sleep(self._timeout_seconds)
+            statuses = [self._get_status(), *self.peers.list_latest_statuses()]
+            if sum(status.has_quorum for status in statuses) >= self._quorum:
+                failure_count, max_count = 0, RAFT_TRANSFER_FACTOR
+                continue
+            failure_count = failure_count + 1 if await self._member.is_raft_leader() else 0
+            if failure_count >= max_count:
+                await self._member.transfer_raft_leadership()
+                # A transfer restarts the snapshot of a member that is catching up.
+                failure_count, max_count = 0, 2 * max_count
+
     async def _supervise_backend(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.peers.poll_continuously())
             tasks.create_task(self._health.check_continuously())
             tasks.create_task(self._detect_takeover())
+            tasks.create_task(self._replace_isolated_raft_leader())
             tasks.create_task(self._recovery.absence_timer.probe_continuously())
             tasks.create_task(self._backend.copy_continuously())
             tasks.create_task(self._quota_guard.check_continuously())
