@@ -145,6 +145,9 @@ are from a review of the project's records.
 | New: a silent bank dismisses a review | Fixed | [undecided-review](undecided-review.md) |
 | New, from tests of these fixes | Fixed | [rewind-deletes-delta](rewind-deletes-delta.md), [repair-on-full-disk](repair-on-full-disk.md), [reused-id-after-return](reused-id-after-return.md), [repeated-command-not-stored](repeated-command-not-stored.md), [owed-turn-timeout](owed-turn-timeout.md), [revoked-follow-stream](revoked-follow-stream.md), [split-vote-awaits-empty-bank](split-vote-awaits-empty-bank.md), [checker-review-limits](checker-review-limits.md), [month-first-refused](month-first-refused.md), [utc-midnight-weekday](utc-midnight-weekday.md), [spaced-literal-offset](spaced-literal-offset.md), [stray-quotes-with-separator](stray-quotes-with-separator.md), [int128-parquet](int128-parquet.md), [small-state-files-overwritten](small-state-files-overwritten.md), [bank-damaged-budget-masked](bank-damaged-budget-masked.md), [bank-near-duplicates-hide-edits](bank-near-duplicates-hide-edits.md), [bank-old-backup-still-ignored](bank-old-backup-still-ignored.md), [bank-abandoned-legacy-layers](bank-abandoned-legacy-layers.md), [bank-seed-without-checksum](bank-seed-without-checksum.md), [bank-unreadable-backup-file](bank-unreadable-backup-file.md), [bank-old-copy-blocks-start](bank-old-copy-blocks-start.md), [bank-upgrade-stale-local-model](bank-upgrade-stale-local-model.md) |
 | New, from tests of these fixes | Fixed | [leader-lacks-voting-banks](leader-lacks-voting-banks.md), [allow-empty-after-renewal](allow-empty-after-renewal.md), [earlier-pending-request](earlier-pending-request.md) |
+| `ledger-head-confirmation-stops-majority` | Fixed | [isolated-raft-leader](isolated-raft-leader.md) |
+| `ledger-no-takeover-in-ring-of-five` | Fixed | [takeover-in-ring-of-five](takeover-in-ring-of-five.md) |
+| `ledger-sealed-delta-evicted` | Fixed | [unsealed-delta-evicted](unsealed-delta-evicted.md) |
 | Leads: a verdict to a deposed leader; obsolete commands in `status` | Fixed | [leadership-leads](leadership-leads.md) |
 | Lead: a damaged `head/length` spreads through an etcd snapshot | Open after a power loss: known issue 18 | `test_etcd_head_damage.py`, [leadership-leads](leadership-leads.md) |
 | New, in reading files and resuming `simulate` | Fixed | [interrupted-extension](interrupted-extension.md), [ambiguous-missing-value](ambiguous-missing-value.md), [literal-field-as-offset](literal-field-as-offset.md), [padded-title](padded-title.md), [serial-dates-as-numbers](serial-dates-as-numbers.md), [second-sentinel-in-scale](second-sentinel-in-scale.md), [stray-quotes-with-extra-separators](stray-quotes-with-extra-separators.md), [released-profile-emptied-column](released-profile-emptied-column.md), [old-copy-reread-for-profile](old-copy-reread-for-profile.md) |
