@@ -27,6 +27,9 @@ PREVALENCE = 0.01
 SCORING_BANK_COUNT = 5
 MAX_PR_AUC_LOSS = 0.12
 """Between consecutive releases. journal/fault-testing.md has the losses of honest runs."""
+MAX_PR_AUC_DECLINE = 0.2
+"""From the best of the last BASELINE_RELEASE_COUNT releases. Honest runs lost up to 0.10."""
+BASELINE_RELEASE_COUNT = 64
 AUDIT_LIMIT_KEYS = ("audit_limit", "strict_audit_limit")
 CALIBRATED_LIMIT_KEYS = ("clip_size", "spectral_limit")
 
@@ -67,16 +70,27 @@ def measure_releases(
 
 
 def check_release_quality(model: LedgerModel, pr_aucs: Mapping[int, float]) -> Violations:
-    """No release is clearly worse than the one before, flagged or not, without a reset between."""
+    """No release is clearly worse than the previous or the best one since the last reset.
+
+    Flagged releases count too.
+    """
     if model.settings["policy"] != "ringvet":
         return  # The comparison policies promise no quality.
-    for (earlier_id, earlier), (later_id, later) in pairwise(pr_aucs.items()):
-        is_reset = model.has_reset_between(earlier_id, later_id)
-        description = (
-            f"release {later_id} has PR-AUC {later:.3f}, "
-            f"after {earlier:.3f} of release {earlier_id}"
-        )
-        yield from expect(is_reset or earlier - later <= MAX_PR_AUC_LOSS, "quality", description)
+    release_ids = list(pr_aucs)
+    for index, (later_id, later) in enumerate(pr_aucs.items()):
+        earlier_ids = release_ids[:index][-BASELINE_RELEASE_COUNT:]
+        earlier_ids = [item for item in earlier_ids if not model.has_reset_between(item, later_id)]
+        if not earlier_ids:
+            continue
+        best_id = max(earlier_ids, key=pr_aucs.__getitem__)
+        # If the previous release is the best one, its stricter limit applies.
+        limits = {best_id: MAX_PR_AUC_DECLINE, earlier_ids[-1]: MAX_PR_AUC_LOSS}
+        for earlier_id, max_loss in limits.items():
+            description = (
+                f"release {later_id} has PR-AUC {later:.3f}, "
+                f"after {pr_aucs[earlier_id]:.3f} of release {earlier_id}"
+            )
+            yield from expect(pr_aucs[earlier_id] - later <= max_loss, "quality", description)
 
 
 def check_vetting_limits(model: LedgerModel) -> Violations:
