@@ -32,6 +32,8 @@ from ringvet.simulation.history.recorder import wrap_attribute
 from ringvet.storage.etcd_client import EtcdClient
 from ringvet.storage.etcd_ledger import EtcdLeadership
 from ringvet.storage.objects import ObjectStore, hash_object
+from ringvet.transport import ring_pb2
+from ringvet.transport.compression import decompress_chunk
 from ringvet.vetting.participant import Participant
 from ringvet.vetting.ringvet_policy import RingvetPolicy
 
@@ -255,7 +257,10 @@ def create_faulty_participant(attack_names: dict[str, str], name: str, *argument
 
 
 def capture_messages(directory: Path, role: str, name: str) -> None:
-    """Append every gRPC message that this process sends or receives as a client to a file."""
+    """Append every gRPC message that this process sends or receives as a client to a file.
+
+    Each chunk of a download is followed by its decompressed bytes.
+    """
     capture = (directory / f"{name}.capture").open("ab", buffering=0)
 
     def create_method(
@@ -267,7 +272,10 @@ def capture_messages(directory: Path, role: str, name: str) -> None:
 
         def deserialize(data):
             capture.write(data)
-            return response_deserializer(data)
+            message = response_deserializer(data)
+            if isinstance(message, ring_pb2.Chunk) and message.data:
+                capture.write(decompress_chunk(message.data))
+            return message
 
         return original(method, serialize, deserialize, **options)
 

@@ -106,6 +106,10 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
     detector = LeakDetector(collect_secrets(tmp_path, spec) | collect_local_secrets(configs))
     for path in filter(Path.is_file, [*captures, *(tmp_path / "replicas").rglob("*")]):
         assert detector.find_leaks(path.read_bytes().rstrip(b"\0")) == set(), path
+    # Objects cross the network compressed, and the search must see inside them.
+    objects = [path.read_bytes() for path in tmp_path.glob("replicas/replica-0/state/objects/*")]
+    received = (tmp_path / "bank-000.capture").read_bytes()
+    assert any(data.startswith(b"RVDL") and data in received for data in objects)
     own_file = next(tmp_path.glob("banks/*/state/end-layers/*.safetensors"))
     assert "end-layer weights" in detector.find_leaks(own_file.read_bytes())
     for name, pattern in [
