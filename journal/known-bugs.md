@@ -126,7 +126,9 @@ are from a review of the project's records.
 | K63, K64, K67: the documents misstate the score, rollback quality and the fault runs | Fixed | docs/quality.md, docs/floor.md, docs/rollback.md, README.md |
 | K65: old releases, removed banks and complete rings | Not a bug | Each is documented behaviour; anything more is a feature |
 | K70: an expected failure that could not fail | Fixed | It is strict; see below |
-| K73, K74, K75: gaps of the history checker | Not tried | Except that `disk_full` now reaches SQLite |
+| K73: the checker misses a slow decline | Partly fixed | [checker-operator-procedures](checker-operator-procedures.md). The loss of 0.12, cold starts and pooled skips remain. |
+| K74: the checker skips procedures, and P5 skips downloads | Partly fixed | The same, for backup, restore, forced recovery and downloads; `disk_full` reaches SQLite. Rotation, the privacy budget, lying panels and clock skew remain. |
+| K75: fault runs pass without the CRC check, and hardly reach audits or snapshots | Not fixed | The same. A checked scenario for the CRC was flaky; one directed test guards it. |
 | K76: a fraud count is compared to within 45% | Not a bug | The count is noisy by design |
 | K77, K78, K79: a repair limit for one data set, skipped tests, speed figures without a margin | Not tried |  |
 | New: a confirmation omits a reason | Fixed | [bank-confirmation-omits-reason](bank-confirmation-omits-reason.md) |
