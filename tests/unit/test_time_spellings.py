@@ -148,4 +148,5 @@ def test_one_month_of_month_first_dates_is_not_year_first(read_times):
 def test_utc_midnight_among_other_instants_is_converted(read_times):
     values = ["2026-01-17T00:00:00Z", "2026-01-17T01:00:00Z"]
     assert read_times(values, WEEKDAY_SCHEMA, time_zone="America/Chicago").tolist() == [[5], [5]]
-    assert read_times(values[:1], WEEKDAY_SCHEMA, time_zone="America/Chicago").tolist() == [[5]]
+    with pytest.raises(DataError, match=r"may be a date, or an instant.*--utc-column"):
+        read_times(values[:1], WEEKDAY_SCHEMA, time_zone="America/Chicago")

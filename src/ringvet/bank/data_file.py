@@ -7,7 +7,7 @@ from ringvet.data.schema import Schema
 from ringvet.data.tables.sources import get_source_status
 from ringvet.protocol.document import compute_digest
 
-READING_VERSION = 2
+READING_VERSION = 3
 """Increment it when a file gives other rows than before, so that banks rebuild their models."""
 CACHE_DIRECTORY = "cache"
 

@@ -3,6 +3,7 @@
 It is a set of immutable files, so a restore only adds to it, and needs no lock.
 """
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +24,8 @@ from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 BUDGET_DIRECTORY = "privacy-budget"
 ENTRY_PATTERN = "[0-9]*.spent"
+# Times, and grouped or long numbers, which 0.3.0 matched by their spelling.
+_REREAD_MISSING_VALUE_PATTERN = re.compile(r"\d\D+\d|\d{6}")
 _FRAUD_HASH_OFFSET = np.uint64(0xD6E8FEB86659FD93)
 
 
@@ -212,4 +215,8 @@ def store_entry(state_directory: Path, entry: BudgetEntry) -> None:
 def compute_encoding_key(options: InputOptions) -> str:
     """Return a digest of the options, such as time_zone, that can change a row's hash."""
     ignored = {"separator", "quoting", "clock", "fraud_values", "legitimate_values"}
-    return compute_digest(options.model_dump_json(exclude=ignored, exclude_defaults=True).encode())
+    text = options.model_dump_json(exclude=ignored, exclude_defaults=True)
+    # Fingerprints would not recognise a few rows in which several columns are now missing.
+    if any(map(_REREAD_MISSING_VALUE_PATTERN.search, options.missing_values)):
+        text += "missing values are compared after parsing"
+    return compute_digest(text.encode())

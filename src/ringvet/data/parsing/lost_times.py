@@ -1,5 +1,9 @@
 """Recognising a timestamp column whose times of day were lost on export."""
 
+from collections import Counter
+from datetime import time
+from itertools import pairwise
+
 import polars as pl
 
 from ringvet.data.errors import DataError, describe_option
@@ -9,7 +13,10 @@ _MIN_MIDNIGHT_ROW_COUNT = 5
 # Some programs omit the time at midnight only, which is true of few rows.
 _MAX_DATE_ONLY_SHARE = 0.1
 _MAX_DATE_ONLY_ROW_COUNT = 2
-_MIN_TWELVE_HOUR_ROW_COUNT = 100
+_MIN_TWELVE_HOUR_ROW_COUNT = 20
+# Fewer rows before a gap are the sporadic night transactions of a real morning.
+_MIN_GAP_SIDE_ROW_COUNT = 10
+_END_OF_DAY = time(23, 59, 59)
 _ADVICE = "and the schema uses the hour. Export the time as well."
 
 
@@ -20,7 +27,7 @@ class LostTimeDetector:
         self._name, self._has_stated_clock = name, has_stated_clock
         self._row_count = self._date_only_count = 0
         self._is_written_midnight = self._is_converted_midnight = True
-        self._hours: set[int] = set()
+        self._hour_counts: Counter[int] = Counter()
         self._first_row: RawBatch | None = None
         self._first_date_only_row: RawBatch | None = None
 
@@ -51,9 +58,10 @@ class LostTimeDetector:
         self._is_written_midnight &= is_midnight.all()
         self._is_converted_midnight &= _match_midnights(converted).all()
         self._has_stated_clock |= has_period
-        if len(self._hours) <= 12:
-            # A placeholder or a date alone is at midnight on either clock.
-            self._hours.update(written.filter(~is_midnight).dt.hour().unique())
+        if len(self._hour_counts) <= 12:
+            # A placeholder or a date alone is at midnight or at 23:59:59 on either clock.
+            hours = written.filter(~is_midnight & (written.dt.time() < _END_OF_DAY)).dt.hour()
+            self._hour_counts.update(dict(hours.alias("hour").value_counts().iter_rows()))
 
     def reject_lost_times(self) -> None:
         """Call after the last batch."""
@@ -68,14 +76,32 @@ class LostTimeDetector:
         if is_midnight and count >= _MIN_MIDNIGHT_ROW_COUNT:
             cause = f"has no time of day: all {count:,} rows are at midnight, {_ADVICE}"
             raise self._create_error(self._first_row, cause)
-        is_twelve_hour = self._hours == set(range(1, 13)) and count >= _MIN_TWELVE_HOUR_ROW_COUNT
-        if is_twelve_hour and not self._has_stated_clock:
+        if not self._has_stated_clock and self._has_twelve_hour_clock():
             raise self._create_error(
                 self._first_row,
-                f"seems to have lost AM or PM: the hours of all {count:,} rows run from 1 to 12. "
+                f"seems to have lost AM or PM: the hours of all {count:,} rows are from 1 to 12. "
                 "Export 24-hour times or, if they are, confirm it with "
                 f"{describe_option('clock', '24h')}.",
             )
+
+    def _has_twelve_hour_clock(self) -> bool:
+        """Return whether the hours form a range that is at least as short across 12 as within it.
+
+        08:00 to 17:59 gives 8 to 12 and 1 to 5. A range that does not include noon cannot be told
+        from a real morning.
+        """
+        hours = sorted(self._hour_counts)
+        if not hours or hours[0] < 1 or hours[-1] > 12:
+            return False
+        if len(hours) == 12:
+            return self._row_count >= _MIN_TWELVE_HOUR_ROW_COUNT
+        early_count, total_count = 0, self._hour_counts.total()
+        for hour, next_hour in pairwise(hours):
+            early_count += self._hour_counts[hour]
+            is_gap = next_hour - hour >= max(2, hours[0] + 12 - hours[-1])
+            if is_gap and min(early_count, total_count - early_count) >= _MIN_GAP_SIDE_ROW_COUNT:
+                return True
+        return False
 
     def _create_error(self, row: RawBatch, cause: str) -> DataError:
         return row.create_error(self._name, pl.Series([True]), cause)

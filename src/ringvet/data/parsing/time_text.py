@@ -1,6 +1,7 @@
 """Dates and times in text, in the common formats or in the one that timestamp_format states."""
 
 import re
+import unicodedata
 from datetime import date
 
 import polars as pl
@@ -41,14 +42,44 @@ _DIRECTIVE_PATTERN = re.compile(r"(%[-_0#:.]*[0-9]?[a-zA-Z%+])")
 _COMPOSITE_DIRECTIVES = {"%+": "%FT%T%.f%z", "%c": "%a %b %e %T %Y", "%r": "%I:%M:%S %p"}
 _ZONE_PATTERNS = {"%#z": r"\s*([zZ]|(?i:utc)|[+-][0-9]{2}:?(?:[0-9]{2})?)", "%Z": r"\s*(\S+)"}
 _LITERAL_OFFSET_PATTERN = re.compile(
-    r"(?i)(?:(?<![a-z])(?:z|utc|gmt) *[+-] *|[+-])[0-9]{1,2}(?::?[0-9]{2})?"
+    r"(?i)(?:(?<![a-z])(?:z|utc|gmt) *[+-]? *|\+ *|-)[0-9]+(?:[:.,h ][0-9]+)*"
     r"|(?<![a-z])(?:z|utc|gmt)(?![a-z])"
 )
+_TYPOGRAPHIC_SIGNS = str.maketrans("\u2010\u2011\u2012\u2013\u2014\u2212\u00b1", "------+")
+# Elsewhere, a hyphen between spaces separates fields.
+_SPACED_MINUS_PATTERN = re.compile(r"(%[.0-9]*[MSTRfp] *-) +(?=[0-9]{1,2}:[0-9]{2})")
+# No zone is 50 or 75 minutes, or 0.30 or 0.45 hours, past a whole hour.
+_MINUTE_SPELLINGS = {
+    r"[.,]50?$|[.,h ]30$": ":30",
+    r"[.,]75$|[.,h ]45$": ":45",
+    r"[.,h ]00?$": ":00",
+    r"(:[0-9]{2}):00$": r"\1",
+}
 # Constant fields that look like an offset: the minutes or seconds of 12-30-00, a fraction of a
 # second, and the day of 2026-01-01.
 _LITERAL_FIELD_PATTERN = re.compile(
     r"(?:%-?[HI](?:-%M)?(?:-00)+|%S-(?:000)+|%Y-%m-[0-9]{2})(?![0-9:])"
 )
+_LITERAL_PERIOD_PATTERN = re.compile(r"%[MSTRf] *(?:AM|(?i:p\.?m))\b")
+# One letter for each field that a directive sets. %j and week numbers give the month and the day.
+_FIELDS_BY_DIRECTIVE = {
+    directive: fields
+    for directives, fields in {
+        "YyGg": "y",
+        "mbBh": "m",
+        "de": "d",
+        "jUWV": "md",
+        "FDxv": "ymd",
+        "HkIl": "H",
+        "M": "M",
+        "S": "S",
+        "R": "HM",
+        "TXr": "HMS",
+        "sc+": "ymdHMS",
+    }.items()
+    for directive in directives
+}
+_DIRECTIVE_HINT = "%m is the month, %M the minute, %S the second and %z the UTC offset."
 _DIGIT_COUNTS = {"%Y": 4, "%j": 3} | dict.fromkeys(("%y", "%m", "%d", "%H", "%M", "%S"), 2)
 
 
@@ -71,9 +102,13 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     text = values.cast(pl.String).str.strip_chars()
     if timestamp_format == UNIX_TIME_FORMAT:
         return convert_epoch_times(text), create_offsets(text, 0)
+    fields = _list_fields(timestamp_format)
+    has_repeated_field = len(set(fields)) < len(fields)
+    _validate_time_directives(timestamp_format, fields)
+    pattern = timestamp_format
     for directive, expansion in _COMPOSITE_DIRECTIVES.items():
-        timestamp_format = timestamp_format.replace(directive, expansion)
-    pattern = re.sub("%:?z", "%#z", timestamp_format).replace(".%f", "%.f")
+        pattern = pattern.replace(directive, expansion)
+    pattern = re.sub("%:?z", "%#z", pattern).replace(".%f", "%.f")
     directives = re.findall("%.", pattern)
     if "".join(directives) == pattern and set(directives) <= _DIGIT_COUNTS.keys():
         # In a numeric column, 0502261430 has become 502261430 or 502261430.0.
@@ -85,8 +120,14 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     try:
         times = text.str.to_datetime(pattern, time_unit="ms", strict=False)
     except pl.exceptions.PolarsError as error:
-        cause = str(error).partition("\n")[0]
-        raise DataError(f"timestamp_format {quote_text(timestamp_format)}: {cause}") from error
+        raise _create_format_error(timestamp_format, str(error).partition("\n")[0]) from error
+    if has_repeated_field:
+        # The fast parser of polars keeps a field's last value. %% selects the one that compares.
+        consistent_times = (text + "%").str.to_datetime(f"{pattern}%%", strict=False)
+        if consistent_times.count() < times.count():
+            value = text.filter(times.is_not_null() & consistent_times.is_null())[0]
+            cause = f"it reads one field twice, and {quote_text(value)} has two values for it."
+            raise _create_format_error(timestamp_format, f"{cause} {_DIRECTIVE_HINT}")
     offsets = _read_stated_offsets(text, times, pattern)
     if times.dtype != TIME_DTYPE:
         times = times.dt.replace_time_zone(None) + (offsets * 60_000).cast(pl.Duration("ms"))
@@ -94,6 +135,33 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     if "%Y" in directives:
         times = times.set((times.dt.year() < 100).fill_null(False), None)
     return times, offsets
+
+
+def has_date_directives(timestamp_format: str) -> bool:
+    """Return whether timestamp_format gives a whole date. polars fills in 1 for an absent field."""
+    return set(_list_fields(timestamp_format.replace("%m-01", "%m-%d"))) >= set("ymd")
+
+
+def _list_fields(timestamp_format: str) -> str:
+    directives = _DIRECTIVE_PATTERN.findall(timestamp_format)
+    return "".join(_FIELDS_BY_DIRECTIVE.get(directive[-1], "") for directive in directives)
+
+
+def _validate_time_directives(timestamp_format: str, fields: str) -> None:
+    """Raise DataError for a format that polars would apply, but that misreads the time."""
+    if re.search("(?<!H)M(?!H)", fields):
+        cause = f"%M is not next to the hour. {_DIRECTIVE_HINT}"
+    elif re.search("(?<!M)S(?!M)", fields) or re.search("%-?[HIkl]:%-?m", timestamp_format):
+        cause = f"it has no %M after the hour. {_DIRECTIVE_HINT}"
+    elif _LITERAL_PERIOD_PATTERN.search(timestamp_format):
+        cause = "AM or PM is literal text. Write %p for it, and %I for the hour."
+    else:
+        return
+    raise _create_format_error(timestamp_format, cause)
+
+
+def _create_format_error(timestamp_format: str, cause: str) -> DataError:
+    return DataError(f"timestamp_format {quote_text(timestamp_format)}: {cause}")
 
 
 def find_literal_zone(timestamp_format: str) -> str | None:
@@ -117,13 +185,28 @@ def _read_stated_offsets(text: pl.Series, times: pl.Series, pattern: str) -> pl.
         ]
         parts[tokens.index(directive)] = _ZONE_PATTERNS[directive]
         return extract_offsets(text.str.extract(f"^{''.join(parts)}$"))
+    if UNIX_TIME_FORMAT in tokens:
+        return create_offsets(text, 0)
     if zone := find_literal_zone(pattern):
         return compute_zone_offsets(times, zone)
-    literals = _DIRECTIVE_PATTERN.sub(" ", _LITERAL_FIELD_PATTERN.sub(" ", pattern))
-    match = _LITERAL_OFFSET_PATTERN.search(literals)
-    return create_offsets(
-        text, extract_offsets(pl.Series([match[0].replace(" ", "")]))[0] if match else None
-    )
+    return create_offsets(text, _parse_literal_offset(pattern))
+
+
+def _parse_literal_offset(pattern: str) -> int | None:
+    """Return the minutes east of UTC that pattern spells out, or None if it has no offset."""
+    literals = unicodedata.normalize("NFKC", pattern).translate(_TYPOGRAPHIC_SIGNS)
+    literals = _LITERAL_FIELD_PATTERN.sub("%%", _SPACED_MINUS_PATTERN.sub(r"\1", literals))
+    if not (match := _LITERAL_OFFSET_PATTERN.search(_DIRECTIVE_PATTERN.sub("%", literals))):
+        return None
+    zone = re.sub("(?<![0-9]) ", "", match[0])
+    for spelling, minutes in _MINUTE_SPELLINGS.items():
+        zone = re.sub(spelling, minutes, zone)
+    offset: int | None = extract_offsets(pl.Series([zone]))[0]
+    # Only a hyphen and digits, such as the year of %d-%m-2026, may be something else.
+    if offset is None and not re.fullmatch("-[0-9]+", zone):
+        cause = f"{quote_text(match[0])} is not a valid UTC offset. Export it like +05:30."
+        raise _create_format_error(pattern, cause)
+    return offset
 
 
 def parse_iso_text(values: pl.Series) -> pl.Series | None:
@@ -146,12 +229,13 @@ def combine_fields(fields: pl.DataFrame, date_order: str) -> pl.Series:
     """Return the wall-clock times of split_timestamps' result; a time alone is on 1970-01-01."""
     hour, minute, second = (pl.col(name).cast(pl.Int32) for name in ("hour", "minute", "second"))
     afternoon_hours = (pl.col("period") == "pm").cast(pl.Int32) * 12
+    is_contradictory = ((hour > 12) & (pl.col("period") == "am")).fill_null(False)
     hour = (hour % 12 + afternoon_hours).fill_null(hour)
     time = pl.time(hour.fill_null(0), minute.fill_null(0), second.fill_null(0).clip(0, 59))
     has_only_time = pl.col("hour").is_not_null() & pl.col("date").is_null()
     dates = parse_dates(fields["date"], date_order)
     day = pl.when(has_only_time).then(pl.date(1970, 1, 1)).otherwise(dates)
-    return fields.select(day.dt.combine(time, "ms")).to_series()
+    return fields.select(pl.when(~is_contradictory).then(day.dt.combine(time, "ms"))).to_series()
 
 
 def parse_dates(dates: pl.Series, order: str) -> pl.Series:

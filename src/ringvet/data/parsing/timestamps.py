@@ -2,12 +2,14 @@
 
 import re
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import cached_property
 
 import polars as pl
 
 from ringvet.data.errors import describe_option
 from ringvet.data.parsing.lost_times import LostTimeDetector
+from ringvet.data.parsing.missing_times import match_missing_times, parse_missing_times
 from ringvet.data.parsing.numeric_times import (
     UNIX_TIME_FORMAT,
     UnixTimeValidator,
@@ -20,6 +22,7 @@ from ringvet.data.parsing.time_text import (
     combine_fields,
     detect_date_order,
     find_literal_zone,
+    has_date_directives,
     has_zone_abbreviation,
     may_start_with_year,
     parse_dates,
@@ -39,6 +42,8 @@ from ringvet.data.parsing.time_zones import (
 from ringvet.data.tables.base import RawBatch, Table
 
 _FORMAT_HINT = describe_option("timestamp_format", "%d/%m/%Y %H:%M")
+# Above this share of midnights, a column holds dates. Its other values may be placeholders.
+_MAX_INSTANT_MIDNIGHT_SHARE = 0.5
 
 
 @dataclass(frozen=True)
@@ -76,11 +81,13 @@ class TimestampParser:
         self.has_assumed_utc = False
         self._lost_times = LostTimeDetector(name, has_stated_clock=options.clock is not None)
         self._unix_times = UnixTimeValidator(table, name)
+        self._missing_times = parse_missing_times(options) if options.missing_values else None
 
     def parse_column(self, batch: RawBatch) -> pl.Series:
         """Return the column as Datetime; raise DataError for an invalid or ambiguous value."""
         name, options = self._name, self._table.options
-        written = self._parse_values(batch, get_values(batch, name, options))
+        values = get_values(batch, name, options)
+        written = self._remove_missing_times(values, self._parse_values(batch, values))
         times = written.times
         if written.is_unix_time and self._assumes_utc:
             self.has_assumed_utc = True
@@ -95,9 +102,15 @@ class TimestampParser:
             instants = convert_times(
                 batch, name, instants, offsets, options, written.has_local_zone
             )
+            if "hour" not in self._parts:
+                is_date |= self._match_zoned_dates(batch, times, instants)
             times = times.zip_with(is_date, instants)
             if written.has_date is not None:
                 self._require_dates(batch, written.has_date, is_converted=times != written.times)
+        elif written.has_date is not None:
+            # A constant date keeps schema inference from adding the weekday of an incomplete one.
+            undated_times = (times - times.dt.truncate("1d")).cast(pl.Int64).cast(times.dtype)
+            times = times.zip_with(written.has_date, undated_times)
         if "hour" in self._parts:
             self._lost_times.add_batch(
                 batch, written.times, times, written.has_time, written.has_period
@@ -107,6 +120,46 @@ class TimestampParser:
     def reject_lost_times(self) -> None:
         """Call after the last batch. Raise DataError if the column has no real times of day."""
         self._lost_times.reject_lost_times()
+
+    def _remove_missing_times(self, values: pl.Series, written: _WrittenTimes) -> _WrittenTimes:
+        if self._missing_times is None or self._missing_times.is_empty():
+            return written
+        times, offsets = written.times, written.offset_minutes
+        is_missing = match_missing_times(values, times, offsets, self._missing_times)
+        has_date = None if written.has_date is None else written.has_date | is_missing
+        return replace(written, times=times.set(is_missing, None), has_date=has_date)
+
+    def _match_zoned_dates(
+        self, batch: RawBatch, written: pl.Series, converted: pl.Series
+    ) -> pl.Series:
+        """Return which midnights with a zone are dates that the conversion moved to another day."""
+        is_moved = (written == written.dt.truncate("1d")) & (
+            written.dt.date() != converted.dt.date()
+        )
+        is_moved = is_moved.fill_null(False)
+        if is_moved.any() and self._midnight_date_count == 1:
+            raise batch.create_error(
+                self._name,
+                is_moved,
+                "is ambiguous: it may be a date, or an instant on another local day. For dates at "
+                "midnight UTC, list the column in utc_columns (flag: --utc-column). Otherwise "
+                "export it in local time, without a zone.",
+            )
+        return is_moved & bool(is_moved.any() and self._midnight_date_count)
+
+    @cached_property
+    def _midnight_date_count(self) -> int:
+        """The distinct dates of the whole column if it is mostly midnights, and otherwise 0."""
+        parser = TimestampParser(self._table, self._name, parts=())
+        dates: set[int] = set()
+        midnight_count = value_count = 0
+        for batch in self._table.iterate_batches([self._name]):
+            times = parser.parse_column(batch)
+            midnights = times.filter(times == times.dt.truncate("1d"))
+            dates.update(midnights.dt.epoch("d").unique())
+            midnight_count += len(midnights)
+            value_count += times.count()
+        return len(dates) if midnight_count > _MAX_INSTANT_MIDNIGHT_SHARE * value_count else 0
 
     def _parse_values(self, batch: RawBatch, values: pl.Series) -> _WrittenTimes:
         if values.dtype == pl.Datetime:
@@ -140,15 +193,14 @@ class TimestampParser:
         )
         if has_zone_abbreviation(timestamp_format) and self._parts:
             reject_foreign_abbreviations(batch, self._name, times, offsets, self._table.options)
-        # polars fills in the year 1 for a format without one, which gives a wrong weekday.
-        has_date = times.dt.year() > 1
+        has_date = times.is_null() | has_date_directives(timestamp_format)
         has_time = times.is_not_null() & bool(re.search("%-?[HIklTRrXcs+]", timestamp_format))
         return _WrittenTimes(
             times,
             offsets,
             has_date,
             has_time,
-            timestamp_format == UNIX_TIME_FORMAT,
+            UNIX_TIME_FORMAT in timestamp_format and not offsets.abs().sum(),
             is_local_zone(find_literal_zone(timestamp_format)),
             has_period=bool(re.search("%[pPr]", timestamp_format)),
         )
