@@ -143,6 +143,12 @@ class ColumnName:
         return self._contains(_DURATIONS)
 
     @property
+    def is_time_or_duration(self) -> bool:
+        """Such as dwell_time or response_time, but not created_at or elapsed_time."""
+        is_duration = self._contains(_DURATIONS - {"response"})
+        return self.words[-1].endswith("time") and not is_duration and not self._contains(_DATES)
+
+    @property
     def is_version(self) -> bool:
         """Such as app_version, but not version_date."""
         return self._contains(_VERSIONS) and not self.is_time

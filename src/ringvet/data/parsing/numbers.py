@@ -23,6 +23,10 @@ _NUMBER_PATTERNS = {
 }
 # Valid under both conventions, with values that differ by a factor of 1,000.
 _AMBIGUOUS_PATTERN = r"^[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}$"
+_AMBIGUITY_CAUSE = (
+    "is ambiguous: the file does not show whether the mark separates decimals or "
+    f'thousands. Set {describe_option("decimal_separator", ",")}, or ".".'
+)
 _UNIT_PATTERN = rf"{CURRENCY_SYMBOL_PATTERN}|\p{{Sc}}|%|^[a-z]{{3}} | [a-z]{{1,3}}$"
 
 
@@ -52,11 +56,28 @@ class NumberParser:
         """Return the columns as Float64; raise DataError for an invalid or ambiguous value."""
         columns = [self._prepare_column(batch, name) for name in self._names]
         self._detect_separators(columns)
-        columns = [self._remove_missing(self._parse_column(batch, values)) for values in columns]
+        columns = [self._parse_column(batch, values) for values in columns]
+        columns = [
+            self._remove_missing(numbers, self._choose_missing_separator(batch, numbers))
+            for numbers in columns
+        ]
         for text in self._ambiguous_texts:
             for numbers in columns:
                 self._reject_decimal_reading(batch, numbers, text)
         return columns
+
+    def _choose_missing_separator(self, batch: RawBatch, numbers: pl.Series) -> str | None:
+        """Return the file's decimal separator if it decides whether "9.999" matches a 9999."""
+        for text in self._ambiguous_texts if numbers.name not in self._separators else ():
+            is_match = numbers == float(text.replace(".", "").replace(",", ""))
+            if not is_match.any():
+                continue
+            if separator := self._find_file_separator(numbers.name):
+                return separator
+            if "." in text and self._table.separator not in (",", None):
+                cause = f'may be the missing value "{text}", which {_AMBIGUITY_CAUSE}'
+                raise batch.create_error(numbers.name, is_match, cause)
+        return None
 
     def _reject_decimal_reading(self, batch: RawBatch, numbers: pl.Series, text: str) -> None:
         """Beside decimal commas, the missing value text "-1.000" is -1000, but may mean -1."""
@@ -91,9 +112,9 @@ class NumberParser:
         values = batch.frame[name].zip_with(text.str.contains(_AMBIGUOUS_PATTERN), values)
         return values.set(text.is_in(self._missing_texts), None)
 
-    def _remove_missing(self, numbers: pl.Series) -> pl.Series:
+    def _remove_missing(self, numbers: pl.Series, separator: str | None = None) -> pl.Series:
         """The missing value -9999 may be written "-9,999.00" or "($9,999)"."""
-        missing = self._missing_numbers[self._separators.get(numbers.name, ".")]
+        missing = self._missing_numbers[separator or self._separators.get(numbers.name, ".")]
         if missing.is_empty():
             return numbers
         is_missing = numbers.is_in(missing.cast(numbers.dtype).implode())
@@ -141,26 +162,23 @@ class NumberParser:
         is_ambiguous = text.str.contains(_AMBIGUOUS_PATTERN)
         if not is_ambiguous.any():
             return "."
+        if separator := self._find_file_separator(values.name):
+            return separator
+        has_comma = text.filter(is_ambiguous).str.contains(",").any()
+        if not self._separators and not has_comma and self._table.separator in (",", None):
+            return "."
+        raise batch.create_error(values.name, is_ambiguous, _AMBIGUITY_CAUSE)
+
+    def _find_file_separator(self, column_name: str) -> str | None:
+        """Return the separator that the whole column shows, or else all columns that show one."""
         if not self._has_scanned_table:
             self._has_scanned_table = True
             for other_batch in self._table.iterate_batches(self._names):
                 self._detect_separators(
                     self._prepare_column(other_batch, name) for name in self._names
                 )
-        if values.name in self._separators:
-            return self._separators[values.name]
         separators = set(self._separators.values())
-        if len(separators) == 1:
-            return separators.pop()
-        has_comma = text.filter(is_ambiguous).str.contains(",").any()
-        if not separators and not has_comma and self._table.separator in (",", None):
-            return "."
-        raise batch.create_error(
-            values.name,
-            is_ambiguous,
-            "is ambiguous: the file does not show whether the mark separates decimals or "
-            f'thousands. Set {describe_option("decimal_separator", ",")}, or ".".',
-        )
+        return separators.pop() if len(separators) == 1 else self._separators.get(column_name)
 
 
 def match_numbers(text: pl.Series) -> pl.Series:

@@ -7,9 +7,12 @@ from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
-from ringvet.data.names import normalize_name
+from ringvet.data.names import MISSING_SPELLINGS, normalize_name
 
 SEPARATORS = (",", ";", "\t", "|")
+
+_MIN_SPARSE_ROW_NUMBER_COUNT = 3
+_YEAR_OR_DATE_PATTERN = re.compile(r"(?:19|20)\d\d|\d+[-/.]\d+[-/.]\d+")
 
 
 @dataclass(frozen=True)
@@ -63,14 +66,42 @@ def _find_header(lines: Sequence[str], separator: str, keys: set[str]) -> Layout
     row_shapes = [shape for number, shape in shapes.items() if number > line_number and any(shape)]
     widths = {number: _count_unpadded_fields(row) for number, row in records}
     min_width = min((width for number, width in widths.items() if number > line_number), default=0)
+    rows = [row for number, row in records if number > line_number]
     skipped = (
         number
-        for number in shapes
-        if number < line_number and shapes[number] in row_shapes and widths[number] >= min_width
+        for number, row in records
+        if number < line_number
+        and (
+            (shapes[number] in row_shapes and widths[number] >= min_width)
+            or _is_incomplete_row(row, rows)
+        )
     )
     return Layout(
         separator, tuple(header), line_number, field_count, matched_name_count, next(skipped, None)
     )
+
+
+def _is_incomplete_row(fields: Sequence[str], rows: Sequence[Sequence[str]]) -> bool:
+    """Return whether fields is like one of rows, apart from missing values, and unlike a title."""
+    kinds = list(map(_classify_field, fields))
+    numbers = [field.strip() for field in fields if is_number_or_time(field)]
+    if len(numbers) <= 1 and all(map(_YEAR_OR_DATE_PATTERN.fullmatch, numbers)):
+        return False
+    if kinds.count(None) >= len(kinds) / 2 and len(numbers) < _MIN_SPARSE_ROW_NUMBER_COUNT:
+        return False
+    return any(
+        all(kind in (None, _classify_field(field)) for kind, field in zip(kinds, row, strict=True))
+        for row in rows
+        if len(row) == len(fields)
+    )
+
+
+def _classify_field(field: str) -> str | None:
+    if field.strip().lower() in MISSING_SPELLINGS:
+        return None
+    if not is_number_or_time(field):
+        return "text"
+    return "time" if re.search(r"\d[-/:]\d|\d\.\d\d?\.\d", field) else "number"
 
 
 def _count_unpadded_fields(fields: Sequence[str]) -> int:
