@@ -155,6 +155,8 @@ are from a review of the project's records.
 | New, in reading files and resuming `simulate` | Fixed | [interrupted-extension](interrupted-extension.md), [ambiguous-missing-value](ambiguous-missing-value.md), [literal-field-as-offset](literal-field-as-offset.md), [padded-title](padded-title.md), [serial-dates-as-numbers](serial-dates-as-numbers.md), [second-sentinel-in-scale](second-sentinel-in-scale.md), [stray-quotes-with-extra-separators](stray-quotes-with-extra-separators.md), [released-profile-emptied-column](released-profile-emptied-column.md), [old-copy-reread-for-profile](old-copy-reread-for-profile.md) |
 | New, in a bank's stored files, data admission and privacy budget | Fixed | [bank-split-payments-hide-edits](bank-split-payments-hide-edits.md), [upgrade-export-stale-local-model](upgrade-export-stale-local-model.md), [bank-second-restore-keeps-old-local-model](bank-second-restore-keeps-old-local-model.md), [bank-restore-compares-with-obsolete-file](bank-restore-compares-with-obsolete-file.md), [bank-appended-sentinel](bank-appended-sentinel.md), [bank-added-cents-hidden-by-reexport](bank-added-cents-hidden-by-reexport.md), [paused-command-blocks-scoring](paused-command-blocks-scoring.md) |
 | New: edits of several columns beside split payments, without retained rows; an emptied or recoded column in added rows | Open: known issues 9 and 16 | `test_bank_edited_rows.py`, `test_bank_added_rows.py` |
+| New, in reading times, missing values and titles | Fixed | [business-hours-lose-pm](business-hours-lose-pm.md), [minute-directive-as-month](minute-directive-as-month.md), [missing-time-in-parquet](missing-time-in-parquet.md), [utc-date-loses-a-day](utc-date-loses-a-day.md), [literal-offset-spellings](literal-offset-spellings.md), [missing-value-in-integer-column](missing-value-in-integer-column.md), [incomplete-row-above-header](incomplete-row-above-header.md), [column-name-overrides-values](column-name-overrides-values.md) |
+| New: an afternoon alone without AM or PM | Open | `test_misread_files.py`, [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: typographic punctuation in a category | Open | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |
 
 ## The margins of the expected failures
