@@ -41,7 +41,8 @@ That change alone is not enough: a bank cannot order two leaders until the succe
 
 **Tests.** `test_deposed_leader_verdicts.py`, `test_snapshot_of_a_deposed_leader_does_not_redirect_calls`.
 
-**Cost.** One read of the head for each verdict, after it is counted.
+**Cost.** One read of the head for each verdict, after it is counted. With 3 replicas, 6 banks and the tiny model on 4
+shared cores, alternating runs of 20 s had 55, 53 and 57 turns without it, and 49, 50 and 55 with it: about 25 ms a turn.
 
 ## `status` asked for obsolete commands
 
