@@ -1,5 +1,7 @@
 """The backups of docs/operations.md, on a running ring with overlapping audits and a flag."""
 
+import shutil
+
 import pytest
 
 from ringvet.replica.recovery.operations import IncompleteBackupError, load_manifest
@@ -13,6 +15,7 @@ from tests.procedures import (
     run_paused_ring,
     start_processes,
     stop_processes,
+    wait_for_status_text,
 )
 
 
@@ -55,3 +58,21 @@ def test_backup_of_a_replica_that_is_behind_or_locked_out_fails_and_keeps_its_co
         wait_until(lambda: list_log_events(cluster, name, "key_rotated"))
         with pytest.raises(IncompleteBackupError, match=r"may be stale.*no quorum confirmed"):
             run_as_replica(cluster, name, "backup", backup)
+
+
+def test_backup_of_a_single_replica_that_knows_of_later_entries_fails(tmp_path):
+    with run_paused_ring(tmp_path, replica_count=1) as cluster:
+        (name,), old_directory = cluster.spec.replica_names, tmp_path / "old-state"
+        stop_processes(cluster, name)
+        shutil.copytree(cluster.get_state_directory(name), old_directory)
+        start_processes(cluster, name)
+        wait_for(cluster, "healthy")
+        run_as_operator(cluster, "consortium", "set-laps", 1000)
+        run_as_replica(cluster, name, "backup", tmp_path / "current-backup")
+        erase_disks(cluster, name)
+        old_directory.rename(cluster.get_state_directory(name))
+        start_processes(cluster, name)
+        wait_for_status_text(cluster, "has seen [0-9,]+ ledger entries")
+
+        with pytest.raises(IncompleteBackupError, match=r"may be stale.*has seen"):
+            run_as_replica(cluster, name, "backup", tmp_path / "backup")

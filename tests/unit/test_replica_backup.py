@@ -14,7 +14,7 @@ from ringvet.consortium.config import ReplicaAddress, ReplicaConfig, save_config
 from ringvet.consortium.documents import save_document
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.consortium.local import provision_local_consortium
-from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
 from ringvet.protocol.records import CandidateSealed, LedgerRecovered, RefusalReason
 from ringvet.protocol.rules import RingRules
 from ringvet.replica.recovery import operations
@@ -35,14 +35,15 @@ from ringvet.storage.entry_log import (
 )
 from ringvet.storage.objects import ObjectStore
 from tests.commands import RINGVET
-from tests.ring_driver import RingDriver, create_digest
+from tests.expert_driver import ExpertDriver
+from tests.ring_driver import create_digest
 
 TIMEOUT_SECONDS = 120
 
 
 class StoppedReplica:
     def __init__(self, directory):
-        self.ring, self.backup = RingDriver(bank_count=4), directory / "backup"
+        self.ring, self.backup = ExpertDriver(bank_count=4), directory / "backup"
         rules = RingRules()
         kits = provision_local_consortium(directory, ["a", "b"], ["replica-0"], rules, rules, 0)
         kit = kits.replicas["replica-0"]
@@ -215,6 +216,44 @@ def test_lost_delta_of_a_release_that_is_no_longer_served_gives_a_warning(replic
     expected = f"of: {release_ids[0]}, {release_ids[2]}[.]"  # A flag serves the first one again.
     with pytest.raises(IncompleteBackupError, match=expected):
         restore_backup(replica.config, replica.backup)
+
+
+@pytest.mark.parametrize("usage", ["accepted", "replaced after a served release", "in review"])
+def test_lost_expert_fails_the_backup_and_the_restore_until_it_is_withdrawn(replica, usage):
+    ring, bank = replica.ring, replica.ring.banks[1]
+    if usage == "in review":
+        ring.open_review([bank])
+    else:
+        ring.accept_experts([bank])
+    if usage == "replaced after a served release":
+        ring.accept_attempts(release=True)
+        ring.accept_experts([bank])
+        ObjectStore(replica.layout.objects_directory).put(repr((bank, 2)).encode())
+    replica.store_ring()
+    expected = rf"lacks the experts of {bank} \({create_digest(bank, 1)[:16]}\)[.] Banks need"
+
+    with pytest.raises(IncompleteBackupError, match=expected):
+        create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    with pytest.raises(IncompleteBackupError, match=expected):
+        restore_backup(replica.config, replica.backup)
+
+    get_incomplete_marker_path(replica.layout.ledger_path).unlink()
+    ring.append(ring.build_command(FlagBanks(names=(bank,))))
+    replica.store_ring()
+    create_backup(replica.config, replica.backup)
+
+
+@pytest.mark.parametrize("has_peer", [False, True])
+def test_backup_of_a_stopped_replica_with_an_incomplete_ledger_is_stale(replica, has_peer):
+    peers = (ReplicaAddress(name="replica-1", address="127.0.0.1:4"),) * has_peer
+    config = replica.config.model_copy(update={"replicas": (*replica.config.replicas, *peers)})
+    get_incomplete_marker_path(replica.layout.ledger_path).touch()
+
+    with pytest.raises(IncompleteBackupError, match=r"may be stale.*restored or found corrupt"):
+        create_backup(config, replica.backup)
+
+    assert load_manifest(replica.backup).ledger_length == len(replica.ring.entries)
 
 
 def test_second_backup_waits_for_the_first_and_ends_with_the_newer_ledger(replica, monkeypatch):

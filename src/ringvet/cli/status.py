@@ -94,14 +94,14 @@ def show_status(
 
     Exits with 1 if the ring is unavailable, or if --wait times out.
     """
-    from ringvet.consortium.acknowledged_commands import load_entries
+    from ringvet.consortium.acknowledged_commands import load_commands
     from ringvet.consortium.connection import call_ring
     from ringvet.consortium.status import wait_for_status
 
     member_config = load_member_config(config)
-    entries = load_entries(member_config)
+    commands = load_commands(member_config)
     status = call_ring(
-        member_config, lambda client: wait_for_status(client, wait, timeout, entries)
+        member_config, lambda client: wait_for_status(client, wait, timeout, commands)
     )
     if as_json:
         print(status.model_dump_json(indent=2, ensure_ascii=True))

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from ringvet.consortium.config import ClientConfig
@@ -9,7 +10,7 @@ from ringvet.errors import RingvetError
 from ringvet.protocol.commands import Action, AdmitMember, Command, FlagCheckpoint, RotateKey
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import CommandApplied
+from ringvet.protocol.records import AttemptKind, AttemptOpened, CandidateSealed, CommandApplied
 from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.storage.files import write_atomically
@@ -18,6 +19,14 @@ from ringvet.transport.client import RingClient
 DIRECTORY_NAME = "acknowledged-commands"
 SEARCHED_ENTRY_COUNT = 64
 READ_TIMEOUT_SECONDS = 5.0
+
+
+@dataclass(frozen=True)
+class StoredCommand:
+    entry: LedgerEntry
+    target_entries: tuple[LedgerEntry, ...]
+    """For a flag: the opening of its checkpoint, of those that a restore copies, and of the earlier
+    checkpoints of the same turn. For a release also its sealing, which has the digest."""
 
 
 def get_directory(config: ClientConfig) -> Path:
@@ -29,24 +38,50 @@ def _get_path(config: ClientConfig, action: Action) -> Path:
     return get_directory(config) / f"{action.type}-{compute_digest(action.to_bytes())[:16]}.json"
 
 
-def load_entries(config: ClientConfig) -> list[LedgerEntry]:
-    """Return the stored entries, oldest first."""
-    entries = []
+def load_commands(config: ClientConfig) -> list[StoredCommand]:
+    """Return the stored commands, oldest first. A file has one ledger entry on each line."""
+    commands = []
     for path in get_directory(config).glob("*.json"):
         try:
-            entries.append(LedgerEntry.from_bytes(path.read_bytes()))
+            entry, *target_entries = map(LedgerEntry.from_bytes, path.read_bytes().split(b"\n"))
+            commands.append(StoredCommand(entry, tuple(target_entries)))
         except (InvalidRecordError, OSError) as error:
             print(f"Warning: ignoring {path}: {error}", file=sys.stderr)
-    return sorted(entries, key=lambda entry: (entry.epoch, entry.index))
+    return sorted(commands, key=lambda command: (command.entry.epoch, command.entry.index))
+
+
+def load_entries(config: ClientConfig) -> list[LedgerEntry]:
+    """Return the entries of the stored commands, oldest first."""
+    return [command.entry for command in load_commands(config)]
+
+
+async def _fetch_target_entries(
+    client: RingClient, state: RingState, checkpoint_id: int
+) -> list[LedgerEntry]:
+    """Return StoredCommand.target_entries for a flag of checkpoint_id, as flag_checkpoints acts."""
+    entries = await client.read_entries(checkpoint_id, 1)
+    if not (entries and isinstance(opening := entries[0].record, AttemptOpened)):
+        raise RingvetError(f"ledger entry {checkpoint_id} no longer opens an attempt")
+    if opening.kind is AttemptKind.RESTORE:
+        return entries + await _fetch_target_entries(client, state, opening.parent_id)
+    if opening.kind is AttemptKind.RELEASE:
+        async for entry in client.iterate_entries(checkpoint_id):
+            record = entry.record
+            if isinstance(record, CandidateSealed) and record.attempt_id == checkpoint_id:
+                return [*entries, entry]
+    for item in reversed(state.checkpoints.values()):
+        if item.id < checkpoint_id and item.slot and item.slot.turn == (opening.lap, opening.bank):
+            entries += await client.read_entries(item.id, 1)
+    return entries
 
 
 async def store_entry(config: ClientConfig, client: RingClient, action: Action) -> None:
     """Call once the ledger holds action. A failure does not make the command fail."""
     path = _get_path(config, action)
     try:
-        length = (await client.get_state(READ_TIMEOUT_SECONDS)).length
+        state = await client.get_state(READ_TIMEOUT_SECONDS)
         entries: list[LedgerEntry] = []
-        start = length
+        start = length = state.length
         while start and not entries:  # A repeated command may have been applied long ago.
             start = max(0, start - max(SEARCHED_ENTRY_COUNT, length - start))
             entries = [
@@ -55,70 +90,82 @@ async def store_entry(config: ClientConfig, client: RingClient, action: Action) 
                 if isinstance(entry.record, CommandApplied)
                 and entry.record.command.action == action
             ]
-        if entries:
+        if entries := entries[-1:]:
             if isinstance(action, FlagCheckpoint):
-                for target in await client.read_entries(action.checkpoint_id, 1):
-                    write_atomically(
-                        path.with_name(f"checkpoint-{target.index}.json"), target.to_bytes()
-                    )
-            write_atomically(path, entries[-1].to_bytes())
+                entries += await _fetch_target_entries(client, state, action.checkpoint_id)
+            write_atomically(path, b"\n".join(entry.to_bytes() for entry in entries))
     except (RingvetError, OSError) as error:
         print(f"Warning: the command is applied, but {path} lacks it: {error}", file=sys.stderr)
 
 
-async def _is_target_abandoned(
-    client: RingClient, entry: LedgerEntry, stored_entries: Sequence[LedgerEntry]
-) -> bool:
-    """Return whether entry flags a checkpoint that a forced recovery abandoned.
+async def _list_target_ids(
+    client: RingClient, state: RingState, command: StoredCommand
+) -> list[int]:
+    """Return the ids by which the present ledger knows what the flag in command removed.
 
     A checkpoint's id is the index of an entry, and the next epoch uses that index again.
     """
-    assert isinstance(entry.record, CommandApplied)
-    if not isinstance(action := entry.record.command.action, FlagCheckpoint):
-        return False
-    entries = await client.read_entries(action.checkpoint_id, 1)
-    for target in stored_entries:
-        if target.index == action.checkpoint_id and not isinstance(target.record, CommandApplied):
-            return target not in entries
-    return not entries or entries[0].epoch > entry.epoch
+    target_ids = []
+    for entry in command.target_entries:
+        if isinstance(entry.record, CandidateSealed):
+            target_ids += [
+                item.id
+                for item in state.checkpoints.values()
+                if item.kind is AttemptKind.RELEASE and item.digest == entry.record.digest
+            ]
+        elif entry in await client.read_entries(entry.index, 1):
+            target_ids.append(entry.index)
+    return target_ids
 
 
 async def refuse_reused_id(config: ClientConfig, client: RingClient, action: Action) -> None:
     """Raise RingvetError if action repeats a flag whose id now names another checkpoint."""
     if not isinstance(action, FlagCheckpoint):
         return
-    entries = load_entries(config)
-    for entry in entries:
-        match entry.record:
+    for command in load_commands(config):
+        match command.entry.record:
             case CommandApplied(command=Command(action=FlagCheckpoint() as flag)) if (
                 flag.checkpoint_id == action.checkpoint_id
-                and await _is_target_abandoned(client, entry, entries)
             ):
+                target_ids = await _list_target_ids(client, await client.get_state(), command)
+                if flag.checkpoint_id in target_ids:
+                    continue
+                advice = "so it needs no flag"
+                if target_ids:
+                    advice = (
+                        f"but the flag also applies to checkpoint {target_ids[0]}. Flag what "
+                        "`ringvet status` lists"
+                    )
                 raise RingvetError(
                     f"a forced recovery abandoned the checkpoint {flag.checkpoint_id} that you "
-                    "flagged, so it needs no flag. To flag a newer checkpoint with the same id, "
+                    f"flagged, {advice}. To flag a newer checkpoint with the same id, "
                     f"delete {_get_path(config, flag)} first."
                 )
 
 
 async def list_undone_actions(
-    client: RingClient, entries: Sequence[LedgerEntry], state: RingState
+    client: RingClient, commands: Sequence[StoredCommand], state: RingState
 ) -> tuple[Action, ...]:
-    """Return the commands among the committed entries that the later state lacks and needs."""
-    actions = [
-        entry.record.command.action
-        for entry in entries
-        if isinstance(entry.record, CommandApplied)
-        and entry.run_id == state.run_id
-        and entry.record.command.command_id not in state.command_ids
-        and not await _is_target_abandoned(client, entry, entries)
-    ]
+    """Return the actions that repeat those of commands that the later state lacks and needs."""
     # Any other command can become necessary again once an earlier one is repeated.
     permanent_types = AdmitMember, RotateKey, FlagCheckpoint
-    needed_actions = [
-        action
-        for action in actions
-        if not isinstance(action, permanent_types)
-        or not await client.is_command_obsolete(action, READ_TIMEOUT_SECONDS)
-    ]
-    return tuple(needed_actions)
+    needed_actions: list[Action] = []
+    for command in commands:
+        record = command.entry.record
+        if (
+            not isinstance(record, CommandApplied)
+            or command.entry.run_id != state.run_id
+            or record.command.command_id in state.command_ids
+        ):
+            continue
+        candidates = [record.command.action]
+        if isinstance(flag := record.command.action, FlagCheckpoint):
+            target_ids = await _list_target_ids(client, state, command)
+            candidates = [flag.model_copy(update={"checkpoint_id": item}) for item in target_ids]
+        for action in candidates:
+            if not isinstance(action, permanent_types) or not await client.is_command_obsolete(
+                action, READ_TIMEOUT_SECONDS
+            ):
+                needed_actions.append(action)
+                break
+    return tuple(dict.fromkeys(needed_actions))

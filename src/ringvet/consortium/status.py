@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 
 from pydantic import Field
 
-from ringvet.consortium.acknowledged_commands import list_undone_actions
+from ringvet.consortium.acknowledged_commands import StoredCommand, list_undone_actions
 from ringvet.consortium.expiry import find_expiring_certificates
 from ringvet.protocol.commands import Action
 from ringvet.protocol.decisions import can_reach_quorum, is_run_complete
@@ -17,7 +17,6 @@ from ringvet.protocol.document import Document
 from ringvet.protocol.experts.decisions import list_pending_experts
 from ringvet.protocol.experts.listing import ListedStatus, count_expert_statuses
 from ringvet.protocol.identity import Role
-from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.owed_turns import find_unqueued_laps
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
@@ -97,10 +96,16 @@ class ClusterStatus(Document):
         if condition == "running" and not is_led:
             return False
         if condition == "healthy":
-            healthy = [item for item in self.replicas.values() if item and item.is_healthy()]
+            # A replica lacks no object of the entries that it has yet to apply, by its own report.
+            required_length = self.progress.ledger_length if self.progress else 0
+            healthy = [
+                item
+                for item in self.replicas.values()
+                if item and item.is_healthy() and item.ledger_length >= required_length
+            ]
             # The counts differ while an object that was lost is back on only some of the disks.
-            lost_counts = {item.lost_object_count for item in healthy}
-            return is_led and len(healthy) == len(self.replicas) and len(lost_counts) == 1
+            reports = {(item.epoch, item.lost_object_count) for item in healthy}
+            return is_led and len(healthy) == len(self.replicas) and len(reports) == 1
         if condition == "connected":
             return is_led and not self.disconnected_banks
         return self.phase in (condition, "complete")
@@ -165,10 +170,15 @@ async def _fetch_state(client: RingClient) -> RingState | None:
 
 
 async def fetch_status(
-    client: RingClient, acknowledged_entries: Sequence[LedgerEntry] = ()
+    client: RingClient,
+    stored_commands: Sequence[StoredCommand] = (),
+    catch_up_seconds: float = 0.0,
 ) -> ClusterStatus:
+    """Read the ring's state, and catch_up_seconds later each replica's report."""
     # In this order, a replica that becomes ready during the wait for the state is shown as ready.
-    state, replicas = await _fetch_state(client), await client.get_statuses()
+    state = await _fetch_state(client)
+    await asyncio.sleep(catch_up_seconds)
+    replicas = await client.get_statuses()
     answers = [status for status in replicas.values() if status]
     leaders = [status for status in answers if status.is_leader]
     leader = max(leaders, key=lambda status: status.ledger_length, default=None)
@@ -182,9 +192,7 @@ async def fetch_status(
     )
     undone_commands: tuple[Action, ...] = ()
     with suppress(ClusterUnavailableError):
-        undone_commands = (
-            await list_undone_actions(client, acknowledged_entries, state) if state else ()
-        )
+        undone_commands = await list_undone_actions(client, stored_commands, state) if state else ()
     return ClusterStatus(
         phase=_get_phase(state if any(status.is_ready for status in answers) else None, leader),
         progress=progress,
@@ -222,12 +230,14 @@ async def wait_for_status(
     client: RingClient,
     condition: Condition | None,
     timeout_seconds: float,
-    acknowledged_entries: Sequence[LedgerEntry] = (),
+    stored_commands: Sequence[StoredCommand] = (),
 ) -> ClusterStatus:
     """Return the first status that meets condition, or the last one within timeout_seconds."""
     deadline = time.monotonic() + timeout_seconds
+    # The followers of a busy ring are always a few entries behind the newest state.
+    catch_up_seconds = _POLL_INTERVAL_SECONDS if condition == "healthy" else 0.0
     while True:
-        status = await fetch_status(client, acknowledged_entries)
+        status = await fetch_status(client, stored_commands, catch_up_seconds)
         if not condition or status.has_reached(condition) or time.monotonic() >= deadline:
             return status
-        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS - catch_up_seconds)

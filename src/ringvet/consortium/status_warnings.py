@@ -28,10 +28,15 @@ def describe_warnings(status: ClusterStatus) -> Iterator[str]:
     if names := [name for name, expiry in expiries.items() if expiry > now]:
         first_expiry = f"{expiries[names[0]]:%F %H:%M} UTC"
         yield f"certificates expire from {first_expiry}: {format_names(names)}. {RENEWAL_ADVICE}"
-    replicas = filter(None, status.replicas.values())
+    replicas = [replica for replica in status.replicas.values() if replica]
     if lost_ids := sorted({item for replica in replicas for item in replica.lost_checkpoint_ids}):
         checkpoints = format_names(list(map(str, lost_ids)))
         yield f"no replica has the deltas of checkpoints {checkpoints}. See docs/operations.md."
+    if authors := sorted({bank for replica in replicas for bank in replica.lost_expert_banks}):
+        yield (
+            f"no replica has the experts of {format_names(authors)}, so banks cannot download "
+            'them to score or export. See "Lost experts" in docs/operations.md.'
+        )
     if status.rejected_data_banks:
         banks = format_names(status.rejected_data_banks)
         yield f"data file not loaded: {banks}. `ringvet doctor` at the bank gives the reason."

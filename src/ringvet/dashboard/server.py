@@ -19,11 +19,10 @@ from fastapi.middleware.trustedhost import TrustedHostMiddleware
 from fastapi.responses import HTMLResponse, PlainTextResponse
 
 from ringvet.concurrency import run_until_first_completes
-from ringvet.consortium.acknowledged_commands import load_entries
+from ringvet.consortium.acknowledged_commands import StoredCommand, load_commands
 from ringvet.consortium.config import ClientConfig, ConfigError, split_address
 from ringvet.consortium.status import ClusterStatus, RingProgress, fetch_status
 from ringvet.dashboard.page import render_page
-from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.status import Activity
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.protocol.validation import InvalidRecordError, require
@@ -67,7 +66,7 @@ class RingFollower:
             return create_unavailable_status("the replicas' newest entries")
         return self._status
 
-    async def poll(self, client: RingClient, acknowledged: Sequence[LedgerEntry] = ()) -> None:
+    async def poll(self, client: RingClient, acknowledged: Sequence[StoredCommand] = ()) -> None:
         start_unix_seconds = time.time()
         try:
             status = await fetch_status(client, acknowledged)
@@ -102,7 +101,7 @@ class RingFollower:
     async def poll_continuously(self, client: RingClient, config: ClientConfig) -> None:
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            await self.poll(client, load_entries(config))
+            await self.poll(client, load_commands(config))
 
 
 def create_unavailable_status(awaiting: str) -> ClusterStatus:
@@ -196,7 +195,7 @@ async def serve_dashboard(config: ClientConfig, options: DashboardOptions) -> No
     with socket.create_server((host, port), family=family) as listener:
         addresses = {replica.name: replica.address for replica in config.replicas}
         async with RingClient(addresses, config.load_credentials()) as client:
-            await follower.poll(client, load_entries(config))
+            await follower.poll(client, load_commands(config))
             scheme = "https" if options.tls_path else "http"
             print(f"Dashboard: {scheme}://{options.bind_address}/", flush=True)
             await run_until_first_completes(

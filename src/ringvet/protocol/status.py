@@ -28,6 +28,8 @@ class ReplicaStatus(Document):
     is_ready: bool
     """Whether the replica has caught up with the ledger and the files of the tip."""
     ledger_length: int
+    epoch: int = 0
+    """The lengths of two ledgers are comparable only within one epoch."""
     connected_banks: tuple[str, ...]
     missing_object_count: int
     """The objects that it lacks and a peer may have."""
@@ -35,6 +37,8 @@ class ReplicaStatus(Document):
     """The objects that it and every peer lack."""
     lost_checkpoint_ids: tuple[int, ...] = ()
     """The unflagged checkpoints whose delta is one of those."""
+    lost_expert_banks: tuple[str, ...] = ()
+    """The banks whose expert is one of those."""
     activity: Activity
     duplicate_banks: tuple[str, ...] = ()
     """The banks of which this replica has refused a second process in the last hour."""

@@ -30,6 +30,14 @@ async def is_absent_from_peers(peers: RingClient, digest: str) -> bool:
     return all(await asyncio.gather(*map(is_absent, peers.replica_names)))
 
 
+def list_expert_authors(state: RingState, digests: Container[str]) -> list[str]:
+    """Return the banks that have one of digests as their latest, accepted or released expert."""
+    experts = [item for group in state.replaced_experts.values() for item in group.items()]
+    for bank, expert in state.experts.items():
+        experts += [(bank, expert.digest), (bank, expert.accepted_digest)]
+    return sorted({bank for bank, digest in experts if digest in digests})
+
+
 def list_blocking_checkpoints(state: RingState, stored_digests: Container[str]) -> list[int]:
     """Return the ids to flag so that stored_digests rebuild the tip and the served releases.
 

@@ -25,9 +25,11 @@ from ringvet.protocol.identity import Role
 from ringvet.replica.counters import PHASE_BUCKET_SECONDS
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger
+from ringvet.storage.ledger import LedgerUnavailableError
 from ringvet.transport.channels import BindError
 
 SCRAPE_TIMEOUT_SECONDS = 5.0
+CATCH_UP_TIMEOUT_SECONDS = 2.0
 
 
 class RingMetrics(Collector):
@@ -43,8 +45,16 @@ class RingMetrics(Collector):
         reading = asyncio.run_coroutine_threadsafe(self._read_metrics(), self._loop)
         return reading.result(SCRAPE_TIMEOUT_SECONDS)
 
+    async def _try_catch_up(self) -> bool:
+        """Return whether the state is current. A resumed process cannot tell that by itself."""
+        try:
+            await asyncio.wait_for(self._log.catch_up(self._ledger), CATCH_UP_TIMEOUT_SECONDS)
+        except (LedgerUnavailableError, TimeoutError):
+            return False
+        return True
+
     async def _read_metrics(self) -> list[Metric]:
-        gauges = self._read_gauges()
+        gauges = self._read_gauges(await self._try_catch_up())
         return [
             *(GaugeMetricFamily(f"ringvet_{name}", text, value) for name, text, value in gauges),
             *self._read_counters(),
@@ -106,19 +116,20 @@ class RingMetrics(Collector):
                 metric.add_metric([role], min(expiries))
         return metric
 
-    def _read_gauges(self) -> list[tuple[str, str, float]]:
+    def _read_gauges(self, is_current: bool) -> list[tuple[str, str, float]]:
         status = self._replica.get_status(self._ledger)
         gauges: list[tuple[str, str, float]] = [
             ("is_leader", "1 on the leader.", status.is_leader),
             (
                 "is_ready",
                 "1 while it has caught up and lacks no file of a peer.",
-                status.is_healthy(),
+                is_current and status.is_healthy(),
             ),
             ("ledger_length", "Entries applied.", status.ledger_length),
             ("connected_banks", "Banks with a live stream.", len(status.connected_banks)),
             ("missing_objects", "Files that await repair.", status.missing_object_count),
             ("lost_deltas", "Unflagged deltas on no replica.", len(status.lost_checkpoint_ids)),
+            ("lost_experts", "Banks with an expert on no replica.", len(status.lost_expert_banks)),
         ]
         if self._log.length:
             state = self._log.state

@@ -28,6 +28,7 @@ from ringvet.replica.experts.receipts import ExpertReplicator
 from ringvet.replica.experts.reviews import ExpertReviewer
 from ringvet.replica.fold_snapshot import load_fold, store_snapshots
 from ringvet.replica.log import RingLog
+from ringvet.replica.lost_objects import list_expert_authors
 from ringvet.replica.receipts import ReceiptWriter
 from ringvet.replica.recovery import ReplicaLedger
 from ringvet.replica.recovery.layout import StateLayout
@@ -129,10 +130,14 @@ class Replica:
             is_leader=self.coordinator is not None,
             is_ready=self.is_ready and not reason,
             ledger_length=self.log.length,
+            epoch=ledger.epoch,
             connected_banks=tuple(self.sessions.list_connected_banks()),
             missing_object_count=len(self.store.missing),
             lost_object_count=len(self.store.lost),
             lost_checkpoint_ids=tuple(self.store.list_lost_checkpoints()),
+            lost_expert_banks=tuple(list_expert_authors(self.log.state, self.store.lost))
+            if self.store.lost
+            else (),
             activity=activity,
             duplicate_banks=tuple(self.arbiter.list_duplicate_banks()),
             rejected_data_banks=tuple(self.sessions.list_rejected_data_banks()),

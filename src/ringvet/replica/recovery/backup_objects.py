@@ -5,7 +5,11 @@ from contextlib import suppress
 
 from ringvet.protocol.experts.decisions import list_durable_experts
 from ringvet.replica.fold import ReplicaFold
-from ringvet.replica.lost_objects import is_absent_from_peers, list_blocking_checkpoints
+from ringvet.replica.lost_objects import (
+    is_absent_from_peers,
+    list_blocking_checkpoints,
+    list_expert_authors,
+)
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 
@@ -52,7 +56,9 @@ class ObjectCopy:
         if checkpoint_ids := self._index.list_unflagged_checkpoints(self._state, absent):
             parts.append(f"the deltas of checkpoints {format_ids(checkpoint_ids)}")
         if experts := self._experts.intersection(absent):
-            parts.append(f"the experts {', '.join(sorted(digest[:16] for digest in experts))}")
+            authors = ", ".join(list_expert_authors(self._state, experts))
+            prefixes = ", ".join(sorted(digest[:16] for digest in experts))
+            parts.append(f"the experts of {authors} ({prefixes})")
         return " and ".join(parts) or None
 
     def describe_required_flags(self) -> str | None:
@@ -62,6 +68,16 @@ class ObjectCopy:
                 f"`ringvet checkpoint flag` of each of: {format_ids(checkpoint_ids)}."
             )
         return None
+
+    def describe_remedies(self) -> str | None:
+        """Return None only if no turn, served release or expert review needs an absent object."""
+        remedies = [self.describe_required_flags()]
+        if not self._experts <= self.stored:
+            remedies.append(
+                "Banks need those experts to score and export: "
+                'see "Lost experts" in docs/operations.md.'
+            )
+        return " ".join(filter(None, remedies)) or None
 
     def may_peers_hold_more(self) -> bool:
         """Return whether a peer may have an object that describe_missing_objects names."""

@@ -146,18 +146,22 @@ def _is_running(layout: StateLayout) -> bool:
 
 def _find_stale_reason(config: ReplicaConfig, warn: MessageHandler) -> str | None:
     """Return why the replica's ledger may lack an entry that the ring acknowledged before now."""
-    if len(config.replicas) == 1:
-        return None
     layout = StateLayout(config.state_directory)
     is_running = _is_running(layout)
+    incomplete_reason = None
+    if get_incomplete_marker_path(layout.ledger_path).exists():
+        incomplete_reason = f"{layout.ledger_path} was restored or found corrupt"
+    if len(config.replicas) == 1 and not is_running:
+        return incomplete_reason
     timeout_seconds = CATCH_UP_TIMEOUT_SECONDS if is_running else 0.0
     try:
         state = call_ring(config, lambda client: client.get_state(timeout_seconds))
     except (ClusterUnavailableError, RequestRefusedError, *KIT_ERRORS) as error:
         if is_running or isinstance(error, RequestRefusedError):
             return f"no quorum confirmed that this replica's ledger is current: {error}"
-        warn("this replica is stopped and no quorum answers, so another may hold later entries")
-        return None
+        if not incomplete_reason:
+            warn("this replica is stopped and no quorum answers, so another may hold later entries")
+        return incomplete_reason
     deadline, head_index = time.monotonic() + timeout_seconds, state.length - 1
     while not _contains_entry(iterate_entries(layout.ledger_path, head_index, 1), state.head_hash):
         if time.monotonic() >= deadline:
@@ -241,7 +245,7 @@ def create_backup(
         message = f"{output_directory} holds {fold.length:,} ledger entries, but lacks {missing}."
         if copy.may_peers_hold_more():
             raise IncompleteBackupError(f"{message} Repeat the backup when every replica is up.")
-        if advice := copy.describe_required_flags():
+        if advice := copy.describe_remedies():
             raise IncompleteBackupError(f"{message} {advice}")
         warn(
             f"{message} No replica has them, and the tip and the served releases do not need them."
@@ -340,9 +344,7 @@ def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManif
         problems.append(f"{MANIFEST_FILE} counts {manifest.ledger_length:,} ledger entries.")
     if missing := copy.describe_missing_objects():
         problems.append(f"It lacks {missing}.")
-        problems.append(
-            copy.describe_required_flags() or "The tip and the served releases are intact."
-        )
+        problems.append(copy.describe_remedies() or "The tip and the served releases are intact.")
     if problems:
         raise IncompleteBackupError(
             f"restored {fold.length:,} ledger entries and {len(copy.stored):,} objects, but "

@@ -1,0 +1,109 @@
+"""A flag that a forced recovery undid is listed by the id that it has in the recovered ledger."""
+
+import copy
+from contextlib import suppress
+from types import SimpleNamespace
+
+import pytest
+
+from ringvet.consortium import acknowledged_commands
+from ringvet.errors import RingvetError
+from ringvet.protocol.command_effects import plan_command
+from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.protocol.records import AttemptKind, LedgerRecovered
+from ringvet.protocol.validation import InvalidRecordError
+from tests.ledger_cluster import run_in_event_loop
+from tests.ring_driver import RingDriver, create_digest
+from tests.unit.test_recovery_losses import create_client
+
+
+class Operator:
+    """Stores its commands as the command line does, and recovers from a copy of the ring."""
+
+    def __init__(self, directory):
+        self.config, self.ring = SimpleNamespace(kit_directory=directory / "kit"), RingDriver(5)
+
+    def create_backup(self):
+        self.backup = copy.deepcopy(self.ring)
+
+    def recover_backup(self):
+        self.ring = self.backup
+        self.ring.append_entry(self.ring.build_entry(LedgerRecovered(), epoch=7))
+
+    async def flag_checkpoint(self, checkpoint_id):
+        flag, client = FlagCheckpoint(checkpoint_id=checkpoint_id), create_client(self.ring)
+        await acknowledged_commands.refuse_reused_id(self.config, client, flag)
+        self.ring.append(self.ring.build_command(flag))
+        await acknowledged_commands.store_entry(self.config, create_client(self.ring), flag)
+
+    async def list_lost_ids(self):
+        async def is_command_obsolete(action, _timeout_seconds):
+            with suppress(InvalidRecordError):
+                return plan_command(self.ring.state, action).is_applied
+            return True
+
+        client = create_client(self.ring)
+        client.is_command_obsolete = is_command_obsolete
+        commands = acknowledged_commands.load_commands(self.config)
+        actions = await acknowledged_commands.list_undone_actions(client, commands, self.ring.state)
+        return [action.checkpoint_id for action in actions]
+
+    def accept_release(self, digest):
+        ring = self.ring
+        ring.append(ring.build_opening(release=True))
+        release_id = ring.attempt.id
+        ring.append(ring.build_sealing().model_copy(update={"digest": digest}))
+        ring.append(ring.build_seating())
+        ring.append(ring.build_acceptance())
+        return release_id
+
+
+@run_in_event_loop
+async def test_flag_of_an_abandoned_restore_is_listed_as_that_of_the_copied_turn(tmp_path):
+    operator = Operator(tmp_path)
+    turn_ids = operator.ring.accept_attempts(20)
+    operator.create_backup()
+    await operator.flag_checkpoint(turn_ids[3])
+    (restore_id,) = operator.ring.accept_attempts()
+    assert operator.ring.state.tip.kind is AttemptKind.RESTORE
+    await operator.flag_checkpoint(restore_id)
+    operator.recover_backup()
+
+    assert await operator.list_lost_ids() == [turn_ids[3], turn_ids[2]]
+    with pytest.raises(RingvetError, match=f"also applies to checkpoint {turn_ids[2]}[.]"):
+        await operator.flag_checkpoint(restore_id)
+    await operator.flag_checkpoint(turn_ids[3])
+    await operator.flag_checkpoint(turn_ids[2])
+    assert await operator.list_lost_ids() == []
+
+
+@run_in_event_loop
+async def test_flag_of_an_abandoned_retraining_is_listed_as_that_of_the_same_turn(tmp_path):
+    operator = Operator(tmp_path)
+    _, flagged_id, turn_id = operator.ring.accept_attempts(3)
+    operator.create_backup()
+    ring = operator.ring
+    ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=flagged_id)))
+    while ring.state.tip.bank != ring.state.checkpoints[turn_id].bank:
+        ring.accept_attempts()
+    await operator.flag_checkpoint(ring.state.tip.id)
+    operator.recover_backup()
+
+    assert await operator.list_lost_ids() == [turn_id]
+
+
+@pytest.mark.parametrize("has_same_weights", [False, True])
+@run_in_event_loop
+async def test_flag_of_an_abandoned_release_is_listed_if_its_weights_return(
+    tmp_path, has_same_weights
+):
+    operator = Operator(tmp_path)
+    operator.ring.accept_attempts(3)
+    operator.create_backup()
+    await operator.flag_checkpoint(operator.accept_release(create_digest(True)))
+    operator.recover_backup()
+    assert await operator.list_lost_ids() == []
+
+    release_id = operator.accept_release(create_digest(has_same_weights))
+
+    assert await operator.list_lost_ids() == [release_id] * has_same_weights
