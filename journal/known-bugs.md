@@ -11,6 +11,11 @@ are from a review of the project's records.
 |---|---|---|
 | `operator-backup-omits-turn`, `review-backup-omits-audited-release` | Fixed | [backup-omits-accepted-deltas](backup-omits-accepted-deltas.md) |
 | `operator-healthy-before-copy`, `ledger-healthy-before-objects` | Fixed | [healthy-before-copy](healthy-before-copy.md) |
+| `operator-healthy-after-pause` | Fixed | [healthy-after-pause](healthy-after-pause.md) |
+| `operator-single-replica-stale-backup` | Fixed | [single-replica-stale-backup](single-replica-stale-backup.md) |
+| `operator-backup-calls-lost-expert-unneeded` | Fixed | [lost-expert-called-unneeded](lost-expert-called-unneeded.md) |
+| `operator-lost-flag-of-restore-unlisted` | Fixed | [lost-flag-of-restore](lost-flag-of-restore.md) |
+| `operator-rotation-listed-as-lost-for-ever` | Fixed | [leadership-leads](leadership-leads.md) |
 | `operator-recover-before-restored-replica` | Fixed | [recovery-before-restored-replica](recovery-before-restored-replica.md); a replica that is over 30 s late still counts as absent |
 | `operator-restored-ledger-discarded` | Fixed | [restored-ledger-discarded](restored-ledger-discarded.md) |
 | `ledger-etcd-bit-flip-second-leader` | Fixed | [etcd-head-damage](etcd-head-damage.md) |
