@@ -18,7 +18,8 @@ The state keeps the digest of the parent of each release that was flagged by its
 ledger version 4 none may open, while the tip has such a digest, so the ring trains on first. A digest also covers a
 restore of that parent, which has another id. From version 4, a flag of a release also flags the others with its digest.
 
-The upgrade to version 4 flags any such release that an older version accepted; the first fix left it served.
+The upgrade to version 4 flags any such release that an older version accepted; the first fix left it served. It
+also cancels a pending one, which an independent test saw accepted after the upgrade.
 
 Refusing the candidate by its own digest was the other option. Banks would have downloaded the flagged weights for the
 audit, and a slightly different average of the same turns would have passed.

@@ -6,6 +6,7 @@ from ringvet.protocol import commands, records
 from ringvet.protocol.decisions import find_required_attempt, is_release_due
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.protocol.validation import InvalidRecordError
+from ringvet.simulation.history.ledger_checks import check_ledger
 from ringvet.simulation.history.rollback_checks import check_rollbacks
 from tests.ring_driver import RingDriver, create_digest
 
@@ -70,6 +71,32 @@ def test_upgrade_withdraws_flagged_weights_that_version_3_released_again():
         summary.add_entry(entry)
     assert (ring.state.releases, ring.state.lineage) == ([], lineage)
     assert summary.attempts[release_id].is_flagged
+
+
+@pytest.mark.parametrize("extra_turn_count", [2, 8], ids=["parent in window", "parent restored"])
+def test_upgrade_cancels_a_pending_release_of_flagged_weights(extra_turn_count):
+    ring = roll_back_to_parent_of_flagged_release(extra_turn_count, version=3)
+    ring.open_vote(release=True)
+
+    ring.append(records.LedgerUpgraded(version=4))
+
+    assert ring.state.audit is None
+    assert not is_release_due(ring.state)
+
+
+def test_flag_of_the_release_that_an_audit_compares_with_cancels_the_audit():
+    ring = RingDriver(4)
+    ring.accept_attempts(4)
+    (release_id,) = ring.accept_attempts(release=True)
+    ring.accept_attempts(2)
+    ring.open_vote(release=True)
+
+    flag_checkpoint(ring, release_id)
+
+    assert ring.state.audit is None
+    ring.accept_attempts(release=True)
+    entries = ring.parse_entries()
+    assert [*check_ledger(entries)[1], *check_rollbacks(entries)] == []
 
 
 def test_checker_reports_a_release_with_flagged_weights():

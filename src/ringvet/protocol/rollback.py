@@ -45,6 +45,10 @@ def flag_checkpoints(state: RingState, checkpoint_ids: Collection[int]) -> None:
 
 def flag_repeated_releases(state: RingState) -> None:
     """Withdraw the releases with a flagged release's weights, which versions below 4 served."""
+    if (audit := state.audit) and (
+        state.get_checkpoint(audit.opening.parent_id).digest in state.unreleasable_digests
+    ):
+        state.abort_attempts(audit)
     checkpoints = (*state.archive.values(), *state.checkpoints.values())
     releases = [item for item in checkpoints if item.kind is AttemptKind.RELEASE]
     digests = {item.digest for item in releases if item.is_removed}
