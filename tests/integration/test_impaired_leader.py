@@ -3,11 +3,19 @@
 import asyncio
 import threading
 from collections.abc import AsyncIterator, Iterator
-from contextlib import ExitStack, asynccontextmanager, contextmanager
+from contextlib import (
+    AsyncExitStack,
+    ExitStack,
+    asynccontextmanager,
+    closing,
+    contextmanager,
+    suppress,
+)
 from unittest.mock import patch
 
 import pytest
 
+from ringvet.consortium.config import split_address
 from ringvet.replica.recovery import health
 from ringvet.simulation.cluster import find_free_address
 from ringvet.storage.ledger import Leadership, LeadershipLostError
@@ -168,3 +176,47 @@ async def test_outdated_reply_of_a_peer_does_not_protect_a_dead_leader(tmp_path)
             await cluster.kill("a")
             async with run_campaign(cluster, "b") as campaign:
                 await cluster.wait_until(campaign.done)
+
+
+async def start_relay(address: str, is_dropping: asyncio.Event, is_upstream: bool):
+    """Once is_dropping is set, stall one direction at its first write of 1,400 bytes or more."""
+
+    async def forward(reader, writer, is_faulty):
+        is_stalled = False
+        with closing(writer), suppress(ConnectionError):
+            while data := await reader.read(1 << 16):
+                is_stalled |= is_faulty and is_dropping.is_set() and len(data) >= 1400
+                if not is_stalled:
+                    writer.write(data)
+
+    async def relay_connection(client_reader, client_writer):
+        reader, writer = await asyncio.open_connection(*split_address(address))
+        await asyncio.gather(
+            forward(client_reader, writer, is_upstream),
+            forward(reader, client_writer, not is_upstream),
+        )
+
+    return await asyncio.start_server(relay_connection, "127.0.0.1", 0)
+
+
+@run_in_event_loop
+async def test_follower_replaces_leader_whose_large_packets_are_dropped(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster, AsyncExitStack() as stack:
+        is_dropping = asyncio.Event()
+        for source, target in ("ab", "ac", "ba", "ca"):
+            address = cluster.configs[target].bind_address
+            relay = await start_relay(address, is_dropping, is_upstream=source == "a")
+            stack.callback(relay.close)
+            relay_address = f"127.0.0.1:{relay.sockets[0].getsockname()[1]}"
+            channel = create_channel(relay_address, cluster.credentials[source], target)
+            await (await stack.enter_async_context(channel)).channel_ready()
+            peer = cluster.ledgers[source].peers._peers[target]
+            stack.enter_context(patch.object(peer, "channel", channel))
+        old_leadership = await cluster.ledgers["a"].acquire_leadership()
+        await cluster.get_length("b")
+
+        is_dropping.set()
+
+        async with run_campaign(cluster, "b") as campaign:
+            await cluster.wait_until(campaign.done)
+        await old_leadership.wait_until_lost()

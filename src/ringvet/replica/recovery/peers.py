@@ -29,6 +29,12 @@ POLL_INTERVAL_SECONDS = 0.2
 # Counting failed calls instead of seconds keeps a pause of this process from accusing its peers.
 # A refused connection fails at once, so a crash is detected sooner than silence.
 MAX_FAILURE_COUNT = 3
+MIN_MESSAGE_BYTES = 1500
+"""Fills an Ethernet packet, so that a path with too small an MTU fails these calls too."""
+
+
+def _encode_padded(document: Document) -> bytes:
+    return document.to_bytes().ljust(MIN_MESSAGE_BYTES)
 
 
 class EntryRange(Document):
@@ -67,7 +73,7 @@ class _Peer:
         method: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
             f"/{SERVICE_NAME}/{method_name}"
         )
-        return await method(request.to_bytes(), timeout=timeout_seconds)
+        return await method(_encode_padded(request), timeout=timeout_seconds)
 
 
 class Peers:
@@ -147,7 +153,7 @@ class Peers:
                 return EntryPage(epoch=self._get_own_status().epoch, entries=entries)
 
         handlers: dict[str, grpc.RpcMethodHandler[bytes, Document]] = {
-            name: grpc.unary_unary_rpc_method_handler(method, response_serializer=Document.to_bytes)
+            name: grpc.unary_unary_rpc_method_handler(method, response_serializer=_encode_padded)
             for name, method in (("ExchangeStatus", exchange_status), ("ReadEntries", read_entries))
         }
         service = grpc.method_handlers_generic_handler(SERVICE_NAME, handlers)
