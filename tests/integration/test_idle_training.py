@@ -26,7 +26,7 @@ from ringvet.protocol.document import compute_digest
 from ringvet.replica.recovery.operations import create_backup, request_recovery, restore_backup
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.idle_training import is_training
-from ringvet.storage.failpoints import reach_failpoint, set_failpoint_hook
+from ringvet.storage.failpoints import set_failpoint_hook
 from ringvet.storage.files import write_atomically
 from tests.commands import wait_until
 from tests.live_cluster import (
@@ -54,7 +54,6 @@ def create_logged_expert(name, settings, dataset, previous):
         digest=compute_digest(expert),
         previous=previous and compute_digest(previous),
     )
-    reach_failpoint("test.expert_trained")
     return expert
 
 
@@ -294,7 +293,7 @@ def test_bank_that_lost_its_disk_before_the_upload_closes_its_submission(cluster
 
 
 def test_replacement_that_builds_on_a_withdrawn_expert_is_never_accepted(cluster):
-    with block_at_failpoint(cluster, FLAGGED_BANK, "test.expert_trained"):
+    with block_at_failpoint(cluster, FLAGGED_BANK, "bank.budget_stored"):
         write_batches(cluster, FLAGGED_BANK, 0, 1)
         wait_until(lambda: len(list_log_events(cluster, FLAGGED_BANK, "expert_trained")) == 2)
         run_as_operator(cluster, "checkpoint", "flag", "--bank", FLAGGED_BANK)
