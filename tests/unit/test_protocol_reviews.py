@@ -7,10 +7,16 @@ import pytest
 from ringvet.model.schedule import TrainingConfig
 from ringvet.protocol import commands, records
 from ringvet.protocol.decisions import is_run_complete
+from ringvet.protocol.ledger import fold_entry, parse_snapshot
+from ringvet.protocol.listing import get_checkpoint_statuses
 from ringvet.protocol.records import AttemptKind, RefusalReason
+from ringvet.protocol.summary import ROLLED_BACK, LedgerSummary
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.validation import InvalidRecordError
+from ringvet.replica.fold import is_flag
 from ringvet.replica.next_record import Advice, choose_next_record
+from ringvet.simulation.history.ledger_checks import check_ledger
+from ringvet.simulation.history.rollback_checks import check_rollbacks
 from tests.ledger_cluster import run_in_event_loop
 from tests.ring_driver import RingDriver
 from tests.unit.test_replica_ballot import create_runner, decide_attempt
@@ -113,14 +119,113 @@ def open_split_review():
     return ring, {bank: index < 4 for index, bank in enumerate(panel[:8])}
 
 
+def build_split_refusal(ring):
+    panel = ring.open_vote().panel
+    verdicts = ring.build_verdicts(failing=panel[:4], silent=panel[8:])
+    return ring.build_refusal(RefusalReason.VOTE_UNDECIDED, verdicts)
+
+
+def list_violations(ring):
+    entries = ring.parse_entries()
+    return [*check_ledger(entries)[1], *check_rollbacks(entries)]
+
+
 @run_in_event_loop
-async def test_split_review_waits_for_its_deciding_verdict():
+async def test_split_review_counts_a_deciding_verdict_within_the_timeout():
     ring, votes = open_split_review()
-    runner, _ = create_runner(ring, verdict_timeout_seconds=0.1)
+    runner, _ = create_runner(ring, verdict_timeout_seconds=60)
 
     record = await decide_attempt(ring, runner, votes, lambda bank: None if bank in votes else 1)
 
     assert isinstance(record, records.ReviewConcluded) and len(record.verdicts) == 9
+
+
+@run_in_event_loop
+async def test_split_review_rolls_its_turn_back_as_owed_after_the_timeout():
+    ring, votes = open_split_review()
+    reviewed, (runner, _) = ring.state.tip, create_runner(ring, verdict_timeout_seconds=0.1)
+
+    record = await decide_attempt(ring, runner, votes)
+
+    assert record.reason is RefusalReason.VOTE_UNDECIDED
+    assert reviewed.id not in (*ring.state.lineage, *ring.state.window)
+    assert (ring.state.owed_laps, ring.state.removed_turns) == ({reviewed.bank: [1]}, [])
+    assert get_checkpoint_statuses(ring.state)[reviewed.id] == "awaiting retraining"
+    assert not any(member.penalty for member in ring.state.members.values())
+    retrained_id = ring.accept_attempts(8)[-1]
+    assert ring.state.checkpoints[retrained_id].slot.turn == reviewed.slot.turn
+    assert list_violations(ring) == []
+
+
+def test_split_review_withdraws_the_releases_of_its_turn_until_the_retraining_ends():
+    ring = RingDriver(10, lap_count=1)
+    turn_ids = ring.accept_attempts(8)
+    (release_id,) = ring.accept_attempts(release=True)
+    ring.accept_attempts()
+    audit = ring.open_vote(release=True)
+    raise_objections(ring, turn_ids[-2])
+
+    ring.append(build_split_refusal(ring))
+
+    assert (ring.state.releases, ring.state.audit, ring.state.rollback_count) == ([], None, 1)
+    with pytest.raises(InvalidRecordError, match="before the rolled-back turns are trained again"):
+        ring.append(ring.build_opening(release=True))
+    summary = LedgerSummary()
+    for entry in ring.entries:
+        summary.add_entry(entry)
+    assert summary.attempts[audit.id].reason == ROLLED_BACK
+    assert summary.attempts[turn_ids[-2]].is_flagged and summary.attempts[release_id].is_flagged
+    (intervention,) = summary.interventions
+    assert intervention.description.endswith("was split; 3 turns rolled back, 3 to train again")
+    ring.accept_attempts(4)
+    ring.accept_attempts(release=True)
+    assert is_run_complete(ring.state) and ring.state.tip.height == 10
+    assert list_violations(ring) == []
+
+
+def test_split_review_is_a_flag_that_needs_the_archive():
+    ring = RingDriver(10, rollback_horizon=32)
+    turn_id = ring.accept_attempts(40)[-2]
+    raise_objections(ring, turn_id)
+    record = build_split_refusal(ring)
+
+    assert is_flag(ring.state, record)
+    with pytest.raises(InvalidRecordError, match="cannot be applied to a snapshot"):
+        fold_entry(parse_snapshot(ring.state.model_dump_json().encode()), ring.build_entry(record))
+    ring.append(record)
+    assert (ring.state.last_flag_index, len(ring.state.lineage)) == (len(ring.entries) - 1, 32)
+
+
+def test_turn_of_a_split_review_can_still_be_flagged():
+    ring = RingDriver(10, lap_count=1)
+    turn_id = ring.accept_attempts(3)[-1]
+    raise_objections(ring, turn_id)
+    ring.append(build_split_refusal(ring))
+
+    ring.append(ring.build_command(commands.FlagCheckpoint(checkpoint_id=turn_id)))
+
+    assert (ring.state.owed_laps, len(ring.state.list_pending_slots())) == ({}, 7)
+
+
+def test_ring_pauses_after_the_split_review_that_exceeds_the_rollback_limit():
+    ring = RingDriver(10, max_automatic_rollbacks_per_lap=1)
+    for _ in range(2):
+        assert choose_record(ring).kind is AttemptKind.TRAIN
+        raise_objections(ring, ring.accept_attempts()[0])
+        ring.append(build_split_refusal(ring))
+
+    assert isinstance(choose_record(ring), records.RingPaused)
+
+
+def test_split_review_of_ledger_version_3_keeps_its_turn():
+    ring = RingDriver(10, version=3)
+    turn_id = ring.accept_attempts(3)[-1]
+    raise_objections(ring, turn_id)
+
+    ring.append(build_split_refusal(ring))
+
+    assert ring.accept_attempts()[0] == ring.state.tip.id and ring.state.tip.parent_id == turn_id
+    assert list_violations(ring) == []
 
 
 @run_in_event_loop

@@ -5,7 +5,7 @@ from statistics import median
 
 from ringvet.protocol.identity import Role
 from ringvet.protocol.order import get_max_unavailable_count
-from ringvet.protocol.records import AttemptKind
+from ringvet.protocol.records import AttemptKind, AttemptRefused, Record, RefusalReason
 from ringvet.protocol.state import Attempt, Checkpoint, RingState
 from ringvet.protocol.statements import Receipt, Verdict
 from ringvet.protocol.voting import (
@@ -63,14 +63,26 @@ def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict])
 
 def is_vote_split(state: RingState, attempt: Attempt, verdicts: Sequence[Verdict]) -> bool:
     """Return whether a majority of the seats has voted, on both sides, without a decision."""
-    if attempt.opening.kind is AttemptKind.REVIEW and state.version >= 4:
-        return False  # Its turn is accepted already, so a refusal would count silence as a pass.
     seats = attempt.panel or attempt.committee
     votes = [vote for name, vote in get_votes(verdicts).items() if name in seats]
     return (
         len(votes) >= get_majority(len(seats))
         and len(set(votes)) == 2
         and decide_vote(state, attempt, verdicts) is Outcome.UNDECIDED
+    )
+
+
+def is_split_review(state: RingState, record: Record) -> bool:
+    """Return whether record refuses the open review as undecided, which rolls its turn back.
+
+    Ledger versions below 4 kept the turn, and so counted silence as a pass.
+    """
+    return (
+        state.version >= 4
+        and isinstance(record, AttemptRefused)
+        and record.reason is RefusalReason.VOTE_UNDECIDED
+        and (attempt := state.find_attempt(record)) is not None
+        and attempt.opening.kind is AttemptKind.REVIEW
     )
 
 

@@ -49,6 +49,7 @@ class RefusalReason(StrEnum):
     DISCONNECTED = "disconnected"
     DECLINED = "declined"
     # A split vote that silent verifiers would decide: the turn also moves back in the queue.
+    # From ledger version 4, a reviewed turn is rolled back first.
     VOTE_UNDECIDED = "vote_undecided"
     # The update itself: the bank's next turn is in the next lap.
     NO_DATA = "no_data"

@@ -66,7 +66,6 @@ def flag_banks(state: RingState, names: Collection[str]) -> None:
 
 def remove_checkpoints(state: RingState, targets: Iterable[Checkpoint]) -> list[Checkpoint]:
     """Flag targets with their descendants, and return the updates that left the lineage."""
-    state.abort_attempts(state.attempt, state.audit)
     flagged_ids = set()
     for target in targets:
         target.is_removed = True
@@ -74,6 +73,13 @@ def remove_checkpoints(state: RingState, targets: Iterable[Checkpoint]) -> list[
         if target.kind is AttemptKind.RELEASE and target.parent_id is not None:
             digest = state.checkpoints[target.parent_id].digest
             state.unreleasable_digests = sorted({*state.unreleasable_digests, digest})
+    return roll_back_checkpoints(state, flagged_ids)
+
+
+def roll_back_checkpoints(state: RingState, checkpoint_ids: Iterable[int]) -> list[Checkpoint]:
+    """Like remove_checkpoints, but the turns of checkpoint_ids may be trained again."""
+    state.abort_attempts(state.attempt, state.audit)
+    flagged_ids = set(checkpoint_ids)
     for checkpoint in state.checkpoints.values():
         if checkpoint.id in flagged_ids or checkpoint.parent_id in flagged_ids:
             flagged_ids.add(checkpoint.id)

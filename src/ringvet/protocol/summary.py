@@ -101,15 +101,16 @@ class LedgerSummary:
             self.attempts[record.verdict.attempt_id].objection_count += 1
         elif attempt:
             self._update_attempt(self.state, attempt, entry)
-        else:
-            for aborted_id in open_ids - self.state.open_attempts.keys():
-                aborted = self.attempts[aborted_id]
+        for closed_id in open_ids - self.state.open_attempts.keys():
+            if (aborted := self.attempts[closed_id]).outcome == "open":
                 aborted.outcome, aborted.reason = "refused", ROLLED_BACK
         is_flag = 0 < entry.index == self.state.last_flag_index
         if isinstance(record, records.LedgerUpgraded) and is_flag:
             description: str | None = (
                 "the upgrade flagged releases with a flagged release's weights"
             )
+        elif isinstance(record, records.AttemptRefused) and is_flag:
+            description = f"the panel of review {record.attempt_id} was split"
         else:
             description = describe_intervention(record)
         if description:

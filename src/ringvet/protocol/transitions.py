@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from ringvet.protocol import commands, records
-from ringvet.protocol.decisions import can_appeal, get_votes
+from ringvet.protocol.decisions import can_appeal, get_votes, is_split_review
 from ringvet.protocol.experts import transitions as experts
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.order import shuffle_banks
@@ -12,6 +12,7 @@ from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.retention import (
     archive_old_checkpoints,
     list_ancestors,
+    load_archive,
     update_served_releases,
 )
 from ringvet.protocol.rollback import (
@@ -19,6 +20,8 @@ from ringvet.protocol.rollback import (
     flag_checkpoints,
     flag_repeated_releases,
     retrain_replay_queue,
+    roll_back_checkpoints,
+    schedule_retraining,
 )
 from ringvet.protocol.state import Attempt, Member, RingState, Slot
 from ringvet.protocol.statements import Verdict
@@ -52,6 +55,8 @@ def apply_record(state: RingState, record: records.Record) -> None:
                 attempt.committee = record.verifiers
         case records.CheckpointAccepted():
             apply_acceptance(state, record)
+        case records.AttemptRefused() if is_split_review(state, record):
+            apply_split_review(state, get_open_attempt(state, record.attempt_id))
         case records.AttemptRefused():
             apply_refusal(state, record)
         case records.ObjectionRaised():
@@ -211,6 +216,21 @@ def apply_review(state: RingState, record: records.ReviewConcluded) -> None:
     for name in (name for name in checkpoint.objectors if votes.get(name, True)):
         member = state.members[name]
         member.penalty = update_penalty(member.penalty, vote=False, passed=True, overturned=False)
+
+
+def apply_split_review(state: RingState, attempt: Attempt) -> None:
+    """Roll the reviewed turn back as owed, and defer it like a turn whose own vote was split."""
+    assert attempt.opening.source_id is not None
+    checkpoint = state.checkpoints[attempt.opening.source_id]
+    state.rollback_count += 1
+    load_archive(state)
+    schedule_retraining(state, roll_back_checkpoints(state, [checkpoint.id]))
+    # With the same parent and committee, the retrained turn would split its review again.
+    turn = checkpoint.slot and checkpoint.slot.turn
+    if slot := next((item for item in state.slots if item.turn == turn), None):
+        state.slots.remove(slot)
+        deferred_slot = slot.model_copy(update={"deferral_count": 1})
+        insert_slot(state, deferred_slot, state.rules.committee_size + 1)
 
 
 def apply_action(state: RingState, action: commands.Action) -> None:

@@ -268,6 +268,8 @@ def validate_refusal(state: RingState, record: records.AttemptRefused) -> None:
     if record.reason is RefusalReason.SERVER_CHECK_FAILED:
         has_failure = any(not receipt.assessment.passed for receipt in record.receipts)
         require(has_failure, f"attempt {attempt.id}: no receipt shows a failed check")
+    if decisions.is_split_review(state, record):
+        require_archive(state)
 
 
 def validate_objection(state: RingState, verdict: Verdict) -> None:

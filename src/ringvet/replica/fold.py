@@ -4,6 +4,7 @@ import asyncio
 from copy import deepcopy
 
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, RotateKey
+from ringvet.protocol.decisions import is_split_review
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, apply_entry, validate_entry
 from ringvet.protocol.records import (
@@ -20,12 +21,13 @@ from ringvet.replica.history import EvidenceLog
 from ringvet.replica.object_index import ObjectIndex
 
 
-def is_flag(record: Record) -> bool:
+def is_flag(state: RingState, record: Record) -> bool:
+    """Return whether record rolls state back. Call before record is applied."""
     if isinstance(record, CommandApplied):
         return isinstance(record.command.action, FlagCheckpoint | FlagBanks)
     if isinstance(record, ReviewConcluded):
         return record.confirmed
-    return isinstance(record, CheckpointsFlagged)
+    return isinstance(record, CheckpointsFlagged) or is_split_review(state, record)
 
 
 def _apply_flag_to_copy(state: RingState, entry: LedgerEntry) -> RingState:

@@ -124,7 +124,7 @@ class RingLog:
 
     async def _apply(self, state: RingState, entry: LedgerEntry) -> None:
         audit = state.audit
-        if is_flag(entry.record):
+        if is_flag(state, entry.record):
             attempt = await self.fold.apply_flag(state, entry)
         else:
             attempt = self.fold.apply_entry(state, entry)

@@ -92,6 +92,9 @@ def summarize_turns(
                 counts["failed_audit"] += 1
             case records.AttemptRefused():
                 refusal_counts[record.reason.value] += 1
+                is_undecided = record.reason is records.RefusalReason.VOTE_UNDECIDED
+                is_review = kinds[record.attempt_id] is AttemptKind.REVIEW
+                counts["rollback"] += is_undecided and is_review
             case records.VerifiersSelected(panel_seed=str()):
                 counts["panel"] += kinds[record.attempt_id] is not AttemptKind.RELEASE
             case records.AttemptOpened(lap=int(lap)):

@@ -195,7 +195,8 @@ def check_turn_sequence(model: LedgerModel, entries: Sequence[Json]) -> Violatio
             planned_lap = max(planned_lap, record["lap"])
         elif record["type"] == "command_applied":
             lap_count = record["command"]["action"].get("lap_count", lap_count)
-        if record["type"] in REORDERING_TYPES or record.get("confirmed"):
+        is_review_rollback = record.get("confirmed") or model.is_split_review(entry)
+        if record["type"] in REORDERING_TYPES or is_review_rollback:
             previous = None
         if record["type"] == "turn_requeued" and lap_count and planned_lap >= lap_count:
             requeued_turns.add((record["lap"], record["bank"]))

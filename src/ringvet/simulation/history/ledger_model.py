@@ -115,6 +115,16 @@ class LedgerModel:
     def find_open_attempt(self, record: Json) -> AttemptModel | None:
         return self.open_attempts.get(record.get("attempt_id", -1))
 
+    def is_split_review(self, entry: Json) -> bool:
+        """Return whether entry rolls a reviewed turn back without removing it."""
+        record = entry["record"]
+        return (
+            entry["version"] >= 4
+            and record.get("reason") == "vote_undecided"
+            and (attempt := self.attempts.get(record.get("attempt_id", -1))) is not None
+            and attempt.kind == "review"
+        )
+
     def apply_entry(self, entry: Json) -> None:
         index, record, self._version = entry["index"], entry["record"], entry["version"]
         attempt = self.attempts.get(record.get("attempt_id", -1))
@@ -132,6 +142,8 @@ class LedgerModel:
                 self._accept_checkpoint(attempt)
             case "review_concluded" if attempt and record["confirmed"]:
                 self._flag_checkpoints([attempt.opening["source_id"]], index)
+            case "attempt_refused" if attempt and self.is_split_review(entry):
+                self._flag_descendants({attempt.opening["source_id"]}, index)
             case "checkpoints_flagged":
                 self._flag_checkpoints(record["checkpoint_ids"], index)
             case "ring_paused":
