@@ -10,6 +10,8 @@ def archive_old_checkpoints(state: RingState) -> None:
     if len(state.checkpoints) <= horizon or state.replay_queue:
         return
     state.settled_attempts |= state.find_latest_turns(state.lineage[:-horizon])
+    for slot in filter(None, (state.checkpoints[item].slot for item in state.lineage[:-horizon])):
+        state.settled_laps[slot.bank] = max(slot.lap, state.settled_laps.get(slot.bank, 0))
     del state.lineage[:-horizon]
     pinned = {*state.lineage, *state.window, *state.releases}
     other_ids = [item for item in state.checkpoints if item not in pinned]
@@ -23,6 +25,7 @@ def load_archive(state: RingState) -> None:
     """Undo archive_old_checkpoints. Call only if state has its whole archive."""
     state.checkpoints = dict(sorted((state.archive | state.checkpoints).items()))
     state.archive, state.archived_count, state.settled_attempts = {}, 0, {}
+    state.settled_laps = {}
     state.lineage = list_ancestors(state, state.tip.id)
 
 

@@ -143,6 +143,8 @@ class RingState(MutableState):
     """Empty from ledger version 2 on."""
     settled_attempts: dict[str, int] = {}
     """For each bank, its last turn in the part of the lineage beyond rollback_horizon."""
+    settled_laps: dict[str, int] = {}
+    """For each bank, the highest lap of its turns in that part."""
     audit_origin_id: int = 0
     """The checkpoint from which the turns until the next audit are counted."""
     failed_audit_count: int = 0

@@ -297,6 +297,7 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
         slots.append(state.attempt.slot if state.attempt else None)
         # Version 1 gave a returning bank a second turn in a lap.
         past_turns = {slot.turn for slot in slots if slot} | set(state.removed_turns)
+        settled_lap = state.settled_laps.get(name, 0) if state.version >= 4 else 0
         for lap, index in sorted(last_indices.items(), reverse=True):
-            if state.version == 1 or (lap, name) not in past_turns:
+            if state.version == 1 or (lap > settled_lap and (lap, name) not in past_turns):
                 state.slots.insert(index + 1, Slot(lap=lap, bank=name))

@@ -60,6 +60,7 @@ class CandidateBuilder:
         self, term: Term, attempt: Attempt, stream: TrainingStream
     ) -> CandidateSealed:
         assert attempt.slot is not None and attempt.opening.plan is not None
+        author = term.state.members[attempt.slot.bank].identity
         plan = TurnPlan.model_validate_json(attempt.opening.plan)
         base_digest = term.state.checkpoints[attempt.opening.parent_id].digest
         base = await self._store.cache.get_weights(base_digest)
@@ -82,7 +83,14 @@ class CandidateBuilder:
         try:
             validate_sealing(term.state, record)
         except InvalidRecordError as error:
-            raise AttemptFailedError(RefusalReason.MALFORMED, str(error)) from error
+            # A suspension or a key rotation invalidates an honest completion too.
+            if not term.state.is_active(author.name):
+                reason = RefusalReason.MEMBER_INACTIVE
+            elif not term.state.is_member(author):
+                reason = RefusalReason.DISCONNECTED
+            else:
+                reason = RefusalReason.MALFORMED
+            raise AttemptFailedError(reason, str(error)) from error
         return record
 
     def _start_session(self, base: Weights, plan: TurnPlan) -> ServerSession:

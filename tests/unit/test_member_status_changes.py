@@ -1,0 +1,97 @@
+"""A change of a bank's membership neither repeats one of its turns nor cancels an owed one."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.schedule import TrainingConfig, plan_turn
+from ringvet.protocol import commands
+from ringvet.protocol.ledger import fold_entry, parse_snapshot
+from ringvet.protocol.records import RefusalReason
+from ringvet.replica import candidates
+from ringvet.replica.training import TrainingStream
+from tests.ledger_cluster import run_in_event_loop
+from tests.ring_driver import RingDriver, get_member
+from tests.unit.test_replica_ballot import create_runner
+
+BANK = "bank-00"
+
+
+def suspend_and_resume(ring, bank):
+    """Return the laps queued for bank, on which a snapshot and the whole state must agree."""
+    snapshot, start = parse_snapshot(ring.state.model_dump_json().encode()), len(ring.entries)
+    for status in ("suspended", "active"):
+        ring.append(ring.build_command(commands.SetMemberStatus(name=bank, status=status)))
+    for entry in ring.entries[start:]:
+        fold_entry(snapshot, entry)
+    assert snapshot.slots == ring.state.slots
+    return [slot.lap for slot in ring.state.slots if slot.bank == bank]
+
+
+@pytest.mark.parametrize(("version", "expected_laps"), [(3, [1, 2]), (4, [2])])
+def test_resumed_bank_does_not_repeat_a_turn_beyond_the_horizon(version, expected_laps):
+    ring = RingDriver(40, version=version, rollback_horizon=32)
+    ring.accept_attempts(35)
+
+    assert suspend_and_resume(ring, BANK) == expected_laps
+
+
+def test_resumed_bank_repeats_a_turn_that_was_rolled_back_from_beyond_the_horizon():
+    ring = RingDriver(40, rollback_horizon=32)
+    turn_id = ring.accept_attempts(35)[0]
+    ring.append(ring.build_command(commands.FlagCheckpoint(checkpoint_id=turn_id)))
+
+    assert suspend_and_resume(ring, "bank-01") == [1, 2]
+
+
+async def run_owed_turn(monkeypatch, action, is_signature_valid=True):
+    """Apply action after the leader has received the completion of an owed turn of bank-01."""
+    ring = RingDriver(4)
+    turn_id = ring.accept_attempts(2)[0]
+    ring.append(ring.build_command(commands.FlagCheckpoint(checkpoint_id=turn_id)))
+    plan = plan_turn(TrainingConfig(), 0, None, 1000).model_dump_json()
+    ring.append(ring.build_opening().model_copy(update={"plan": plan}))
+    sealing = ring.build_sealing()
+
+    async def receive_completion():
+        ring.append(ring.build_command(action))
+        overrides = {} if is_signature_valid else {"signature": "0" * 128}
+        return sealing.completion.model_copy(update=overrides)
+
+    trainer = AsyncMock(first_step_at=0, last_step_at=0, receive_completion=receive_completion)
+    monkeypatch.setattr(candidates, "TurnTrainer", Mock(return_value=trainer))
+    builder = candidates.CandidateBuilder(AsyncMock(), None, MODEL_PRESETS["tiny"], "cpu")
+    builder._thread = AsyncMock(**{"run.return_value": SimpleNamespace(row_count=1)})
+    builder._apply_delta = AsyncMock(return_value=sealing)
+    runner, term = create_runner(ring, verdict_timeout_seconds=60)
+    term.sessions.is_alive = lambda _: True
+    runner._builder, runner.stream = builder, TrainingStream("bank-01")
+    await runner.run_attempt(ring.attempt, {})
+    return ring.entries[-1].record.reason, ring.state.owed_laps
+
+
+@run_in_event_loop
+async def test_suspension_before_the_sealing_leaves_the_turn_owed(monkeypatch):
+    action = commands.SetMemberStatus(name="bank-01", status="suspended")
+
+    result = await run_owed_turn(monkeypatch, action)
+
+    assert result == (RefusalReason.MEMBER_INACTIVE, {"bank-01": [1]})
+
+
+@run_in_event_loop
+async def test_key_rotation_before_the_sealing_leaves_the_turn_owed(monkeypatch):
+    action = commands.RotateKey(certificate=get_member("bank-01", 1).certificate)
+
+    result = await run_owed_turn(monkeypatch, action)
+
+    assert result == (RefusalReason.DISCONNECTED, {"bank-01": [1]})
+
+
+@run_in_event_loop
+async def test_invalid_completion_of_an_unchanged_member_is_malformed(monkeypatch):
+    result = await run_owed_turn(monkeypatch, commands.PauseRing(), is_signature_valid=False)
+
+    assert result == (RefusalReason.MALFORMED, {})
