@@ -32,9 +32,14 @@ CRASH_STEPS = {"trainer": "bank.training_step", "verifier": "bank.candidate_scor
 async def wait_for_progress(session: FaultSession) -> None:
     """Wait for a few more turns. As an operator would, resume a ring whose breaker has opened."""
     observer = session.observer
-    turn_count = observer.count_turns() + PROGRESS_TURN_COUNT
+
+    def count_turns() -> int:
+        # The flags come at a fixed rate, so on a slow machine they undo as much as is trained.
+        return observer.state.tip.height + observer.flagged_turn_count
+
+    turn_count = count_turns() + PROGRESS_TURN_COUNT
     await observer.wait_until(
-        "progress", lambda: observer.count_turns() >= turn_count or observer.state.pause_reason
+        "progress", lambda: count_turns() >= turn_count or observer.state.pause_reason
     )
     if observer.state.pause_reason:
         length = observer.state.length

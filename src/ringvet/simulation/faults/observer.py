@@ -34,6 +34,8 @@ class RingObserver:
         self.latest_state: RingState | None = None
         self.undone_turn_count = 0
         """Turns that flags of old turns and of banks took out, which is no sign of a stall."""
+        self.flagged_turn_count = 0
+        """Turns that any of the operator's flags took out. Automatic rollbacks do not count."""
         self._cluster, self._writer = cluster, writer
 
     @property
@@ -86,8 +88,15 @@ class RingObserver:
                 release_id=state.release.id if state.release else None,
                 experts=state.list_experts(state.release.id if state.release else None),
             )
-            if self.latest_state is None or state.length > self.latest_state.length:
-                self.latest_state = state
+            self.update_state(state)
+
+    def update_state(self, state: RingState) -> None:
+        previous = self.latest_state
+        if previous and state.length <= previous.length:
+            return
+        if previous and state.command_ids[-1:] != previous.command_ids[-1:]:
+            self.flagged_turn_count += max(0, previous.tip.height - state.tip.height)
+        self.latest_state = state
 
     async def wait_until(
         self,
