@@ -87,7 +87,8 @@ are from a review of the project's records.
 | Lead: `replica restore` on a full disk | Fixed | [replica-commands-overwrite](replica-commands-overwrite.md) |
 | Lead: a resumed `simulate` accepts a lower `--laps` | Fixed | [simulate-lap-count](simulate-lap-count.md) |
 | Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Fixed, except under unknown column names | [durations-and-versions](durations-and-versions.md), [column-name-as-pattern](column-name-as-pattern.md). The moved column is now reported. |
-| Leads on replicas: `start-times.txt` is not atomic; a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
+| Lead: `start-times.txt` is not atomic | Not a bug | It is only appended to, and its reader skips a cut line |
+| Leads on replicas: a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
 | Leads: a rollback to checkpoint 0 repeats the start-up wait; concurrent commands use up 32 streams; the roster task ends silently | Fixed | [startup-timeout-after-rollback](startup-timeout-after-rollback.md), [concurrent-release-downloads](concurrent-release-downloads.md), [roster-watch-ends](roster-watch-ends.md) |
 | Leads on banks: a killed job server; a start or export on a full disk | Fixed | [first-start-on-full-disk](first-start-on-full-disk.md), [unwritable-release-cache](unwritable-release-cache.md) |
 | Lead: `.partial` files | Open | `test_storage_files.py`, [partial-files](partial-files.md) |
@@ -159,11 +160,12 @@ are from a review of the project's records.
 | `ledger-leader-cannot-send-deltas` | Fixed | [leader-cannot-send-deltas](leader-cannot-send-deltas.md) |
 | `ledger-sealed-delta-evicted` | Fixed | [unsealed-delta-evicted](unsealed-delta-evicted.md) |
 | Leads: a verdict to a deposed leader; obsolete commands in `status` | Fixed | [leadership-leads](leadership-leads.md) |
-| Lead: a damaged `head/length` spreads through an etcd snapshot | Open after a power loss: known issue 18 | `test_etcd_head_damage.py`, [leadership-leads](leadership-leads.md) |
+| Lead: a damaged `head/length` spreads through an etcd snapshot | Open after a power loss | `test_etcd_head_damage.py`, [leadership-leads](leadership-leads.md) |
 | New, in reading files and resuming `simulate` | Fixed | [interrupted-extension](interrupted-extension.md), [ambiguous-missing-value](ambiguous-missing-value.md), [literal-field-as-offset](literal-field-as-offset.md), [padded-title](padded-title.md), [serial-dates-as-numbers](serial-dates-as-numbers.md), [second-sentinel-in-scale](second-sentinel-in-scale.md), [stray-quotes-with-extra-separators](stray-quotes-with-extra-separators.md), [released-profile-emptied-column](released-profile-emptied-column.md), [old-copy-reread-for-profile](old-copy-reread-for-profile.md) |
 | New, in a bank's stored files, data admission and privacy budget | Fixed | [bank-split-payments-hide-edits](bank-split-payments-hide-edits.md), [upgrade-export-stale-local-model](upgrade-export-stale-local-model.md), [bank-second-restore-keeps-old-local-model](bank-second-restore-keeps-old-local-model.md), [bank-restore-compares-with-obsolete-file](bank-restore-compares-with-obsolete-file.md), [bank-appended-sentinel](bank-appended-sentinel.md), [bank-added-cents-hidden-by-reexport](bank-added-cents-hidden-by-reexport.md), [paused-command-blocks-scoring](paused-command-blocks-scoring.md) |
-| New: edits of several columns beside split payments, without retained rows; an emptied or recoded column in added rows | Open: known issues 9 and 16 | `test_bank_edited_rows.py`, `test_bank_added_rows.py` |
+| New: edits of several columns beside split payments, without retained rows; an emptied or recoded column in added rows | Open | `test_bank_edited_rows.py`, `test_bank_added_rows.py` |
 | New, in reading times, missing values and titles | Fixed | [business-hours-lose-pm](business-hours-lose-pm.md), [minute-directive-as-month](minute-directive-as-month.md), [missing-time-in-parquet](missing-time-in-parquet.md), [utc-date-loses-a-day](utc-date-loses-a-day.md), [literal-offset-spellings](literal-offset-spellings.md), [missing-value-in-integer-column](missing-value-in-integer-column.md), [incomplete-row-above-header](incomplete-row-above-header.md), [column-name-overrides-values](column-name-overrides-values.md) |
+| New, in backup, restore and missing times | Fixed | [backup-truncates-itself](backup-truncates-itself.md), [restore-keeps-old-raft-log](restore-keeps-old-raft-log.md), [missing-date-erases-midnight](missing-date-erases-midnight.md) |
 | New: an afternoon alone without AM or PM | Open | `test_misread_files.py`, [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: typographic punctuation in a category | Open | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |
 

@@ -1,6 +1,7 @@
 """Times that have a second reading give the rows of their clean equivalent, or an error."""
 
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -203,6 +204,25 @@ def test_missing_time_matches_a_parquet_date(read_times):
 def test_missing_time_with_a_zone_matches_its_instant(read_times, year):
     values = pl.Series([datetime(year, 1, 1, tzinfo=UTC)]).dt.convert_time_zone(ZONE_NAME)
     assert np.isnan(read_times(values, missing_values=[f"{year:04}-01-01T00:00:00Z"])).all()
+
+
+@pytest.mark.parametrize(
+    ("values", "timestamp_format"),
+    [
+        (["00:00", "13:30"], None),
+        (["0000", "1330"], "%H%M"),
+        (pl.Series(["00:00", "13:30"]).str.to_time("%H:%M"), None),
+    ],
+    ids=["text", "stated_format", "parquet"],
+)
+def test_time_without_a_date_matches_only_a_missing_time_without_one(
+    read_times, values, timestamp_format
+):
+    read_hours = partial(read_times, values, HOUR_SCHEMA, timestamp_format=timestamp_format)
+    hours = read_hours(missing_values=["1970-01-01", "0001-01-01 00:00:00"])
+    np.testing.assert_array_equal(hours, [[0], [13.5]])
+    hours = read_hours(missing_values=["0000" if timestamp_format else "00:00:00"])
+    np.testing.assert_array_equal(hours, [[np.nan], [13.5]])
 
 
 def test_other_missing_values_match_no_time(read_times):

@@ -10,20 +10,24 @@ from ringvet.data.parsing.time_zones import extract_offsets
 
 
 def parse_missing_times(options: InputOptions) -> pl.DataFrame:
-    """Return the wall-clock "time" and the "offset" of each timestamp in options.missing_values."""
+    """Return the wall-clock "time" and the "offset" of each timestamp in options.missing_values.
+
+    "matches_undated" is false if it has a date that a value of the column may lack.
+    """
     values = pl.Series(options.missing_values, dtype=pl.String)
     parts = []
     if options.timestamp_format:
         times, offsets = parse_stated_format(values, options.timestamp_format)
-        parts.append(pl.DataFrame({"time": times, "offset": offsets}))
+        parts.append(pl.DataFrame({"time": times, "offset": offsets, "matches_undated": True}))
         values = values.filter(times.is_null())
     fields = split_timestamps(strip_text(values))
     offsets = extract_offsets(fields["zone"])
     day_first, month_first = (combine_fields(fields, key) for key in ("day first", "month first"))
     # The other reading of a date such as 01/02/2026 may be that of real transactions.
     is_ambiguous = ((day_first != month_first) & match_plausible_times(day_first)).fill_null(False)
+    columns = {"offset": offsets, "matches_undated": fields["date"].is_null()}
     parts += [
-        pl.DataFrame({"time": times, "offset": offsets}).filter(~is_ambiguous)
+        pl.DataFrame({"time": times, **columns}).filter(~is_ambiguous)
         for times in (day_first, month_first)
     ]
     return pl.concat(parts).drop_nulls("time")

@@ -126,7 +126,11 @@ class TimestampParser:
             return written
         times, offsets = written.times, written.offset_minutes
         is_missing = match_missing_times(values, times, offsets, self._missing_times)
-        has_date = None if written.has_date is None else written.has_date | is_missing
+        if (has_date := written.has_date) is not None:
+            # A time alone is parsed onto a date that is also a common placeholder.
+            undated_times = self._missing_times.filter("matches_undated")
+            is_missing &= has_date | match_missing_times(values, times, offsets, undated_times)
+            has_date = has_date | is_missing
         return replace(written, times=times.set(is_missing, None), has_date=has_date)
 
     def _match_zoned_dates(
