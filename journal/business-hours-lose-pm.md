@@ -16,6 +16,9 @@ each side. All twelve hours need 20 rows. 23:59:59 does not count, like midnight
 
 **Cost.** Two real batches at 02:00 and 11:00 need `clock`.
 
+An independent test found 9 of 300 real Sparkov mornings refused, 7 of them for one empty hour. That stays: hours 1 to 4 and
+6 to 12 are also a day from 06:00 to 16:59, and the error names `clock`.
+
 **Open.** An afternoon alone still passes, and so do under 20 rows. It is the same input as a real night:
 `test_afternoon_without_am_or_pm_is_right_or_refused`.
 

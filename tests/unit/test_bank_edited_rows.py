@@ -208,3 +208,31 @@ def test_rows_whose_missing_values_are_filled_get_no_new_budget(
     fraud_count, legitimate_count = bank.class_counts[1]
     assert fraud_count == 0
     assert legitimate_count > 0.95 * ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    ("old_value", "new_value"),
+    [(-999.0, None), (0.0, "real"), ("real", None)],
+    ids=["sentinel_emptied", "zero_filled", "value_emptied"],
+)
+def test_rows_with_scattered_placeholders_get_no_new_budget(
+    tmp_path, monkeypatch, old_value, new_value
+):
+    use_columns(monkeypatch, 16)
+    bank, rows = Bank(tmp_path), generate_rows(0).with_columns(fraud=True)
+    is_kept = np.random.default_rng(2).random((16, ROW_COUNT)) > 0.4
+
+    def replace_cells(value):
+        if value == "real":
+            return rows
+        return rows.with_columns(
+            pl.when(pl.Series(mask)).then(f"c{index}").otherwise(value)
+            for index, mask in enumerate(is_kept)
+        )
+
+    bank.load_rows(replace_cells(old_value))
+    bank.load_rows(replace_cells(new_value), generate_rows(1).with_columns(fraud=False))
+
+    fraud_count, legitimate_count = bank.class_counts[1]
+    assert fraud_count == 0
+    assert legitimate_count > 0.95 * ROW_COUNT

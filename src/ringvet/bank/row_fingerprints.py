@@ -28,6 +28,8 @@ MAX_CHANCE_MATCH_SHARE, MAX_NEAR_DUPLICATE_SHARE = 0.01, 0.25
 """Of the new rows, when one source column is left out of the comparison."""
 MIN_MATCH_RATE_RATIO = 50
 """Of removed to retained rows. Drift, or the removal of one class, can cause a lower ratio."""
+MIN_PLACEHOLDER_SHARE = 0.01
+"""Of the spent rows that left the file."""
 _MISSING_VALUE = -6.0
 _LEVEL_MULTIPLIER = 40503
 """Spreads level indexes over 16 bits, so that they differ after low bits are dropped."""
@@ -122,28 +124,26 @@ class RowFingerprints:
     def mask_filled_rows(
         self, codes: NDArray[np.uint16], level_counts: Sequence[int]
     ) -> NDArray[np.bool_]:
-        """Return whether each row of codes equals a fingerprinted row but for its missing values.
+        """Return whether each row of codes equals a fingerprinted row but for missing values.
 
-        Filling edits other columns in each row, so no fixed subset of columns matches them all.
+        Filling or emptying edits other columns in each row, so no fixed subset matches them all.
+        A frequent number that became rare, such as 0 or -999, may have meant missing too.
         """
         indexes, old_columns = self.column_indexes[:MAX_COLUMN_COUNT], self.codes[:MAX_COLUMN_COUNT]
-        missing_row = np.where(np.equal(level_counts, 0), np.nan, MISSING_INDEX).astype(np.float32)
-        is_present = old_columns != quantize_rows(missing_row, level_counts)[indexes, None]
-        columns, is_match = codes.T[indexes], np.zeros(len(codes), np.bool_)
-        chance_shares = np.ones(old_columns.shape[1])
-        for index, shares in enumerate(_compute_code_shares(columns)):
-            chance_shares *= np.where(is_present[index], shares[old_columns[index]], 1)
-        is_used = ~is_present.all(axis=0) & is_present.any(axis=0)
-        is_used &= chance_shares * is_used.sum() <= MAX_CHANCE_MATCH_SHARE
-        old_columns = old_columns[:, is_used]
-        patterns = (1 << np.arange(len(indexes))) @ is_present[:, is_used]
-        for pattern in np.unique(patterns):
-            subset = [index for index in range(len(indexes)) if pattern >> index & 1]
-            old_rows = old_columns[:, patterns == pattern]
-            candidates = np.flatnonzero(np.isin(columns[subset[0]], old_rows[subset[0]]))
-            new_keys = _hash_projection(columns[:, candidates], subset, 0)
-            keys = np.intersect1d(_hash_projection(old_rows, subset, 0), _list_rare_keys(new_keys))
-            is_match[candidates] |= np.isin(new_keys, keys)
+        is_numeric, columns = np.equal(level_counts, 0), codes.T[indexes]
+        missing_row = np.where(is_numeric, np.nan, MISSING_INDEX).astype(np.float32)
+        missing_codes = quantize_rows(missing_row, level_counts)[indexes, None]
+        is_present = old_columns != missing_codes
+        _, is_match = _match_present_values(old_columns, is_present, columns, is_old=True)
+        is_match |= _match_present_values(columns, columns != missing_codes, old_columns, False)[0]
+        is_placeholder = is_present & is_numeric[indexes, None]
+        shares = zip(_compute_code_shares(old_columns), _compute_code_shares(columns), strict=True)
+        for index, (old_shares, new_shares) in enumerate(shares):
+            is_vanished = old_shares >= np.maximum(MIN_PLACEHOLDER_SHARE, 2 * new_shares)
+            is_placeholder[index] &= is_vanished[old_columns[index]]
+        if is_placeholder.any():
+            is_present &= ~is_placeholder
+            is_match |= _match_present_values(old_columns, is_present, columns, is_old=True)[1]
         return is_match
 
     def mask_replacements(
@@ -172,6 +172,38 @@ class RowFingerprints:
             ):
                 is_match |= np.isin(new_keys, old_keys[has_match & is_removed])
         return is_match
+
+
+def _match_present_values(
+    columns: NDArray[np.uint16],
+    is_present: NDArray[np.bool_],
+    other_columns: NDArray[np.uint16],
+    is_old: bool,
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return which incomplete rows of columns, and which other rows, agree where is_present.
+
+    is_old tells whether columns or other_columns holds the spent rows.
+    """
+    is_match = np.zeros(columns.shape[1], np.bool_)
+    is_other_match = np.zeros(other_columns.shape[1], np.bool_)
+    chance_shares = np.ones(columns.shape[1])
+    for index, shares in enumerate(_compute_code_shares(other_columns)):
+        chance_shares *= np.where(is_present[index], shares[columns[index]], 1)
+    is_used = ~is_present.all(axis=0) & is_present.any(axis=0)
+    old_count = is_used.sum() if is_old else other_columns.shape[1]
+    used_indexes = np.flatnonzero(is_used & (chance_shares * old_count <= MAX_CHANCE_MATCH_SHARE))
+    patterns = (1 << np.arange(len(columns))) @ is_present[:, used_indexes]
+    for pattern in np.unique(patterns):
+        subset = [index for index in range(len(columns)) if pattern >> index & 1]
+        row_indexes = used_indexes[patterns == pattern]
+        rows = columns[:, row_indexes]
+        candidates = np.flatnonzero(np.isin(other_columns[subset[0]], rows[subset[0]]))
+        keys = _hash_projection(rows, subset, 0)
+        other_keys = _hash_projection(other_columns[:, candidates], subset, 0)
+        shared_keys = np.intersect1d(keys, _list_rare_keys(other_keys))
+        is_match[row_indexes] = np.isin(keys, shared_keys)
+        is_other_match[candidates] |= np.isin(other_keys, shared_keys)
+    return is_match, is_other_match
 
 
 def _compute_code_shares(columns: NDArray[np.uint16]) -> list[NDArray[np.float64]]:
