@@ -88,7 +88,7 @@ are from a review of the project's records.
 | Lead: a resumed `simulate` accepts a lower `--laps` | Fixed | [simulate-lap-count](simulate-lap-count.md) |
 | Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Fixed, except under unknown column names | [durations-and-versions](durations-and-versions.md), [column-name-as-pattern](column-name-as-pattern.md). The moved column is now reported. |
 | Lead: `start-times.txt` is not atomic | Not a bug | It is only appended to, and its reader skips a cut line |
-| Leads on replicas: a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a paused one keeps reporting a full disk; a restore as root | Not tried |  |
+| Leads on replicas: a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a restore as root | Not tried |  |
 | Leads: a rollback to checkpoint 0 repeats the start-up wait; concurrent commands use up 32 streams; the roster task ends silently | Fixed | [startup-timeout-after-rollback](startup-timeout-after-rollback.md), [concurrent-release-downloads](concurrent-release-downloads.md), [roster-watch-ends](roster-watch-ends.md) |
 | Leads on banks: a killed job server; a start or export on a full disk | Fixed | [first-start-on-full-disk](first-start-on-full-disk.md), [unwritable-release-cache](unwritable-release-cache.md) |
 | Lead: `.partial` files | Open | `test_storage_files.py`, [partial-files](partial-files.md) |
@@ -119,7 +119,8 @@ are from a review of the project's records.
 | K50: the accepted copy holds ignored columns | Open | `test_bank_accepted_copy.py`, [accepted-copy-holds-ignored-columns](accepted-copy-holds-ignored-columns.md) |
 | K51: the ring waits although a majority is up | Open | `test_replica_limits.py`. The wait is what makes an old disk safe: [acknowledged-entries](acknowledged-entries.md) |
 | K52, K69, K72: audits against old figures pause an honest ring, so tests relax the release limits | Open | `test_release_check.py`. No fix tried. |
-| K53: no progress at a load average of 160 | Not tried |  |
+| K53: no progress at a load average of 160 | Fixed in the test | [overloaded-fault-run](overloaded-fault-run.md) |
+| Lead: a paused replica keeps reporting a full disk | Fixed | [disk-full-fault-and-sqlite](disk-full-fault-and-sqlite.md) |
 | K54: every flag cancels the pending release | Not a bug | It is promised, and the flagged turns were in the release. A narrower rule was reverted: [flags-and-pending-releases](flags-and-pending-releases.md) |
 | K55: a flag blocks replicas on a long ledger | Open | `test_protocol_flag_scope.py`: turns still wait. Fixed for the event loop: [flag-blocks-event-loop](flag-blocks-event-loop.md) |
 | K56: one bank slows the ring, or stops a ring of 2 or 3 | Open | `test_misbehaving_bank.py`, `test_protocol_small_rings.py`; no test for floods. [misbehaving-banks](misbehaving-banks.md) |
@@ -167,6 +168,7 @@ are from a review of the project's records.
 | New, in reading times, missing values and titles | Fixed | [business-hours-lose-pm](business-hours-lose-pm.md), [minute-directive-as-month](minute-directive-as-month.md), [missing-time-in-parquet](missing-time-in-parquet.md), [utc-date-loses-a-day](utc-date-loses-a-day.md), [literal-offset-spellings](literal-offset-spellings.md), [missing-value-in-integer-column](missing-value-in-integer-column.md), [incomplete-row-above-header](incomplete-row-above-header.md), [column-name-overrides-values](column-name-overrides-values.md) |
 | New, in backup, restore and missing times | Fixed | [backup-truncates-itself](backup-truncates-itself.md), [restore-keeps-old-raft-log](restore-keeps-old-raft-log.md), [missing-date-erases-midnight](missing-date-erases-midnight.md) |
 | New: emptied cells spend a second budget | Fixed | [bank-emptied-cells-spend-again](bank-emptied-cells-spend-again.md) |
+| New: a lost flag of an open turn is not listed | Fixed | [lost-flag-of-open-turn](lost-flag-of-open-turn.md) |
 | New: a sparse morning needs `clock` | Not a bug | It is ambiguous: [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: an afternoon alone without AM or PM | Open | `test_misread_files.py`, [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: typographic punctuation in a category | Open | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |

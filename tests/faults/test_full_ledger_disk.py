@@ -1,11 +1,16 @@
 """A single replica whose SQLite ledger cannot be written, because its disk is full."""
 
+import asyncio
+import sqlite3
+
 import pytest
 
 from ringvet.consortium.connection import call_ring
 from ringvet.errors import RingvetError
 from ringvet.protocol.commands import SetLapCount
 from ringvet.simulation.faults.plan import FaultKind
+from ringvet.storage import entry_log
+from tests.ledger_cluster import run_in_event_loop, run_ledger_cluster
 from tests.live_cluster import wait_for
 from tests.procedures import (
     assert_ring_is_intact,
@@ -28,3 +33,21 @@ def test_paused_replica_reports_a_full_disk_only_until_there_is_space(tmp_path):
 
         wait_for(cluster, "healthy")
         assert_ring_is_intact(cluster, entries)
+
+
+@run_in_event_loop
+async def test_write_error_ends_with_the_fault_although_nothing_is_appended(tmp_path, monkeypatch):
+    def fail_write(_failpoint):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    async with run_ledger_cluster(tmp_path, 1) as cluster:
+        await cluster.append("a")
+        ledger = cluster.ledgers["a"]
+        with monkeypatch.context() as patch:
+            patch.setattr(entry_log, "reach_failpoint", fail_write)
+            with pytest.raises(entry_log.EntryLogError):
+                await ledger._log.append(1, [b"entry"])
+            await asyncio.sleep(1)
+            assert "disk is full" in ledger.get_wait_reason()
+
+        await cluster.wait_until(lambda: ledger.get_wait_reason() is None)

@@ -28,12 +28,17 @@ from tests.procedures import (
 REPLICA = "replica-0"
 
 
+def has_decided_every_expert(state):
+    """The last bank has 22 fraud rows, so its noisy count may give no expert."""
+    return [item.status in ("accepted", "empty") for item in state.experts.values()] == [True] * 4
+
+
 def test_lost_expert_is_reported_until_it_is_copied_back_or_withdrawn(tmp_path):
     address = find_free_address()
     options = {"replica_count": 1, "metrics_addresses": {REPLICA: address}}
     with create_cluster(tmp_path, 4, 1, **options) as cluster:
         wait_for(cluster, "complete")
-        wait_for_state(cluster, lambda state: len(state.list_experts()) == 4)
+        wait_for_state(cluster, has_decided_every_expert)
         author, *banks = cluster.bank_configs
         objects_directory = cluster.get_state_directory(REPLICA) / "objects"
         path = objects_directory / get_state(cluster).list_experts()[author]

@@ -10,7 +10,7 @@ from ringvet.consortium import acknowledged_commands
 from ringvet.errors import RingvetError
 from ringvet.protocol.command_effects import plan_command
 from ringvet.protocol.commands import FlagCheckpoint
-from ringvet.protocol.records import AttemptKind, LedgerRecovered
+from ringvet.protocol.records import AttemptKind, LedgerRecovered, RefusalReason
 from ringvet.protocol.validation import InvalidRecordError
 from tests.ledger_cluster import run_in_event_loop
 from tests.ring_driver import RingDriver, create_digest
@@ -107,3 +107,25 @@ async def test_flag_of_an_abandoned_release_is_listed_if_its_weights_return(
     release_id = operator.accept_release(create_digest(has_same_weights))
 
     assert await operator.list_lost_ids() == [release_id] * has_same_weights
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+@run_in_event_loop
+async def test_flag_of_a_turn_that_is_open_again_is_listed_unless_it_is_refused(
+    tmp_path, is_accepted
+):
+    operator = Operator(tmp_path)
+    turn_id = operator.ring.open_vote().id
+    operator.create_backup()
+    operator.ring.append(operator.ring.build_acceptance())
+    await operator.flag_checkpoint(turn_id)
+    operator.recover_backup()
+    assert await operator.list_lost_ids() == [turn_id]
+
+    ring = operator.ring
+    refusal = ring.build_refusal(RefusalReason.CANDIDATE_LOST)
+    ring.append_entry(
+        ring.build_entry(ring.build_acceptance() if is_accepted else refusal, epoch=7)
+    )
+
+    assert await operator.list_lost_ids() == [turn_id] * is_accepted

@@ -163,8 +163,14 @@ async def list_undone_actions(
             target_ids = await _list_target_ids(client, state, command)
             candidates = [flag.model_copy(update={"checkpoint_id": item}) for item in target_ids]
         for action in candidates:
-            if not isinstance(action, permanent_types) or not await client.is_command_obsolete(
-                action, READ_TIMEOUT_SECONDS
+            # The flag of an open attempt is refused only until that attempt is accepted again.
+            is_open = (
+                isinstance(action, FlagCheckpoint) and action.checkpoint_id in state.open_attempts
+            )
+            if (
+                is_open
+                or not isinstance(action, permanent_types)
+                or not await client.is_command_obsolete(action, READ_TIMEOUT_SECONDS)
             ):
                 needed_actions.append(action)
                 break

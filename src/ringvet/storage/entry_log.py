@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from pathlib import Path
 from shutil import rmtree
-from tempfile import TemporaryDirectory
+from tempfile import TemporaryDirectory, TemporaryFile
 from typing import TypeVar
 
 import structlog
@@ -23,7 +23,7 @@ from ringvet.storage.files import (
     sync_directory,
     write_atomically,
 )
-from ringvet.storage.ledger import CorruptEntryError, add_checksum, strip_checksum
+from ringvet.storage.ledger import MAX_ENTRY_BYTES, CorruptEntryError, add_checksum, strip_checksum
 
 FORMAT_VERSION = 1
 WATCH_BATCH_SIZE = 64
@@ -207,7 +207,7 @@ class EntryLog:
         self.path = path
         self.length = 0
         self.write_error: str | None = None
-        """Why the last append failed, until one succeeds."""
+        """Why the last append failed, until one succeeds or probe_write does."""
         self.corruption_found = asyncio.Event()
         """Once it is set, close the log, which keeps the intact prefix, and open it again."""
         self.repair_error: RepairFailedError | None = None
@@ -252,6 +252,18 @@ class EntryLog:
             loop.call_soon_threadsafe(self._changes.notify)
 
         await self._run(append_entries)
+
+    async def probe_write(self) -> None:
+        """Clear write_error if the disk takes an entry again, since no append may follow."""
+
+        def write_probe_file() -> None:
+            with suppress(OSError, sqlite3.Error), TemporaryFile(dir=self.path.parent) as file:
+                reach_failpoint("ledger.before_write")
+                os.posix_fallocate(file.fileno(), 0, MAX_ENTRY_BYTES)
+                self.write_error = None
+
+        if self.write_error:
+            await self._run(write_probe_file)
 
     async def flush(self) -> None:
         """Wait for earlier appends, including those whose callers were cancelled."""

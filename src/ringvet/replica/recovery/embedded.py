@@ -35,6 +35,7 @@ class EmbeddedLedger(ReplicaLedger):
     async def _supervise_backend(self) -> None:
         is_admitted = False
         while True:
+            await self._log.probe_write()
             reason = None
             if request := self._layout.load_recovery_request():
                 if not (self._log.length or request.is_empty_ledger_allowed):
