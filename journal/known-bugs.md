@@ -158,7 +158,8 @@ are from a review of the project's records.
 | New, from tests of these fixes | Fixed | [leader-lacks-voting-banks](leader-lacks-voting-banks.md), [allow-empty-after-renewal](allow-empty-after-renewal.md), [earlier-pending-request](earlier-pending-request.md) |
 | `ledger-head-confirmation-stops-majority` | Fixed | [isolated-raft-leader](isolated-raft-leader.md) |
 | `ledger-no-takeover-in-ring-of-five` | Fixed | [takeover-in-ring-of-five](takeover-in-ring-of-five.md) |
-| `ledger-leader-cannot-send-deltas` | Fixed | [leader-cannot-send-deltas](leader-cannot-send-deltas.md) |
+| `ledger-leader-cannot-send-deltas` | Fixed for the replica port | [leader-cannot-send-deltas](leader-cannot-send-deltas.md) |
+| `ledger-raft-leader-cannot-send-entries` | Open | `test_raft_leader_mtu.py`, [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md). No fix tried. |
 | `ledger-sealed-delta-evicted` | Fixed | [unsealed-delta-evicted](unsealed-delta-evicted.md) |
 | Leads: a verdict to a deposed leader; obsolete commands in `status` | Fixed | [leadership-leads](leadership-leads.md) |
 | Lead: a damaged `head/length` spreads through an etcd snapshot | Open after a power loss | `test_etcd_head_damage.py`, [leadership-leads](leadership-leads.md) |

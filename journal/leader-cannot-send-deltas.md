@@ -11,3 +11,5 @@ timeout on receipts was the other option, but a large delta on a slow link would
 **Test.** `test_follower_replaces_leader_whose_large_packets_are_dropped`. The find and its control pass.
 
 **Cost.** 120 kbit/s in each direction between two replicas. A path that drops only jumbo frames is not detected.
+
+**Still open.** The same fault on etcd's peer port [stops the ring](raft-leader-cannot-send-entries.md) if it is at the Raft leader.
