@@ -172,7 +172,7 @@ are from a review of the project's records.
 | New: a lost flag of an open turn is not listed | Fixed | [lost-flag-of-open-turn](lost-flag-of-open-turn.md) |
 | New: a sparse morning needs `clock` | Not a bug | It is ambiguous: [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: an afternoon alone without AM or PM | Open | `test_misread_files.py`, [business-hours-lose-pm](business-hours-lose-pm.md) |
-| New: typographic punctuation in a category | Open | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |
+| New: typographic punctuation in a category | Open for schema versions 1 and 2 | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |
 
 ## The margins of the expected failures
 

@@ -6,8 +6,8 @@ import polars as pl
 import pytest
 
 from ringvet.data.errors import DataError
-from ringvet.data.schema import CategoricalColumn
 from tests.known_issues.marks import BROKEN_PROMISE
+from tests.unit.test_category_punctuation import read_categories
 from tests.unit.test_data_times import read_path
 from tests.unit.test_data_uncommon_files import infer_with_column
 
@@ -15,9 +15,8 @@ pytestmark = BROKEN_PROMISE
 
 
 @pytest.mark.parametrize("fields", [{"levels": ("joe's",)}, {"bucket_count": 256}])
-def test_typographic_apostrophe_gives_the_same_category(fields):
-    column = CategoricalColumn(name="shop", **fields)
-    plain, typographic = column.encode_values(["joe's", "joe\u2019s"])
+def test_typographic_apostrophe_gives_the_same_category(tmp_path, fields):
+    plain, typographic = read_categories(tmp_path, ["joe's", "joe\u2019s"], 2, fields)
     assert plain == typographic, "promise: the same rows as the clean equivalent"
 
 

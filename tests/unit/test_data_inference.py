@@ -181,7 +181,7 @@ def test_invalid_arguments_are_named(write_file, arguments, error, message):
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("version = 3", "version"),
+        ("version = 4", "version"),
         ('label = "y"\n[[columns]]\nname = "x"\nkind = "numeric"\nscale = 0', "scale"),
         ('label = "y"\n[[columns]]\nname = "Y"\nkind = "numeric"', "also listed as a feature"),
         ("label = ", "not a UTF-8 TOML file"),

@@ -11,12 +11,12 @@ from ringvet.data.encoding import encode_features
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.parsing.numbers import NumberParser
-from ringvet.data.parsing.text import get_values
+from ringvet.data.parsing.text import get_values, normalize_punctuation
 from ringvet.data.parsing.timestamps import TimestampParser
 from ringvet.data.parsing.totals import TotalRowDetector
 from ringvet.data.schema import Schema
 from ringvet.data.tables import open_table
-from ringvet.data.tables.base import Table
+from ringvet.data.tables.base import RawBatch, Table
 
 
 class FileReader:
@@ -50,7 +50,7 @@ class FileReader:
                 [
                     *number_parser.parse_columns(batch),
                     *(parser.parse_column(batch) for parser in timestamp_parsers.values()),
-                    *(get_values(batch, name, table.options) for name in level_names),
+                    *(self._parse_categories(batch, name) for name in level_names),
                 ]
             )
             totals.add_batch(batch, frame)
@@ -61,6 +61,12 @@ class FileReader:
         self.assumed_utc_columns = [
             name for name, parser in timestamp_parsers.items() if parser.has_assumed_utc
         ]
+
+    def _parse_categories(self, batch: RawBatch, name: str) -> pl.Series:
+        options = self.table.options
+        values = get_values(batch, name, options)
+        # Models with an earlier schema were trained on the hashes of the original punctuation.
+        return normalize_punctuation(values, options) if self._schema.version >= 3 else values
 
     def iterate_labelled_rows(self) -> Iterator[tuple[NDArray[np.float32], NDArray[np.float32]]]:
         """Yield (encoded rows, labels) in file order."""

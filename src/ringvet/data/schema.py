@@ -25,7 +25,7 @@ from ringvet.data.columns import (
     require_unique,
 )
 from ringvet.data.errors import SchemaError
-from ringvet.data.names import normalize_name
+from ringvet.data.names import ASCII_PUNCTUATION, normalize_name
 from ringvet.protocol.document import Document
 from ringvet.storage.files import write_atomically
 from ringvet.storage.ledger import MAX_ENTRY_BYTES
@@ -67,9 +67,10 @@ class Schema(Document):
     """The label and the feature columns, in encoded order.
 
     Version 2 adds hash buckets, and needs the bank's time zone to read Unix times.
+    Version 3 reads the typographic quotes and dashes in a category as ASCII.
     """
 
-    version: Literal[1, 2] = 1
+    version: Literal[1, 2, 3] = 1
     label: EscapedName
     columns: tuple[Column, ...] = Field(min_length=1)
 
@@ -80,6 +81,18 @@ class Schema(Document):
             raise ValueError(f'label "{self.label}" is also listed as a feature column')
         kinds = {(normalize_name(column.source), column.kind) for column in self.columns}
         require_unique((source for source, _ in kinds), "source column")
+        return self
+
+    @model_validator(mode="after")
+    def validate_punctuation(self) -> Self:
+        for column in self.columns:
+            if self.version >= 3 and column.kind == "categorical":
+                for level in column.levels:
+                    if not ASCII_PUNCTUATION.keys().isdisjoint(level):
+                        raise ValueError(
+                            f'column "{column.name}": write level "{level}" with ASCII quotes '
+                            "and dashes, which also match the typographic ones"
+                        )
         return self
 
     @property

@@ -143,7 +143,7 @@ def _assemble_result(
             "a timestamp. Rename it, or leave it out with --exclude."
         )
     categories = [column for column in columns if column.kind == "categorical"]
-    schema = Schema(version=2, label=label, columns=columns)
+    schema = Schema(version=3, label=label, columns=columns)
     validate_schema_size(schema, "the schema", MAX_SCHEMA_BYTES)
     return InferredSchema(
         schema,

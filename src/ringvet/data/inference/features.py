@@ -22,6 +22,7 @@ from ringvet.data.inference.vocabulary import (
 )
 from ringvet.data.names import normalize_name
 from ringvet.data.parsing.numbers import NumberParser
+from ringvet.data.parsing.text import normalize_punctuation
 from ringvet.data.parsing.timestamps import TimestampParser
 
 
@@ -108,7 +109,10 @@ class FeatureFitter:
         return Features(result.columns, [*result.warnings, warning], result.level_origin)
 
     def _get_text(self, name: str) -> pl.Series:
-        return pl.concat(sample.get_values(name).cast(pl.String) for sample in self._samples)
+        return pl.concat(
+            normalize_punctuation(sample.get_values(name), sample.table.options)
+            for sample in self._samples
+        )
 
     def _count_categories(self, name: str) -> int:
         """Return the number of distinct values, or 0 if the column will be left out."""

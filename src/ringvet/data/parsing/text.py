@@ -1,13 +1,13 @@
 """Missing values and fixed spellings."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
 from ringvet.data.encoding import map_distinct_values
-from ringvet.data.names import MISSING_SPELLINGS, normalize_level
+from ringvet.data.names import ASCII_PUNCTUATION, MISSING_SPELLINGS, normalize_level
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch
 
@@ -18,9 +18,22 @@ def get_values(batch: RawBatch, name: str, options: InputOptions) -> pl.Series:
     if values.dtype.is_nested():
         batch.reject_values(name, values.is_not_null(), "is not a single value. Flatten it.")
         return pl.Series(name, [None] * len(values), dtype=pl.String)
-    if not options.missing_values:
+    return _mask_missing_values(values, options.missing_values)
+
+
+def normalize_punctuation(values: pl.Series, options: InputOptions) -> pl.Series:
+    """Return values as text with ASCII quotes and dashes, and options.missing_values as null."""
+    table = str.maketrans(ASCII_PUNCTUATION)
+    return _mask_missing_values(
+        values.cast(pl.String).str.replace_many(ASCII_PUNCTUATION),
+        [value.translate(table) for value in options.missing_values],
+    )
+
+
+def _mask_missing_values(values: pl.Series, missing_values: Sequence[str]) -> pl.Series:
+    if not missing_values:
         return values
-    spellings = dict.fromkeys(map(normalize_level, options.missing_values), 1.0)
+    spellings = dict.fromkeys(map(normalize_level, missing_values), 1.0)
     return values.set(pl.Series(map_spellings(values, spellings) == 1), None)
 
 

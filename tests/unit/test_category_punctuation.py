@@ -1,0 +1,54 @@
+"""Typographic quotes and dashes in categories."""
+
+import polars as pl
+import pytest
+
+from ringvet.data.schema import MISSING_INDEX, UNSEEN_INDEX, CategoricalColumn, Schema
+from tests.unit.test_data_times import read_path
+from tests.unit.test_data_uncommon_files import infer_with_column, read_encoded_rows
+
+ASCII_VALUES = ["joe's", 'the "oak" inn', "north - south"]
+TYPOGRAPHIC_VALUES = ["joe\u2019s", "the \u201coak\u201d inn", "north \u2013 south"]
+
+
+def read_categories(directory, values, version, fields, **options):
+    pl.DataFrame({"shop": values}).write_parquet(directory / "bank.parquet")
+    column = CategoricalColumn(name="shop", **fields)
+    schema = Schema(version=version, label="y", columns=(column,))
+    # read_path multiplies the encoding by 8.
+    return (read_path(directory / "bank.parquet", schema, **options)[:, 0] / 8).tolist()
+
+
+@pytest.mark.parametrize("fields", [{"levels": tuple(ASCII_VALUES)}, {"bucket_count": 4096}])
+def test_both_forms_have_one_index(tmp_path, fields):
+    indexes = read_categories(tmp_path, ASCII_VALUES + TYPOGRAPHIC_VALUES, 3, fields)
+    assert indexes[:3] == indexes[3:]
+    assert len(set(indexes) - {MISSING_INDEX, UNSEEN_INDEX}) == 3
+
+
+def test_both_forms_give_one_inferred_schema_and_the_same_rows(tmp_path):
+    schemas, rows = [], []
+    for values in (ASCII_VALUES, TYPOGRAPHIC_VALUES, ASCII_VALUES + TYPOGRAPHIC_VALUES):
+        schemas.append(infer_with_column(tmp_path, "shop", values).schema)
+        rows.append(read_encoded_rows(tmp_path / "bank.csv", schemas[0]).tobytes())
+    assert schemas[0].columns[-1].name == "shop"
+    assert len(set(schemas)) == len(set(rows)) == 1
+
+
+@pytest.mark.parametrize("missing_values", [ASCII_VALUES, TYPOGRAPHIC_VALUES])
+def test_missing_value_matches_both_forms(tmp_path, missing_values):
+    values = ASCII_VALUES + TYPOGRAPHIC_VALUES
+    indexes = read_categories(tmp_path, values, 3, {}, missing_values=missing_values)
+    assert indexes == [MISSING_INDEX] * 6
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_earlier_schema_keeps_its_encoding(tmp_path, version):
+    values = ASCII_VALUES + TYPOGRAPHIC_VALUES
+    assert read_categories(tmp_path, values, version, {"levels": values}) == [2, 3, 4, 5, 6, 7]
+
+
+def test_level_that_no_value_can_match_is_refused():
+    column = CategoricalColumn(name="shop", levels=tuple(TYPOGRAPHIC_VALUES))
+    with pytest.raises(ValueError, match=r'"shop": write level "joe.s" with ASCII quotes'):
+        Schema(version=3, label="y", columns=(column,))
