@@ -15,3 +15,5 @@ the ledger, the second is valid too, because [membership is by key](replaced-key
 A certificate that was never sent is deleted, so that a later request is not taken to replace it. There is no cost.
 
 **Test.** `test_renewal_that_failed_before_expiry_succeeds_after_it` in `tests/unit/test_enrolment_outputs.py`.
+The find's script runs only `init` with its clock two years back, so `init` now refuses the requests as dated in the future.
+With the requests made under the same clock, the script passes.

@@ -225,6 +225,12 @@ def test_time_without_a_date_matches_only_a_missing_time_without_one(
     np.testing.assert_array_equal(hours, [[np.nan], [13.5]])
 
 
+def test_missing_date_in_the_stated_format_matches_no_time_without_a_date(read_times):
+    options = {"timestamp_format": "%d/%m/%Y", "missing_values": ["01/01/1970"]}
+    hours = read_times(["00:00", "13:30"], HOUR_SCHEMA, **options)
+    np.testing.assert_array_equal(hours, [[0], [13.5]])
+
+
 def test_other_missing_values_match_no_time(read_times):
     times = [datetime(2026, 1, 2), datetime(2026, 2, 1), datetime(2026, 1, 17, 9, 30)]
     missing_values = ["46024", "-999", "0", "", "unknown", "01/02/2026", "2026-01-17"]

@@ -25,7 +25,7 @@ from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
-from ringvet.data.tables.sources import SourceStatus, compute_source_digest, get_source_status
+from ringvet.data.tables.sources import compute_source_digest
 from ringvet.protocol.document import Digest, Document, compute_digest
 
 # Larger sections are read row by row, so that they do not count toward resident memory.
@@ -84,7 +84,7 @@ def open_cache(
     path: Path, schema: Schema, cache_directory: Path, options: InputOptions
 ) -> tuple[StoredRows, StoredRows]:
     """Return the (fraud, legitimate) rows of path, encoding it unless a valid copy exists."""
-    status = get_source_status(path)
+    # The reader fails if the file changes from here on, so its rows are those of source_digest.
     reader = FileReader(path, schema, options)
     cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     cache_path = _get_entry_path(path, cache_directory)
@@ -93,7 +93,7 @@ def open_cache(
     with _lock_entry(cache_path):
         header = _read_valid_header(cache_path, source_digest)
         if header is None:
-            header = _replace_entry(cache_path, reader, source_digest, status)
+            header = _replace_entry(cache_path, reader, source_digest)
         with cache_path.open("rb") as file:
             column_count = len(schema.columns)
             legitimate_rows = StoredRows(file, _HEADER_BYTES, header.legitimate_count, column_count)
@@ -144,17 +144,13 @@ def _read_valid_header(cache_path: Path, source_digest: str) -> CacheHeader | No
     return header if header.content_digest == content_digest else None
 
 
-def _replace_entry(
-    cache_path: Path, reader: FileReader, source_digest: str, status: SourceStatus
-) -> CacheHeader:
+def _replace_entry(cache_path: Path, reader: FileReader, source_digest: str) -> CacheHeader:
     path = reader.table.path
     cache_path.unlink(missing_ok=True)
     partial_path = cache_path.with_suffix(".partial")
     try:
         with _create_private_file(partial_path) as file:
             header = _write_entry(file, reader, source_digest, cache_path.parent)
-        if get_source_status(path) != status:
-            raise DataError(f"{path} changed while it was read. Retry when it is complete.")
         partial_path.replace(cache_path)
     except OSError as error:
         raise DataError(

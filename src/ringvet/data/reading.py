@@ -8,6 +8,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from ringvet.data.encoding import encode_features
+from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.parsing.numbers import NumberParser
@@ -17,12 +18,14 @@ from ringvet.data.parsing.totals import TotalRowDetector
 from ringvet.data.schema import Schema
 from ringvet.data.tables import open_table
 from ringvet.data.tables.base import RawBatch, Table
+from ringvet.data.tables.sources import get_source_status
 
 
 class FileReader:
     """Reads one file with one schema. Every method raises DataError for invalid content."""
 
     def __init__(self, path: Path, schema: Schema, options: InputOptions) -> None:
+        self._source_status = get_source_status(Path(path))
         self.table = open_table(Path(path), options, [*schema.source_names, schema.label])
         self._schema = schema
         self.assumed_utc_columns: list[str] = []
@@ -35,6 +38,22 @@ class FileReader:
 
         Some errors are raised after the last batch, so act on no batch irreversibly before then.
         """
+        try:
+            yield from self._parse_frames(require_label)
+        except DataError:
+            self._reject_changed_source()
+            raise
+        self._reject_changed_source()
+
+    def _reject_changed_source(self) -> None:
+        """A table reopens its path for each pass and each Parquet slice, so it may mix files."""
+        path = self.table.path
+        if get_source_status(path) != self._source_status:
+            raise DataError(f"{path} changed while it was read. Retry when it is complete.")
+
+    def _parse_frames(
+        self, require_label: bool
+    ) -> Iterator[tuple[pl.DataFrame, NDArray[np.float32] | None]]:
         table, schema = self.table, self._schema
         numeric_names = [column.name for column in schema.columns if column.kind == "numeric"]
         level_names = [column.name for column in schema.columns if column.kind == "categorical"]

@@ -5,7 +5,12 @@ import polars as pl
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.numeric_times import match_plausible_times
 from ringvet.data.parsing.text import strip_text
-from ringvet.data.parsing.time_text import combine_fields, parse_stated_format, split_timestamps
+from ringvet.data.parsing.time_text import (
+    combine_fields,
+    has_date_directives,
+    parse_stated_format,
+    split_timestamps,
+)
 from ringvet.data.parsing.time_zones import extract_offsets
 
 
@@ -18,7 +23,11 @@ def parse_missing_times(options: InputOptions) -> pl.DataFrame:
     parts = []
     if options.timestamp_format:
         times, offsets = parse_stated_format(values, options.timestamp_format)
-        parts.append(pl.DataFrame({"time": times, "offset": offsets, "matches_undated": True}))
+        columns = {
+            "offset": offsets,
+            "matches_undated": not has_date_directives(options.timestamp_format),
+        }
+        parts.append(pl.DataFrame({"time": times, **columns}))
         values = values.filter(times.is_null())
     fields = split_timestamps(strip_text(values))
     offsets = extract_offsets(fields["zone"])

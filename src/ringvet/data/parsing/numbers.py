@@ -218,11 +218,14 @@ def _cast_plain_numbers(values: pl.Series, separator: str) -> pl.Series | None:
 
 
 def _move_signs(text: pl.Series) -> pl.Series:
-    """Rewrite "(5)", "5-" and a typographic minus sign as "-5"."""
+    """Rewrite "(5)", "5-" and a typographic minus sign as "-5".
+
+    "5.-" and "5,-" stay invalid, since their dash usually stands for zero cents.
+    """
     text = text.str.replace("\N{MINUS SIGN}", "-", literal=True)
     if not text.str.contains("[)-]$").any():
         return text
-    return text.str.replace(r"^\((.+)\)$|^(.+)-$", "-${1}${2}")
+    return text.str.replace(r"^\((.+)\)$|^(.*[^.,])-$", "-${1}${2}")
 
 
 def _explain_invalid_number(value: pl.Series, separator: str) -> str:
@@ -232,6 +235,8 @@ def _explain_invalid_number(value: pl.Series, separator: str) -> str:
             f'is not a number with the decimal separator "{separator}". Use one separator in the '
             f"whole column; if it is the other, set {describe_option('decimal_separator', other)}."
         )
+    if value.str.contains("[0-9][.,]-$").all():
+        return "is ambiguous: the dash may be a sign or zero cents. Write the cents as digits."
     if match_numbers_with_units(value).all():
         return "is not a number. Remove the unit, or give all rows the same currency."
     return (

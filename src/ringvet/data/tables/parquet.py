@@ -11,7 +11,7 @@ from urllib.parse import unquote
 import numpy as np
 import polars as pl
 from pyarrow import ArrowException, ArrowNotImplementedError
-from pyarrow.parquet import ParquetFile
+from pyarrow.parquet import ColumnSchema, ParquetFile
 
 from ringvet.data.errors import DataError, quote_text
 from ringvet.data.options import InputOptions, list_time_zones
@@ -66,6 +66,7 @@ class ParquetTable(Table):
                     frame = selection.slice(start, batch_row_count).collect()
                 batch = RawBatch(self.path, frame, np.arange(frame.height) + row_count + 1)
                 _reject_impossible_times(batch)
+                _reject_clipped_times(batch, part, sources)
                 yield batch
                 row_count += frame.height
 
@@ -165,6 +166,29 @@ def _reject_impossible_times(batch: RawBatch) -> None:
             ~days.is_between(*_DAY_RANGE),
             "days after 1970 is outside the years 0 to 10,000. Check the column's time unit.",
         )
+
+
+def _reject_clipped_times(batch: RawBatch, part: Path, sources: Sequence[str]) -> None:
+    """polars reads an INT96 time outside the range of nanoseconds as the end of that range."""
+    for values, source in zip(batch.frame, sources, strict=True):
+        if values.dtype != pl.Datetime:
+            continue
+        is_clipped = values.to_physical() == np.iinfo(np.int64).max
+        if is_clipped.any() and any(
+            (column.path, column.physical_type) == (source, "INT96")
+            for column in _read_column_schemas(part)
+        ):
+            row_number = batch.row_numbers[is_clipped.arg_true()[0]]
+            raise DataError(
+                f"{batch.path}: column {quote_text(source)}, row {row_number:,}: an INT96 time "
+                "outside the years 1678 to 2261 cannot be read. Write null instead, or export the "
+                "file with spark.sql.parquet.outputTimestampType=TIMESTAMP_MICROS."
+            )
+
+
+def _read_column_schemas(part: Path) -> list[ColumnSchema]:
+    with _translate_errors(part), ParquetFile(part) as file:
+        return list(file.schema)
 
 
 @contextmanager
