@@ -56,6 +56,23 @@ def test_takeover_needs_a_continuous_difference(
     assert min(takeover_times, default=None) == expected_seconds
 
 
+def test_disconnection_is_confirmed_without_any_status_but_only_if_continuous():
+    disconnected_names = ["a", "c"]
+    peers = SimpleNamespace(
+        list_disconnected_names=lambda _: disconnected_names, list_latest_statuses=list
+    )
+    monitor = HealthMonitor("b", 3, None, peers, lambda: True, 2)
+
+    for _ in range(2):
+        for _ in range(30):
+            assert not monitor.is_disconnection_confirmed()
+            monitor.compare_replicas()
+        assert monitor.is_disconnection_confirmed()
+        disconnected_names.remove("c")
+        monitor.compare_replicas()
+        disconnected_names.append("c")
+
+
 @run_in_event_loop
 async def test_bank_quorum_counts_connections_and_ignores_missed_heartbeats():
     ring = RingDriver(bank_count=5)

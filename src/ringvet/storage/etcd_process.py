@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import signal
 import subprocess
 import time
 import weakref
@@ -41,6 +42,7 @@ class EtcdProcess:
     def __init__(self, settings: EtcdSettings, cluster_token: str, is_new_cluster: bool) -> None:
         self._settings = settings
         self._start_time = time.monotonic()
+        self.is_paused = False
         self.trusted_pem = settings.get_trusted_pem()
         """etcd reads these certificates once, at its start."""
         settings.trusted_certificates_path.write_bytes(self.trusted_pem)
@@ -90,6 +92,16 @@ class EtcdProcess:
             return ExitCause(DISK_FULL_MESSAGE)
         output = os.pread(self._log_descriptor, MAX_LOG_FILE_BYTES, self._log_offset)
         return parse_exit_cause(output.decode(errors="replace"))
+
+    async def pause_execution(self, duration_seconds: float) -> None:
+        """Resume also if cancelled. SIGKILL, from stop or the parent's death, needs no resume."""
+        self.is_paused = True
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            await asyncio.sleep(duration_seconds)
+        finally:
+            self._process.send_signal(signal.SIGCONT)
+            self.is_paused = False
 
     async def stop(self) -> None:
         """SIGTERM lets a Raft leader hand over. Without a quorum that hangs, hence SIGKILL."""

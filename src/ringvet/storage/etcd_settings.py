@@ -58,11 +58,15 @@ class EtcdSettings:
     def get_peer_url(self, name: str) -> str:
         return _format_urls(self.peer_addresses[name])
 
-    def build_arguments(self, cluster_token: str, is_new_cluster: bool) -> list[str]:
-        election_seconds = min(
+    def clamp_election_timeout(self) -> float:
+        """Return election_timeout_seconds as etcd receives it."""
+        return min(
             max(self.election_timeout_seconds, MIN_ELECTION_TIMEOUT_SECONDS),
             MAX_ELECTION_TIMEOUT_SECONDS,
         )
+
+    def build_arguments(self, cluster_token: str, is_new_cluster: bool) -> list[str]:
+        election_seconds = self.clamp_election_timeout()
         heartbeat_ms = round(1000 * election_seconds / HEARTBEATS_PER_ELECTION_TIMEOUT)
         flags: dict[str, object] = {
             "name": self.name,

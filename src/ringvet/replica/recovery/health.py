@@ -31,15 +31,26 @@ class HealthMonitor:
         self._required_count = IMPAIRMENT_TIMEOUT_FACTOR * timeout_seconds / POLL_INTERVAL_SECONDS
         self._check_counts: dict[tuple[str, str], int] = {}
         """By (healthy replica, impaired replica), the consecutive checks that found them so."""
+        self._disconnected_check_count = 0
 
     def find_impairment(self) -> str | None:
         """Return what this replica would await as the leader, or None if it could lead."""
         if self.is_disk_blocked:
             return f"its disk: an operation on {self._log.path} does not complete"
+        if reason := self.find_disconnection():
+            return reason
+        return None if self._has_bank_quorum() else "connections from the banks"
+
+    def find_disconnection(self) -> str | None:
+        """Return what is awaited unless this replica exchanges statuses with a majority."""
         names = self._peers.list_disconnected_names(self._timeout_seconds)
         if self._replica_count - len(names) < compute_quorum(self._replica_count):
             return f"connections both to and from {format_names(names)}"
-        return None if self._has_bank_quorum() else "connections from the banks"
+        return None
+
+    def is_disconnection_confirmed(self) -> bool:
+        """Unlike has_healthier_peer, this needs no status from any peer."""
+        return self._disconnected_check_count >= self._required_count
 
     def is_healthier_than(self, peer_name: str) -> bool:
         return (self._name, peer_name) in self._list_confirmed_pairs()
@@ -60,6 +71,8 @@ class HealthMonitor:
             for impaired in severities
             if severities[impaired] > severities[healthy]
         }
+        is_connected = self.find_disconnection() is None
+        self._disconnected_check_count = 0 if is_connected else self._disconnected_check_count + 1
 
     async def check_continuously(self) -> None:
         await run_until_first_completes(self._compare_continuously(), self._probe_disk())

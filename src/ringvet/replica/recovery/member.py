@@ -20,6 +20,8 @@ from ringvet.storage.ledger import LedgerUnavailableError
 MAX_CRASH_COUNT = 3
 STABLE_UPTIME_SECONDS = 5.0
 TRUST_CHECK_INTERVAL_SECONDS = 0.1
+PAUSE_TIMEOUT_FACTOR = 5
+"""For how many election timeouts a Raft leader is paused. Each of two rounds may wait for two."""
 
 logger = structlog.get_logger()
 
@@ -71,6 +73,10 @@ class Member:
     def is_resolving_names(self) -> bool:
         """Whether the member may be healthy although it shows no progress."""
         return self._process is not None and self._process.is_resolving_names
+
+    @property
+    def is_paused(self) -> bool:
+        return self._process is not None and self._process.is_paused
 
     async def read_position(self) -> None:
         try:
@@ -124,6 +130,24 @@ class Member:
                     await client.move_raft_leader(peer.member_id)
                     logger.warning("raft_leadership_transferred", peer=peer.name)
                     return
+
+    async def can_commit_write(self) -> bool:
+        with suppress(LedgerUnavailableError):
+            await self._clients[self.settings.name].write_barrier()
+            return True
+        return False
+
+    async def pause_raft_leader(self) -> None:
+        """Stop this member's heartbeats, if it leads, so that the others hold an election.
+
+        Unlike a transfer, this needs no follower with the whole Raft log. Unlike a restart, it
+        needs no admission, so the member is still available if the others have no quorum.
+        """
+        if await self.is_raft_leader() and self._process:
+            duration_seconds = PAUSE_TIMEOUT_FACTOR * self.settings.clamp_election_timeout()
+            reason = "no write commits, and no majority answers statuses; check the path MTU"
+            logger.warning("raft_leader_paused", seconds=round(duration_seconds, 1), reason=reason)
+            await self._process.pause_execution(duration_seconds)
 
     def record_success(self) -> None:
         self.failure, self._crash_count = None, 0

@@ -44,7 +44,7 @@ FAILURE_RETRY_SECONDS = 1.0
 CLUSTER_STALL_FACTOR = 5
 """How many heartbeat timeouts a term outlasts while no member of a running majority answers."""
 RAFT_TRANSFER_FACTOR = 3
-"""For how many heartbeat timeouts a Raft leader stays while most replicas have no quorum."""
+"""For how many heartbeat timeouts a Raft leader stays while most replicas cannot use it."""
 
 logger = structlog.get_logger()
 
@@ -97,8 +97,8 @@ class ReplicatedLedger(ReplicaLedger):
         reason = reason and (self._recovery.find_awaited_replicas() or reason)
         if reason and not reason.startswith("an operator") and is_disk_full(self._member.settings):
             return f"an operator: {self._layout.directory}: {DISK_FULL_MESSAGE}; then {reason}"
-        if not reason and self._health.has_healthier_peer():
-            return self._health.find_impairment()
+        if self._health.has_healthier_peer() or self._health.is_disconnection_confirmed():
+            return reason or self._health.find_impairment()
         return reason
 
     def _get_status(self) -> PeerStatus:
@@ -169,22 +169,36 @@ class ReplicatedLedger(ReplicaLedger):
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     async def _replace_isolated_raft_leader(self) -> None:
-        """Give up a Raft leadership under which no majority of the replicas can read the head.
+        """Give up a Raft leadership under which no majority of the replicas can read or write.
 
-        One follower keeps a Raft leader in place, even if the leader is cut off from the rest.
+        One follower keeps a Raft leader in place, even if the leader is cut off from the rest. So
+        do heartbeats on a path that drops large packets, and thus entries and padded statuses.
         """
         failure_count, max_count = 0, RAFT_TRANSFER_FACTOR
         while True:
+            previous_length = self._log.length
             await asyncio.sleep(self._timeout_seconds)
             statuses = [self._get_status(), *self.peers.list_latest_statuses()]
-            if sum(status.has_quorum for status in statuses) >= self._quorum:
+            can_majority_read = sum(status.has_quorum for status in statuses) >= self._quorum
+            is_connected = self._health.find_disconnection() is None
+            if can_majority_read and is_connected:
                 failure_count, max_count = 0, RAFT_TRANSFER_FACTOR
                 continue
             failure_count = failure_count + 1 if await self._member.is_raft_leader() else 0
-            if failure_count >= max_count:
+            if not failure_count and self._log.length > previous_length:
+                # No reset: with the fault at every replica, each Raft leader commits a few entries.
+                max_count = max(max_count - 1, RAFT_TRANSFER_FACTOR)
+            is_link_stable = is_connected or self._health.is_disconnection_confirmed()
+            if failure_count < max_count or not is_link_stable:
+                continue
+            if not is_connected and not await self._member.can_commit_write():
+                await self._member.pause_raft_leader()
+            elif can_majority_read:
+                continue
+            else:
                 await self._member.transfer_raft_leadership()
-                # A transfer restarts the snapshot of a member that is catching up.
-                failure_count, max_count = 0, 2 * max_count
+            # A new Raft leader restarts the snapshot of a member that is catching up.
+            failure_count, max_count = 0, 2 * max_count
 
     async def _supervise_backend(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -307,7 +321,7 @@ class ReplicatedLedger(ReplicaLedger):
             self._member.record_uptime(time.monotonic() - start_time)
             is_waiting = self._is_behind_quorum() or self._is_starting()
             is_stalled = is_waiting and self._log.length == previous_length
-            is_exempt = is_log_failing or self._member.is_resolving_names
+            is_exempt = is_log_failing or self._member.is_resolving_names or self._member.is_paused
             if self._watchdog.check_stall(is_stalled and not is_exempt):
                 return
             is_open = self._has_quorum and not self._wait_reason

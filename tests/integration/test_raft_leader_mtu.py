@@ -1,8 +1,11 @@
 """Too small a path MTU at the replica whose etcd member is the Raft leader."""
 
 import asyncio
-from contextlib import ExitStack, closing, suppress
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
+
+import pytest
 
 from ringvet.consortium.config import split_address
 from ringvet.protocol.ledger import LedgerEntry
@@ -11,17 +14,12 @@ from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.cluster import find_free_address
 from ringvet.simulation.link_owners import find_peer_inode, has_socket
 from ringvet.storage.etcd_client import EtcdClient
-from tests.known_issues.marks import BROKEN_PROMISE
-from tests.ledger_cluster import LedgerCluster, connect_etcd, run_in_event_loop
-
-pytestmark = BROKEN_PROMISE
+from tests.ledger_cluster import LedgerCluster, connect_etcd, run_in_event_loop, run_ledger_cluster
 
 MTU_BYTES = 1400
 TLS_HEADER_BYTES = 5
 TIMEOUTS = Timeouts(heartbeat_timeout_seconds=4)
 """Twice the default, so that a scheduling delay does not end the stall with a Raft election."""
-APPEND_TIMEOUT_SECONDS = 7 * TIMEOUTS.heartbeat_timeout_seconds
-"""A takeover and a transfer of the Raft leadership each wait for three heartbeat timeouts."""
 
 
 class RelayedCluster(LedgerCluster):
@@ -118,21 +116,48 @@ class RelayedCluster(LedgerCluster):
             return names[await client.get_raft_leader_id()]
 
 
-@run_in_event_loop
-async def test_majority_appends_while_large_packets_of_the_raft_leader_are_dropped(tmp_path):
-    cluster = RelayedCluster(tmp_path)
+@asynccontextmanager
+async def run_relayed_cluster(directory: Path) -> AsyncIterator[RelayedCluster]:
+    cluster = RelayedCluster(directory)
     with ExitStack() as stack:
         await cluster.start_relays(stack)
         try:
             await cluster.start(cluster.names)
             await cluster.append("a", 2)
             await cluster.check_entries(cluster.names)
-
-            cluster.faulty_name = await cluster.get_raft_leader_name()
-            healthy_name = next(name for name in cluster.names if name != cluster.faulty_name)
-            with suppress(TimeoutError):
-                await asyncio.wait_for(cluster.append(healthy_name, 3), APPEND_TIMEOUT_SECONDS)
+            yield cluster
         finally:
             await cluster.kill(list(cluster.tasks))
 
-    assert len(cluster.entries) == 5, "promise: the ring runs while only one replica is cut off"
+
+@run_in_event_loop
+async def test_majority_appends_while_large_packets_of_the_raft_leader_are_dropped(tmp_path):
+    async with run_relayed_cluster(tmp_path) as cluster:
+        faulty_name = cluster.faulty_name = await cluster.get_raft_leader_name()
+        healthy_names = [name for name in cluster.names if name != faulty_name]
+
+        await cluster.append(healthy_names[0], 3)
+
+        await cluster.check_entries(healthy_names)
+        await cluster.wait_until(cluster.ledgers[faulty_name].get_wait_reason)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@run_in_event_loop
+async def test_paused_member_resumes_without_admission(tmp_path, is_cancelled):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.kill("c")
+        await cluster.append("a")
+        member, pid = cluster.ledgers["a"]._member, cluster.get_etcd_pid("a")
+
+        task = asyncio.create_task(member._process.pause_execution(duration_seconds=1))
+        await asyncio.sleep(0)
+        assert member.is_paused
+        if is_cancelled:
+            task.cancel()
+        await asyncio.wait([task])
+
+        await cluster.append("b")
+        await cluster.check_entries("ab")
+        assert not member.is_paused
+        assert cluster.get_etcd_pid("a") == pid
