@@ -126,7 +126,7 @@ are from a review of the project's records.
 | K56: one bank slows the ring, or stops a ring of 2 or 3 | Open | `test_misbehaving_bank.py`, `test_protocol_small_rings.py`; no test for floods. [misbehaving-banks](misbehaving-banks.md) |
 | K57: disks and memory only grow | Open | `test_replica_limits.py`, for memory. Deltas are promised to be kept. |
 | K58, K66: an overloaded leader is slow; dead banks cost 12% instead of 10% | Not a bug | Missed speed targets, with no wrong answer |
-| K59: two hangs, each seen once | Not tried |  |
+| K59: two hangs, each seen once | Not reproduced | With 5 ledger-only replicas, 22 stops took at most 0.2 s. Of 66 joins of two empty members at once, 64 took under 5 s and the others 11 and 17 s. The watchdog restarted a member 4 times; why those were stuck was not examined. Both suspected causes have regression tests. |
 | K60: requirements and errors in a deployment | Fixed | [deployment-errors](deployment-errors.md) |
 | K61: a returned key locks a replica out | Fixed | [replaced-key-returned](replaced-key-returned.md), unless it runs with the returned key, which must stay refused |
 | K62, K68: CUDA, etcd 3.6 and 3.7, and whole attacked laps at 60M are untested | Not tried | No failure is known |
@@ -159,7 +159,7 @@ are from a review of the project's records.
 | `ledger-head-confirmation-stops-majority` | Fixed | [isolated-raft-leader](isolated-raft-leader.md) |
 | `ledger-no-takeover-in-ring-of-five` | Fixed | [takeover-in-ring-of-five](takeover-in-ring-of-five.md) |
 | `ledger-leader-cannot-send-deltas` | Fixed for the replica port | [leader-cannot-send-deltas](leader-cannot-send-deltas.md) |
-| `ledger-raft-leader-cannot-send-entries` | Open | `test_raft_leader_mtu.py`, [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md). No fix tried. |
+| `ledger-raft-leader-cannot-send-entries` | Fixed, unless only etcd's ports drop packets | [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |
 | `ledger-sealed-delta-evicted` | Fixed | [unsealed-delta-evicted](unsealed-delta-evicted.md) |
 | Leads: a verdict to a deposed leader; obsolete commands in `status` | Fixed | [leadership-leads](leadership-leads.md) |
 | Lead: a damaged `head/length` spreads through an etcd snapshot | Open after a power loss | `test_etcd_head_damage.py`, [leadership-leads](leadership-leads.md) |

@@ -12,4 +12,4 @@ timeout on receipts was the other option, but a large delta on a slow link would
 
 **Cost.** 120 kbit/s in each direction between two replicas. A path that drops only jumbo frames is not detected.
 
-**Still open.** The same fault on etcd's peer port [stops the ring](raft-leader-cannot-send-entries.md) if it is at the Raft leader.
+**Later.** The same fault at etcd's Raft leader needed [another fix](raft-leader-cannot-send-entries.md).
