@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -51,3 +52,18 @@ async def test_write_error_ends_with_the_fault_although_nothing_is_appended(tmp_
             assert "disk is full" in ledger.get_wait_reason()
 
         await cluster.wait_until(lambda: ledger.get_wait_reason() is None)
+
+
+@run_in_event_loop
+async def test_write_error_stays_while_the_database_fails_beside_free_space(tmp_path):
+    async with entry_log.open_entry_log(tmp_path / "ledger.sqlite") as log:
+        await log._run(lambda: log._connection.execute("PRAGMA busy_timeout = 0").close())
+        with closing(sqlite3.connect(log.path)) as writer:
+            writer.execute("BEGIN IMMEDIATE")
+            with pytest.raises(entry_log.EntryLogError):
+                await log.append(0, [b"entry"])
+            await log.probe_write()
+            assert "locked" in str(log.write_error)
+
+        await log.probe_write()
+        assert log.write_error is None

@@ -46,6 +46,19 @@ def test_resumed_bank_repeats_a_turn_that_was_rolled_back_from_beyond_the_horizo
     assert suspend_and_resume(ring, "bank-01") == [1, 2]
 
 
+def test_resumed_bank_still_counts_among_the_turns_to_retrain():
+    ring = RingDriver(4)
+    turn_id = ring.accept_attempts(3)[0]
+    ring.append(ring.build_command(commands.FlagCheckpoint(checkpoint_id=turn_id)))
+    expected = {slot.turn for slot in ring.state.list_pending_slots(is_retraining_only=True)}
+
+    suspend_and_resume(ring, "bank-01")
+
+    turns = {slot.turn for slot in ring.state.list_pending_slots(is_retraining_only=True)}
+    assert (1, "bank-01") in turns
+    assert turns == expected
+
+
 async def run_owed_turn(monkeypatch, action, is_signature_valid=True):
     """Apply action after the leader has received the completion of an owed turn of bank-01."""
     ring = RingDriver(4)

@@ -151,6 +151,24 @@ def test_objections_raised_in_advance_end_with_the_standing_of_their_banks():
     assert object_to_checkpoints(ring, ring.banks[-2:], ring.accept_attempts(7)) <= 3
 
 
+@pytest.mark.parametrize(("version", "expected_kind"), [(3, "train"), (4, "review")])
+def test_review_stays_due_if_an_objector_loses_standing_in_a_committee(version, expected_kind):
+    ring = RingDriver(9, version=version)
+    first, second = ring.banks[-2:]
+
+    def accept_with_dissent():
+        ring.append(ring.build_acceptance(ring.build_verdicts(failing=[first])))
+
+    turn_id = ring.open_vote().id
+    accept_with_dissent()
+    ring.open_vote()
+    verdict = ring.build_attestation(second, False, ring.state.checkpoints[turn_id])
+    ring.append(records.ObjectionRaised(verdict=verdict))
+    accept_with_dissent()
+
+    assert ring.build_opening().kind == expected_kind
+
+
 def test_crash_with_a_full_queue_leaves_no_gap_in_the_frames():
     frames = [messages.TrainRequest(frame=bytes([step])) for step in range(MAX_UNREAD_FRAME_COUNT)]
     stream = TrainingStream("bank-00")

@@ -141,7 +141,11 @@ def find_objected_checkpoint(state: RingState) -> Checkpoint | None:
     """Return the oldest checkpoint to which enough banks object to require a review."""
     for checkpoint_id in state.window:
         checkpoint = state.checkpoints[checkpoint_id]
-        count = sum(has_standing(state.members[name].penalty) for name in checkpoint.objectors)
+        # From version 4, only a dismissed review withdraws an objection: see apply_review.
+        count = sum(
+            state.version >= 4 or has_standing(state.members[name].penalty)
+            for name in checkpoint.objectors
+        )
         if count > MAX_DISSENT_COUNT and is_reviewable(state, checkpoint):
             return checkpoint
     return None

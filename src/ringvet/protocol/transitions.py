@@ -216,6 +216,12 @@ def apply_review(state: RingState, record: records.ReviewConcluded) -> None:
     for name in (name for name in checkpoint.objectors if votes.get(name, True)):
         member = state.members[name]
         member.penalty = update_penalty(member.penalty, vote=False, passed=True, overturned=False)
+    if state.version >= 4:
+        names = {
+            name for name in checkpoint.objectors if not has_standing(state.members[name].penalty)
+        }
+        for other in (state.checkpoints[item] for item in state.window if item != checkpoint.id):
+            other.objectors = tuple(name for name in other.objectors if name not in names)
 
 
 def apply_split_review(state: RingState, attempt: Attempt) -> None:
@@ -300,4 +306,5 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
         settled_lap = state.settled_laps.get(name, 0) if state.version >= 4 else 0
         for lap, index in sorted(last_indices.items(), reverse=True):
             if state.version == 1 or (lap > settled_lap and (lap, name) not in past_turns):
-                state.slots.insert(index + 1, Slot(lap=lap, bank=name))
+                is_owed = state.version >= 4 and lap in state.owed_laps.get(name, ())
+                state.slots.insert(index + 1, Slot(lap=lap, bank=name, is_retraining=is_owed))

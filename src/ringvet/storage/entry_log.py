@@ -260,6 +260,8 @@ class EntryLog:
             with suppress(OSError, sqlite3.Error), TemporaryFile(dir=self.path.parent) as file:
                 reach_failpoint("ledger.before_write")
                 os.posix_fallocate(file.fileno(), 0, MAX_ENTRY_BYTES)
+                # This commits a page, and so fails if the fault is in the database's own files.
+                self._connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
                 self.write_error = None
 
         if self.write_error:
