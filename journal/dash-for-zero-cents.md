@@ -7,4 +7,7 @@
 **Fix.** A hyphen directly after a decimal separator is an error. Reading it as zero cents would be a guess, since a
 mainframe export can write -20 in the same way.
 
+**Wrong guess.** The first fix made the form no number, so `schema infer` hashed a column of such amounts as a category.
+An independent test showed it.
+
 **Test.** `test_dash_after_the_decimal_separator_is_refused` in `tests/unit/test_data_silent_misreads.py`.

@@ -170,7 +170,7 @@ are from a review of the project's records.
 | New, in backup, restore and missing times | Fixed | [backup-truncates-itself](backup-truncates-itself.md), [restore-keeps-old-raft-log](restore-keeps-old-raft-log.md), [missing-date-erases-midnight](missing-date-erases-midnight.md) |
 | New: emptied cells spend a second budget | Fixed | [bank-emptied-cells-spend-again](bank-emptied-cells-spend-again.md) |
 | New: a lost flag of an open turn is not listed | Fixed | [lost-flag-of-open-turn](lost-flag-of-open-turn.md) |
-| New, in file reading | Fixed | [dash-for-zero-cents](dash-for-zero-cents.md), [int96-times-clipped](int96-times-clipped.md), [input-replaced-while-read](input-replaced-while-read.md) |
+| New, in file reading | Fixed | [dash-for-zero-cents](dash-for-zero-cents.md), [int96-times-clipped](int96-times-clipped.md), [input-replaced-while-read](input-replaced-while-read.md), [transient-absence-never-retried](transient-absence-never-retried.md) |
 | New, in reviews, retraining and health | Fixed | [review-dropped-with-standing](review-dropped-with-standing.md), [resume-releases-before-retraining](resume-releases-before-retraining.md), [write-error-shown-as-healthy](write-error-shown-as-healthy.md) |
 | New: a sparse morning needs `clock` | Not a bug | It is ambiguous: [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: an afternoon alone without AM or PM | Open | `test_misread_files.py`, [business-hours-lose-pm](business-hours-lose-pm.md) |

@@ -30,7 +30,8 @@ REPLICA = "replica-0"
 
 def has_decided_every_expert(state):
     """The last bank has 22 fraud rows, so its noisy count may give no expert."""
-    return [item.status in ("accepted", "empty") for item in state.experts.values()] == [True] * 4
+    statuses = [state.experts[name].status for name in sorted(state.experts)]
+    return statuses in (["accepted"] * 3 + [last] for last in ("accepted", "empty"))
 
 
 def test_lost_expert_is_reported_until_it_is_copied_back_or_withdrawn(tmp_path):

@@ -81,6 +81,29 @@ def run_watcher(config, run_scenario=None):
     return asyncio.run(run_tasks())
 
 
+def test_file_that_is_absent_only_during_a_load_is_loaded(config, monkeypatch):
+    admit_data_file = data_watcher.admit_data_file
+
+    def admit_absent_file(*arguments):
+        monkeypatch.setattr(data_watcher, "admit_data_file", admit_data_file)
+        moved_path = config.data_path.rename(config.data_path.with_name("moved"))
+        try:
+            admit_data_file(*arguments)
+        finally:
+            moved_path.rename(config.data_path)
+
+    async def link_new_file(wait_for_attempt):
+        monkeypatch.setattr(data_watcher, "admit_data_file", admit_absent_file)
+        # Renaming a link leaves the status of its target unchanged, as a remount does.
+        NEW_ROWS.write_csv(target := config.data_path.with_name("new.csv"))
+        (link := target.with_name("link")).symlink_to(target)
+        link.replace(config.data_path)
+        assert await wait_for_attempt() == (1000, True)
+        assert await wait_for_attempt() == (1200, False)
+
+    run_watcher(config, link_new_file)
+
+
 def list_doctor_causes(config):
     return [finding.cause for finding in doctor.check_replacement(config)]
 

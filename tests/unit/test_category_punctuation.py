@@ -3,6 +3,7 @@
 import polars as pl
 import pytest
 
+from ringvet.data.names import ASCII_PUNCTUATION, normalize_level
 from ringvet.data.schema import MISSING_INDEX, UNSEEN_INDEX, CategoricalColumn, Schema
 from tests.unit.test_data_times import read_path
 from tests.unit.test_data_uncommon_files import infer_with_column, read_encoded_rows
@@ -46,6 +47,11 @@ def test_missing_value_matches_both_forms(tmp_path, missing_values):
 def test_earlier_schema_keeps_its_encoding(tmp_path, version):
     values = ASCII_VALUES + TYPOGRAPHIC_VALUES
     assert read_categories(tmp_path, values, version, {"levels": values}) == [2, 3, 4, 5, 6, 7]
+
+
+def test_no_character_becomes_typographic_in_an_inferred_level():
+    text = " ".join(map(chr, range(0x20000))).translate(str.maketrans(ASCII_PUNCTUATION))
+    assert ASCII_PUNCTUATION.keys().isdisjoint(normalize_level(text))
 
 
 def test_level_that_no_value_can_match_is_refused():

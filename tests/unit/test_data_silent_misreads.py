@@ -7,11 +7,13 @@ import polars as pl
 import pyarrow.parquet
 import pytest
 
+from ringvet.data import inference
 from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import NumericColumn, Schema
 from tests.unit.test_data_times import read_path
+from tests.unit.test_data_uncommon_files import infer_with_column
 
 SCHEMA = Schema(label="y", columns=(NumericColumn(name="amount", scale=8),))
 
@@ -23,6 +25,12 @@ def test_dash_after_the_decimal_separator_is_refused(tmp_path, values):
     pl.DataFrame({"amount": values, "y": 0}).write_csv(tmp_path / "bank.csv", separator=";")
     with pytest.raises(DataError, match=r"row 3: .* may be a sign or zero cents"):
         read_path(tmp_path / "bank.csv", SCHEMA)
+
+
+@pytest.mark.parametrize("template", ["{}.-", "kr {},-", "{} Fr.-"])
+def test_inference_refuses_a_column_of_amounts_with_dashes(tmp_path, template):
+    with pytest.raises(DataError, match="may be a sign or zero cents"):
+        infer_with_column(tmp_path, "price", [template.format(item) for item in range(1, 200)])
 
 
 def test_dash_after_a_digit_is_a_sign(tmp_path):
@@ -60,3 +68,16 @@ def test_file_replaced_during_a_pass_is_refused(tmp_path, write, amounts):
     for batches in (started, opened):
         with pytest.raises(DataError, match="changed while it was read"):
             list(batches)
+
+
+def test_file_replaced_during_inference_is_refused(tmp_path, monkeypatch):
+    sample_file = inference.sample_file
+
+    def replace_and_sample(table, *arguments):
+        pl.read_csv(table.path).reverse().write_csv(tmp_path / "next.csv")
+        (tmp_path / "next.csv").replace(table.path)
+        return sample_file(table, *arguments)
+
+    monkeypatch.setattr(inference, "sample_file", replace_and_sample)
+    with pytest.raises(DataError, match="changed while it was read"):
+        infer_with_column(tmp_path, "shop", ["a", "b"])

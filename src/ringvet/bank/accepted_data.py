@@ -9,7 +9,7 @@ from pydantic import Field
 from ringvet.bank.private_files import encode_private_file, read_private_file
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks.profile import TrainingProfile
-from ringvet.data.errors import DataError
+from ringvet.data.errors import DataError, SourceError
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.sources import compute_source_digest, list_source_files
 from ringvet.protocol.document import Digest, Document
@@ -78,7 +78,9 @@ def copy_data_file(config: BankConfig, candidate: AcceptedData) -> None:
         with part.open("rb") as source, open_atomically(path, PRIVATE_FILE_MODE) as destination:
             shutil.copyfileobj(source, destination)
     if not candidate.has_intact_copy(config.state_directory):
-        raise DataError(f"{config.data_path} changed while it was read. Retry when it is complete.")
+        raise SourceError(
+            f"{config.data_path} changed while it was read. Retry when it is complete."
+        )
 
 
 def store_accepted_data(state_directory: Path, accepted: AcceptedData) -> None:

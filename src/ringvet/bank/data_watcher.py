@@ -12,7 +12,7 @@ import structlog
 from ringvet.bank.accepted_data import AcceptedData, load_accepted_data
 from ringvet.bank.data_admission import admit_data_file, load_confirmation
 from ringvet.consortium.config import BankConfig
-from ringvet.data.errors import DataError
+from ringvet.data.errors import DataError, SourceError
 from ringvet.data.tables.sources import SourceStatus, get_source_status
 from ringvet.errors import RingvetError
 from ringvet.vetting.settings import LearningSettings
@@ -67,7 +67,9 @@ class DataWatcher(Generic[Loaded]):
                     raise
                 self.latest, self._is_loaded = await asyncio.to_thread(self._load, None), True
             # Only an error in the file's content is certain to recur until the file changes.
-            if not isinstance(error, DataError) or isinstance(error.__cause__, OSError):
+            if isinstance(error, SourceError):
+                self._attempted_status = None  # The same files may be back before the next poll.
+            elif not isinstance(error, DataError) or isinstance(error.__cause__, OSError):
                 now = time.monotonic()
                 self._retry_time = now + RETRY_DELAY_FACTOR * (now - start_time)
             detail = "the bank keeps training on the rows that it loaded before"

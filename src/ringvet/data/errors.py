@@ -16,6 +16,10 @@ class DataError(RingvetError):
     """A data file cannot be read unambiguously."""
 
 
+class SourceError(DataError):
+    """The files behind a data path are absent, changing or not one table, whatever they hold."""
+
+
 def create_cell_error(path: Path, column: str, row: int, value: object, cause: str) -> DataError:
     """Return an error for one cell; cause continues the sentence that starts with the value."""
     subject = "an empty value" if value is None else quote_text(str(value))

@@ -14,9 +14,14 @@ BOOLEAN_SPELLINGS = {
 ASCII_PUNCTUATION = {
     **dict.fromkeys("\u02bc\u2018\u2019\u201a\u201b\u2032", "'"),
     **dict.fromkeys("\u00ab\u00bb\u201c\u201d\u201e\u201f\u2033", '"'),
-    **dict.fromkeys("\u2010\u2011\u2012\u2013\u2014\u2015\u2212", "-"),
+    **dict.fromkeys(
+        "\u2010\u2011\u2012\u2013\u2014\u2015\u2212\u207b\u208b\ufe31\ufe32\ufe58", "-"
+    ),
+    "\u0149": "'n",
+    "\u2034": "'" * 3,
+    "\u2057": "'" * 4,
 }
-"""The ASCII form of each typographic quote and dash. NFKC maps none of them to ASCII."""
+"""The ASCII form of each typographic quote and dash, and of what NFKC maps to one."""
 
 _INVISIBLE_CHARACTERS = re.compile("[\u00ad\u200b-\u200f\u2060\ufeff]")
 _NAME_SEPARATORS = re.compile(r"[ _-]+")

@@ -8,7 +8,6 @@ import polars as pl
 from numpy.typing import NDArray
 
 from ringvet.data.encoding import encode_features
-from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.parsing.numbers import NumberParser
@@ -18,7 +17,7 @@ from ringvet.data.parsing.totals import TotalRowDetector
 from ringvet.data.schema import Schema
 from ringvet.data.tables import open_table
 from ringvet.data.tables.base import RawBatch, Table
-from ringvet.data.tables.sources import get_source_status
+from ringvet.data.tables.sources import get_source_status, require_unchanged_sources
 
 
 class FileReader:
@@ -38,18 +37,8 @@ class FileReader:
 
         Some errors are raised after the last batch, so act on no batch irreversibly before then.
         """
-        try:
+        with require_unchanged_sources({self.table.path: self._source_status}):
             yield from self._parse_frames(require_label)
-        except DataError:
-            self._reject_changed_source()
-            raise
-        self._reject_changed_source()
-
-    def _reject_changed_source(self) -> None:
-        """A table reopens its path for each pass and each Parquet slice, so it may mix files."""
-        path = self.table.path
-        if get_source_status(path) != self._source_status:
-            raise DataError(f"{path} changed while it was read. Retry when it is complete.")
 
     def _parse_frames(
         self, require_label: bool

@@ -17,6 +17,7 @@ from ringvet.data.schema import Schema, validate_schema_size
 from ringvet.data.tables import open_table
 from ringvet.data.tables.base import Table
 from ringvet.data.tables.layout import is_number_or_time
+from ringvet.data.tables.sources import get_source_status, require_unchanged_sources
 
 SAMPLE_ROW_COUNT = 200_000
 SAMPLE_CELL_COUNT = 4_000_000
@@ -60,6 +61,7 @@ def infer_schema(
     It holds no value from the files, except public codes and values of the columns in shared.
     """
     required_names = [label, *categorical, *numeric, *times, *shared]
+    statuses = {path: get_source_status(path) for path in map(Path, paths)}
     tables = [open_table(path, options, required_names) for path in paths]
     header_names = (name for table in tables[::-1] for name in table.header)
     names = {normalize_name(name): escape_column_name(name) for name in header_names}
@@ -82,7 +84,8 @@ def infer_schema(
             omissions.setdefault(key, Omission(f"{table.path.name} does not have it"))
     omissions |= {key: choice for key, choice in choices.items() if isinstance(choice, Omission)}
     candidates = [key for key in keys if key and key not in omissions and names[key] != label]
-    samples = _sample_files(tables, [names[key] for key in candidates], label)
+    with require_unchanged_sources(statuses):
+        samples = _sample_files(tables, [names[key] for key in candidates], label)
     shared_keys = set(map(normalize_name, shared))
     kinds: dict[str, Kind] = {}
     for key in candidates:

@@ -27,6 +27,11 @@ _AMBIGUITY_CAUSE = (
     "is ambiguous: the file does not show whether the mark separates decimals or "
     f'thousands. Set {describe_option("decimal_separator", ",")}, or ".".'
 )
+_ZERO_CENTS_PATTERN = r"[0-9]\s*\p{L}*[.,]-"
+_ZERO_CENTS_CAUSE = (
+    "is ambiguous: the dash may be a sign or zero cents. Write a sign before the number, and "
+    "cents as digits."
+)
 _UNIT_PATTERN = rf"{CURRENCY_SYMBOL_PATTERN}|\p{{Sc}}|%|^[a-z]{{3}} | [a-z]{{1,3}}$"
 
 
@@ -96,6 +101,8 @@ class NumberParser:
             values = self._remove_missing_text(batch, name)
         elif values.dtype == pl.Float32:  # It holds 999999999 as 1e9.
             values = self._remove_missing(values)
+        if values.dtype == pl.String:
+            batch.reject_values(name, values.str.contains(_ZERO_CENTS_PATTERN), _ZERO_CENTS_CAUSE)
         values = self._currencies[name].remove_symbol(batch, values)
         # Integers never show a decimal separator, so they would be searched in every batch.
         if name not in self._separators and values.dtype == pl.String:
@@ -188,7 +195,7 @@ def match_numbers(text: pl.Series) -> pl.Series:
 
 def match_numbers_with_units(text: pl.Series) -> pl.Series:
     """Return whether each value of strip_text's result is a number with a currency or unit."""
-    bare_text = text.str.replace_all(_UNIT_PATTERN, "").str.strip_chars()
+    bare_text = text.str.replace_all(rf"\s*(?:{_UNIT_PATTERN})", "").str.strip_chars()
     return text.str.contains(_UNIT_PATTERN) & match_numbers(bare_text)
 
 
@@ -218,14 +225,11 @@ def _cast_plain_numbers(values: pl.Series, separator: str) -> pl.Series | None:
 
 
 def _move_signs(text: pl.Series) -> pl.Series:
-    """Rewrite "(5)", "5-" and a typographic minus sign as "-5".
-
-    "5.-" and "5,-" stay invalid, since their dash usually stands for zero cents.
-    """
+    """Rewrite "(5)", "5-" and a typographic minus sign as "-5"."""
     text = text.str.replace("\N{MINUS SIGN}", "-", literal=True)
     if not text.str.contains("[)-]$").any():
         return text
-    return text.str.replace(r"^\((.+)\)$|^(.*[^.,])-$", "-${1}${2}")
+    return text.str.replace(r"^\((.+)\)$|^(.+)-$", "-${1}${2}")
 
 
 def _explain_invalid_number(value: pl.Series, separator: str) -> str:
@@ -235,8 +239,6 @@ def _explain_invalid_number(value: pl.Series, separator: str) -> str:
             f'is not a number with the decimal separator "{separator}". Use one separator in the '
             f"whole column; if it is the other, set {describe_option('decimal_separator', other)}."
         )
-    if value.str.contains("[0-9][.,]-$").all():
-        return "is ambiguous: the dash may be a sign or zero cents. Write the cents as digits."
     if match_numbers_with_units(value).all():
         return "is not a number. Remove the unit, or give all rows the same currency."
     return (

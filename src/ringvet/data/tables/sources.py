@@ -4,14 +4,15 @@ import bz2
 import gzip
 import lzma
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
 from blake3 import blake3
 
-from ringvet.data.errors import DataError
+from ringvet.data.errors import DataError, SourceError
 from ringvet.data.tables.concatenated_streams import open_streams
 
 PARQUET_SUFFIXES = (".parquet", ".pq")
@@ -52,18 +53,18 @@ def list_source_files(path: Path) -> list[Path]:
         return [path]
     if not path.is_dir():
         cause = "not a regular file" if path.exists() else "no such file"
-        raise DataError(f"{path}: {cause}. Pass a CSV file, or a Parquet file or directory.")
+        raise SourceError(f"{path}: {cause}. Pass a CSV file, or a Parquet file or directory.")
     partition = path.resolve()
     while "=" in partition.name:
         _reject_versioned_table(partition := partition.parent)
     parts = _list_visible_files(path)
     if other := next((part for part in parts if not is_parquet_file(part)), None):
-        raise DataError(
+        raise SourceError(
             f"{path}: {other.relative_to(path)} is not a Parquet file. A directory is read as one "
             "table, so it must hold only Parquet files."
         )
     if not parts:
-        raise DataError(f"{path}: the directory holds no Parquet files.")
+        raise SourceError(f"{path}: the directory holds no Parquet files.")
     return parts
 
 
@@ -94,6 +95,26 @@ def get_source_status(path: Path) -> SourceStatus:
     """Return a value that changes whenever a file behind path is written, added or replaced."""
     statuses = [(part, part.stat()) for part in list_source_files(path)]
     return [(part, item.st_ino, item.st_size, item.st_ctime_ns) for part, item in statuses]
+
+
+@contextmanager
+def require_unchanged_sources(statuses: Mapping[Path, SourceStatus]) -> Iterator[None]:
+    """Raise SourceError after the block, or instead of its DataError, if a path's status differs.
+
+    A table reopens its path for each pass and each Parquet slice, so it could mix two files.
+    """
+
+    def compare_statuses() -> None:
+        for path, status in statuses.items():
+            if get_source_status(path) != status:
+                raise SourceError(f"{path} changed while it was read. Retry when it is complete.")
+
+    try:
+        yield
+    except DataError:
+        compare_statuses()
+        raise
+    compare_statuses()
 
 
 def compute_source_digest(path: Path) -> str:
