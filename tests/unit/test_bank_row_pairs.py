@@ -109,3 +109,12 @@ def test_added_rows_of_the_customers_of_removed_rows_keep_their_budget(tmp_path,
     _, added_count = count_second_expert_rows(tmp_path, spent, spent[:retained_count], added)
 
     assert added_count > 0.99 * ROW_COUNT
+
+
+def test_edited_copies_beside_their_originals_get_no_new_budget(tmp_path):
+    current = np.vstack([SPENT_VALUES, (SPENT_VALUES + mask_random_cells(5))[:100]])
+
+    spent_count, added_count = count_second_expert_rows(tmp_path, SPENT_VALUES, current)
+
+    assert spent_count == 0
+    assert added_count > 0.99 * ROW_COUNT

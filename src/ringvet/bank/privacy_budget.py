@@ -179,13 +179,12 @@ class PrivacyBudget:
                 # So would unchanged rows that differ in few columns, such as split payments.
                 is_absent = is_distinct & ~np.isin(entry.row_hashes, rows.row_hashes)
                 absent = entry.fingerprints.select_rows(is_absent)
-                if is_absent.any() and len(codes):
+                if is_absent.any():
                     is_match |= absent.mask_single_column_edits(codes, sources)
-                    is_match |= distinct.mask_replacements(
-                        codes, is_absent[is_distinct], schema.level_counts
-                    )
                 if 0 < is_absent.sum() < is_distinct.sum():
                     is_match |= absent.mask_matches(codes)
+                is_removed = is_absent[is_distinct]
+                is_match |= distinct.mask_replacements(codes, is_removed, schema.level_counts)
                 shares[mask] += entry.spent_share * is_match[copy_indexes]
         return shares
 

@@ -128,39 +128,57 @@ class RowFingerprints:
     def mask_replacements(
         self, codes: NDArray[np.uint16], is_removed: NDArray[np.bool_], level_counts: Sequence[int]
     ) -> NDArray[np.bool_]:
-        """Return whether each row of codes may be a version of a row at which is_removed is true.
+        """Return whether each row of codes may be a version of a row, whichever columns differ.
 
-        Each removed row is paired with the most similar row of codes, whichever columns differ.
-        Two control samples, of the retained rows and of codes itself, are paired in the same way.
-        They measure how similar unrelated rows are, such as the payments of one customer.
+        is_removed marks the fingerprinted rows that left the file. They are compared first, with
+        the retained rows as a control, which near-duplicates among the new rows do not affect.
         """
         missing_row = np.where(np.equal(level_counts, 0), np.nan, MISSING_INDEX).astype(np.float32)
         missing_codes = quantize_rows(missing_row, level_counts)[self.column_indexes]
         removed, retained = self.codes.T[is_removed], self.codes.T[~is_removed]
-        rows, is_match = codes[:, self.column_indexes], np.zeros(len(codes), np.bool_)
-        scorer = PairScorer.from_rows(removed, rows, missing_codes)
-        generator = np.random.default_rng(0)
-        # Near-duplicates choose the same partner, so each pass pairs one of them.
-        for _ in range(MAX_GROUP_ROW_COUNT):
-            unmatched = rows[~is_match]
-            if not (len(removed) and len(unmatched)):
-                break
-            sample_size = max(len(removed), MIN_CONTROL_ROW_COUNT)
-            own_indexes = generator.permutation(len(unmatched))[:sample_size]
-            samples = removed, generator.permutation(retained)[:sample_size], unmatched[own_indexes]
-            pairs, *controls = scorer.find_best_pairs(samples, unmatched, own_indexes, generator)
-            controls = [control for control in controls if len(control.rows)]
-            is_paired, is_partner = _match_common_subsets(pairs, controls, unmatched)
-            is_similar = _mask_similar_pairs(pairs, controls, len(unmatched), int(is_match.sum()))
-            is_partner[pairs.partner_indexes[is_similar]] = True
-            if not is_partner.any():
-                break
-            is_match[~is_match] = is_partner
-            similar_indexes = np.flatnonzero(is_similar)[np.argsort(-pairs.scores[is_similar])]
-            _, first_indexes = np.unique(pairs.partner_indexes[similar_indexes], return_index=True)
-            is_paired[similar_indexes[first_indexes]] = True
-            removed = removed[~is_paired]
+        rows = codes[:, self.column_indexes]
+        is_match = _mask_partners(removed, rows, missing_codes, retained)
+        is_match[~is_match] = _mask_partners(retained, rows[~is_match], missing_codes, None)
         return is_match
+
+
+def _mask_partners(
+    old_rows: NDArray[np.uint16],
+    new_rows: NDArray[np.uint16],
+    missing_codes: NDArray[np.uint16],
+    retained_rows: NDArray[np.uint16] | None,
+) -> NDArray[np.bool_]:
+    """Return which of new_rows are more similar to one of old_rows than unrelated rows are.
+
+    Control samples of retained_rows and of new_rows itself measure that similarity, which is high
+    among the payments of one customer. retained_rows is None if old_rows are still in the file.
+    """
+    is_match = np.zeros(len(new_rows), np.bool_)
+    if not (len(old_rows) and len(new_rows)):
+        return is_match
+    scorer = PairScorer.from_rows(old_rows, new_rows, missing_codes)
+    control_rows = old_rows[:0] if retained_rows is None else retained_rows
+    generator = np.random.default_rng(0)
+    # Near-duplicates choose the same partner, so each pass pairs one of them.
+    for _ in range(MAX_GROUP_ROW_COUNT):
+        unmatched, sample_size = new_rows[~is_match], max(len(old_rows), MIN_CONTROL_ROW_COUNT)
+        own_indexes = generator.permutation(len(unmatched))[:sample_size]
+        samples = old_rows, generator.permutation(control_rows)[:sample_size]
+        pairs, *controls = scorer.find_best_pairs(samples, unmatched, own_indexes, generator)
+        controls = [control for control in controls if len(control.rows)]
+        is_paired, is_partner = _match_common_subsets(pairs, controls, unmatched)
+        is_similar = _mask_similar_pairs(
+            pairs, controls, is_match, is_removed=retained_rows is not None
+        )
+        similar_indexes = np.flatnonzero(is_similar)[np.argsort(-pairs.scores[is_similar])]
+        partners, first_indexes = np.unique(
+            pairs.partner_indexes[similar_indexes], return_index=True
+        )
+        is_paired[similar_indexes[first_indexes]] = is_partner[partners] = True
+        is_match[~is_match], old_rows = is_partner, old_rows[~is_paired]
+        if not is_paired.any() or is_paired.all() or is_match.all():
+            break
+    return is_match
 
 
 def _match_common_subsets(
@@ -207,14 +225,14 @@ def _list_common_subsets(pairs: RowPairs, controls: Sequence[RowPairs]) -> list[
 
 
 def _mask_similar_pairs(
-    pairs: RowPairs, controls: Sequence[RowPairs], new_count: int, match_count: int
+    pairs: RowPairs, controls: Sequence[RowPairs], is_match: NDArray[np.bool_], is_removed: bool
 ) -> NDArray[np.bool_]:
     """Return which pairs have a score that neither chance nor the controls explain.
 
-    new_count rows could be partners. The tolerated number of false pairs grows with the number of
-    pairs that score as high, and with the match_count of earlier passes.
+    The tolerated number of false pairs grows with the number of pairs that score as high, and of
+    new rows that earlier passes marked in is_match. is_removed tells if pairs.rows left the file.
     """
-    scores = pairs.scores
+    scores, match_count, new_count = pairs.scores, is_match.sum(), np.count_nonzero(~is_match)
     ranks = _count_scores_at_least(scores, scores)
     chance_counts = len(scores) * (new_count * np.exp2(-scores)).clip(max=1)
     is_unlikely = chance_counts <= MAX_CHANCE_MATCH_SHARE * (match_count + ranks)
@@ -226,7 +244,9 @@ def _mask_similar_pairs(
     is_cutoff = is_unlikely & (len(scores) * np.min(control_shares, axis=0) <= max_false_counts)
     is_similar: NDArray[np.bool_] = scores >= scores[is_cutoff].min(initial=np.inf)
     # Near-duplicates raise the controls' scores, but differ in more than placeholders.
-    return is_similar | (is_unlikely & (pairs.edit_counts == 0))
+    if is_removed:
+        is_similar |= is_unlikely & (pairs.edit_counts == 0)
+    return is_similar
 
 
 def _count_scores_at_least(

@@ -66,8 +66,9 @@ class PairScorer:
         own_indexes: NDArray[np.int64],
         generator: np.random.Generator,
     ) -> Iterator[RowPairs]:
-        """Yield the pairs of each sample. The last sample must be new_rows[own_indexes]."""
-        queries = np.vstack(samples)
+        """Yield the pairs of each sample, and then those of new_rows[own_indexes]."""
+        own_sample = new_rows[own_indexes]
+        queries = np.vstack([*samples, own_sample])
         excluded_indexes = np.append(np.full(len(queries) - len(own_indexes), -1), own_indexes)
         best_indexes, best_scores = np.zeros(len(queries), np.int64), np.zeros(len(queries))
         bit_counts = self.bit_counts[np.arange(queries.shape[1]), queries]
@@ -84,7 +85,7 @@ class PairScorer:
             selected = selected[is_better]
             best_indexes[selected], best_scores[selected] = indexes[selected], scores[is_better]
         start = 0
-        for rows in samples:
+        for rows in (*samples, own_sample):
             end = start + len(rows)
             partners = new_rows[best_indexes[start:end]]
             yield RowPairs(
@@ -93,7 +94,7 @@ class PairScorer:
                 best_scores[start:end],
                 rows == partners,
                 self._count_edits(rows, partners),
-                is_own_sample=rows is samples[-1],
+                is_own_sample=rows is own_sample,
             )
             start = end
 
