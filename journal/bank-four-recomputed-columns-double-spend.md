@@ -1,0 +1,52 @@
+# Four recomputed columns gave spent rows a second budget
+
+**Found by** an independent test of the privacy budget on real processes. With 20,000 Handbook rows added, the second expert
+trained on 20,030 after the amount and its averages were restated in 100 rows, and on 21,000 after six counts were in 1,000.
+
+**Cause.** Every comparison chose its columns in advance: 15 of the 6,435 subsets of 8 columns, all but one column, or those
+without a placeholder. Each earlier fix added one more such choice.
+
+**Fix.** `row_pairs.py` finds each spent row's most similar new row among its neighbours in 128 random sort orders. A pair's score
+is the information in its equal columns, less that needed to select the edited ones. Samples of the retained and of the new rows are
+paired in the same way, as controls. A pair counts if its score, or its set of equal columns, is far more frequent than in a control.
+This replaces `mask_filled_rows` and the fixed subsets of `mask_replacements`. `mask_matches` stays for rounded values, and
+`mask_single_column_edits` for edits beside split payments. Stored records are unchanged.
+
+| Option | Result, with 12,000 spent and 12,000 added rows of bank b02 |
+|---|---|
+| Scores alone | Missed 100 of 100 Handbook rows when the other spent rows left, and 80 of 100 Sparkov rows that the old code found. Payments of one customer score as high. |
+| Only the rows that left the file | Leaves edited copies beside their originals to the fixed subsets, which missed 100 of 100 on Handbook. |
+| A weakly paired row claims up to four new rows | Up to 3 fewer misses in some cases, but 199 instead of 49, and 165 instead of 8, in two others. |
+| Paired rows leave `mask_matches` | Far fewer added rows are lost after large edits (252 instead of 7,838), but more edited rows are missed (72 instead of 0, in another case). Rejected, because a second budget is the worse error. |
+| **Scores and common subsets, beside `mask_matches`** | Below |
+
+**Result** on b00, b01 and b03, which were not used for tuning. Each cell is the sum over them of edited rows missed / added rows
+taken as spent. Sparkov has 25,519 spent and as many added rows, Handbook 36,000.
+
+| Edit | Sparkov before | After | Handbook before | After |
+|---|---:|---:|---:|---:|
+| None | 0 / 1 | 0 / 1 | 0 / 0 | 0 / 0 |
+| The older half removed | 0 / 1 | 0 / 1 | 0 / 0 | 0 / 0 |
+| Fraud rows removed | 0 / 13 | 0 / 1 | 0 / 72 | 0 / 1 |
+| Four columns of the fraud rows | 0 / 450 | 0 / 438 | 110 / 114 | 0 / 28 |
+| Six columns of 100 rows | 0 / 109 | 0 / 109 | 300 / 0 | 0 / 0 |
+| Four columns of 100 rows, the others removed | 0 / 452 | 0 / 466 | 200 / 28 | 0 / 28 |
+| Four columns of 100 copies | 0 / 450 | 0 / 464 | 200 / 28 | 0 / 29 |
+| Four columns of all rows | 0 / 630 | 0 / 630 | 0 / 7,442 | 0 / 7,449 |
+| A random 30% of the cells | 570 / 1,785 | 18 / 1,811 | 745 / 9,456 | 8 / 9,472 |
+
+**Tests.** `test_bank_row_pairs.py`: 15 of its 23 cases fail without the fix. The find's script now trains on 20,000 rows in both modes.
+
+**Cost** with 200,000 spent and 100,000 added rows, on one core of a shared machine. Seconds are the range of three alternating runs on
+each set, of which the last traced memory. Megabytes are the peak that the comparison allocates.
+
+| Change | Seconds before | After | MB before | After |
+|---|---:|---:|---:|---:|
+| Rows added | 1.8 to 2.4 | 21 to 35 | 32 | 146 |
+| Half removed, and 100 edited | 6.5 to 13 | 63 to 94 | 38 | 168 |
+| Placeholders in 30% of the cells filled | 30 to 41 | 61 to 72 | 75 | 216 |
+
+In the last, misses fell from 8,477 to 23 on Sparkov and from 467 to 0 on Handbook.
+
+**Still open.** [Rows with too little left](unrecognised-spent-rows.md), and several columns
+[beside split payments](bank-split-payments-hide-edits.md) if no retained row can serve as a control.
