@@ -112,7 +112,7 @@ are from a review of the project's records.
 | K35, K36, K42: evasive triggers, and flooding backbones and experts | Open | `test_score_limits.py`. No fix tried. |
 | K38: a trigger hides routed fraud without poison | Not a bug | It overwrites columns that the patterns use. No promise covers that. |
 | K39, K71: heavy poison is accepted, depending on the seed | Open | `test_vetting_errors.py` and `test_vetting_ring.py`, for short turns only. No fix tried. |
-| K45, K46: rows spend their budget again | Open | `test_bank_edited_rows.py`, [unrecognised-spent-rows](unrecognised-spent-rows.md) |
+| K45, K46: rows spend their budget again | Open | `test_bank_edited_rows.py`, `test_spent_rows.py`, [unrecognised-spent-rows](unrecognised-spent-rows.md) |
 | K47: leaks outside epsilon | Open | `test_privacy_leaks.py`, for the fraud count only. No fix tried. |
 | K48: a member trusts a replaced key | Open | `test_unknown_rotation.py`. Fixed for read-only kits: [read-only-kit-roster](read-only-kit-roster.md) |
 | K49: 7 adjacent colluders in fixed order | Open | `test_vetting_errors.py`. No fix tried. |
@@ -159,7 +159,7 @@ are from a review of the project's records.
 | `ledger-head-confirmation-stops-majority` | Fixed | [isolated-raft-leader](isolated-raft-leader.md) |
 | `ledger-no-takeover-in-ring-of-five` | Fixed | [takeover-in-ring-of-five](takeover-in-ring-of-five.md) |
 | `ledger-leader-cannot-send-deltas` | Fixed for the replica port | [leader-cannot-send-deltas](leader-cannot-send-deltas.md) |
-| `ledger-raft-leader-cannot-send-entries` | Fixed, unless only etcd's ports drop packets | [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |
+| `ledger-raft-leader-cannot-send-entries` | Open for etcd's ports or jumbo frames alone | `test_etcd_port_mtu.py`, [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |
 | `ledger-sealed-delta-evicted` | Fixed | [unsealed-delta-evicted](unsealed-delta-evicted.md) |
 | Leads: a verdict to a deposed leader; obsolete commands in `status` | Fixed | [leadership-leads](leadership-leads.md) |
 | Lead: a damaged `head/length` spreads through an etcd snapshot | Open after a power loss | `test_etcd_head_damage.py`, [leadership-leads](leadership-leads.md) |
@@ -172,6 +172,7 @@ are from a review of the project's records.
 | New: a lost flag of an open turn is not listed | Fixed | [lost-flag-of-open-turn](lost-flag-of-open-turn.md) |
 | New, in file reading | Fixed | [dash-for-zero-cents](dash-for-zero-cents.md), [int96-times-clipped](int96-times-clipped.md), [input-replaced-while-read](input-replaced-while-read.md), [transient-absence-never-retried](transient-absence-never-retried.md) |
 | New, in reviews, retraining and health | Fixed | [review-dropped-with-standing](review-dropped-with-standing.md), [resume-releases-before-retraining](resume-releases-before-retraining.md), [write-error-shown-as-healthy](write-error-shown-as-healthy.md) |
+| New: recomputed columns and text placeholders spend a second budget | Fixed, except as in K45 | [bank-four-recomputed-columns-double-spend](bank-four-recomputed-columns-double-spend.md), [bank-text-placeholder-double-spend](bank-text-placeholder-double-spend.md) |
 | New: a sparse morning needs `clock` | Not a bug | It is ambiguous: [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: an afternoon alone without AM or PM | Open | `test_misread_files.py`, [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: typographic punctuation in a category | Open for schema versions 1 and 2 | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |

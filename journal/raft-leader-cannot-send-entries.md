@@ -24,7 +24,8 @@ fix's test impaired only the replica port.
 **Fix.** `_replace_isolated_raft_leader` also counts checks in which the replica exchanges padded statuses with no majority. Once
 that has lasted for three heartbeat timeouts and a barrier write does not commit, it pauses its member for five election timeouts.
 To Raft that is a freeze, so no entry depends on it, and the member needs no [admission](../docs/storage.md#what-waits). The
-watchdog does not count the pause. The status now reports a lasting disconnection even if no peer's status arrives.
+watchdog does not count the pause. A follower that can call no peer now reports that. At first every disconnected replica did,
+and an independent test showed that `status` then called a ring `unavailable` that ran with calls in one direction.
 
 | Tried or considered | Result |
 |---|---|
@@ -41,7 +42,7 @@ in any run. Times are from the fault until 3 more checkpoints were accepted.
 | From the Raft leader, 5 replicas | 49.1, 61.3 s | 13.1 s; 12.4 s with etcd 3.5.16 instead of 3.4.23 |
 | The faulty member made Raft leader again, 6 times | | 12.2 to 17.1 s |
 | Both directions, 3 replicas | | 7.6 s, by an election without a pause |
-| At every replica, for 100 s | Stalled with 8 transfers; `status` said `running` | Stalled with 8 transfers and no pause; `status` names all three |
+| At every replica, for 100 s | Stalled with 8 transfers; `status` said `running` | Stalled with 8 transfers and no pause |
 | Every disk frozen for 5 s at a time, for 50 s | | No pause; 2 transfers by the earlier rule |
 | All replicas and 40 busy loops on one core, for 60 s | | No pause or transfer |
 | SIGKILL or SIGTERM of the replica during the pause | | Its member was gone 2 s later |
@@ -56,7 +57,8 @@ passes too. `test_raft_leader_replacement.py` checks when a replica acts.
 **Cost and limits.**
 
 - A transfer by the earlier rule now waits until a disconnection has ended or is confirmed: 9.3 s instead of 7.7 s in one run.
-- A fault on etcd's ports alone leaves the statuses intact, so it is not detected. Failed writes alone would also match slow disks.
+- A fault on etcd's ports alone leaves the statuses intact, so it is not detected, and nor are dropped jumbo frames. An independent
+  test saw both stall until the repair, for up to 200 s (`tests/known_issues/test_etcd_port_mtu.py`). Failed writes alone would also match slow disks.
 - A replica that hears from no peer cannot tell whether they all have the fault, so it may then pause too, at doubling intervals.
 - The faulty member often has no quorum as a follower either. In one run the watchdog then stopped it, and it rejoined only after
   the repair.

@@ -117,8 +117,7 @@ class RelayedCluster(LedgerCluster):
 
 
 @asynccontextmanager
-async def run_relayed_cluster(directory: Path) -> AsyncIterator[RelayedCluster]:
-    cluster = RelayedCluster(directory)
+async def run_relayed_cluster(cluster: RelayedCluster) -> AsyncIterator[RelayedCluster]:
     with ExitStack() as stack:
         await cluster.start_relays(stack)
         try:
@@ -132,7 +131,7 @@ async def run_relayed_cluster(directory: Path) -> AsyncIterator[RelayedCluster]:
 
 @run_in_event_loop
 async def test_majority_appends_while_large_packets_of_the_raft_leader_are_dropped(tmp_path):
-    async with run_relayed_cluster(tmp_path) as cluster:
+    async with run_relayed_cluster(RelayedCluster(tmp_path)) as cluster:
         faulty_name = cluster.faulty_name = await cluster.get_raft_leader_name()
         healthy_names = [name for name in cluster.names if name != faulty_name]
 

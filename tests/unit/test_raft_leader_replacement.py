@@ -102,3 +102,21 @@ async def test_raft_leader_is_replaced_only_on_lasting_evidence(observations, ex
         await ReplicatedLedger._replace_isolated_raft_leader(replica)
 
     assert replica.actions == expected_actions
+
+
+@pytest.mark.parametrize(
+    ("leadership", "reachable_names", "expected"),
+    [(object(), (), None), (None, ("b",), None), (None, (), "connections")],
+    ids=["leader", "follower_that_calls_a_peer", "isolated_follower"],
+)
+def test_calls_in_one_direction_leave_a_replica_ready(leadership, reachable_names, expected):
+    ledger = object.__new__(ReplicatedLedger)
+    ledger._wait_reason, ledger._log = None, SimpleNamespace(write_error=None)
+    ledger._backend = SimpleNamespace(leadership=leadership)
+    ledger.peers = SimpleNamespace(list_reachable_names=lambda: reachable_names)
+    ledger._health = SimpleNamespace(
+        has_healthier_peer=lambda: False,
+        is_disconnection_confirmed=lambda: True,
+        find_impairment=lambda: "connections",
+    )
+    assert ledger.get_wait_reason() == expected
