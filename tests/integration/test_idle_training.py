@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -20,14 +21,17 @@ from ringvet.bank.privacy_budget import BUDGET_DIRECTORY
 from ringvet.bank.private_seed import PRIVATE_SEED_FILE
 from ringvet.bank.serving import load_release
 from ringvet.cli.main import app
+from ringvet.consortium.connection import call_ring
 from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.model.export import load_manifest
 from ringvet.protocol.document import compute_digest
 from ringvet.replica.recovery.operations import create_backup, request_recovery, restore_backup
+from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.generators import GENERATORS
 from ringvet.simulation.idle_training import is_training
 from ringvet.storage.failpoints import set_failpoint_hook
 from ringvet.storage.files import write_atomically
+from ringvet.transport.client import RingClient
 from tests.commands import wait_until
 from tests.live_cluster import (
     create_cluster,
@@ -362,3 +366,39 @@ def test_spent_budget_survives_a_restore_of_both_the_bank_and_the_ledger(tmp_pat
 
         write_batches(cluster, bank, 0, 1, 2)
         assert wait_for_training(cluster, bank)[2]["row_count"] == BATCH_ROW_COUNT
+
+
+def test_idle_banks_resubmit_the_experts_that_a_forced_recovery_abandoned(tmp_path):
+    """With one committee seat, the leader of a complete run informs only three of the banks."""
+    spec = create_cluster(tmp_path, 5, lap_count=1, replica_count=1).spec
+    rules = spec.rules.model_copy(update={"committee_size": 1})
+    with LocalCluster(tmp_path / "run", replace(spec, rules=rules)) as cluster:
+        ((replica, replica_config),) = cluster.replica_configs.items()
+        banks = list(cluster.bank_configs)
+        wait_for(cluster, "complete")
+        for bank in banks:
+            wait_for_training(cluster, bank)
+        create_backup(replica_config, tmp_path / "backup")
+        for bank in banks:
+            content = generate_batches(SCORING_BANK, 1).write_csv().encode()
+            write_atomically(cluster.bank_configs[bank].data_path, content)
+        for bank in banks:
+            wait_for_training(cluster, bank)
+
+        def list_submissions():
+            experts = get_state(cluster).experts
+            return [(experts[bank].generation, experts[bank].digest) for bank in banks]
+
+        def count_connected_banks():
+            status = call_ring(cluster.operator_config, RingClient.get_statuses)[replica]
+            return len(status.connected_banks) if status else 0
+
+        expected = list_submissions()
+        assert {generation for generation, _ in expected} == {2}
+        with replace_disk(cluster, replica):
+            restore_backup(replica_config, tmp_path / "backup")
+        wait_until(lambda: count_connected_banks() == len(banks))
+        request_recovery(replica_config)
+        wait_for(cluster, "connected")
+
+        wait_until(lambda: list_submissions() == expected, 120)

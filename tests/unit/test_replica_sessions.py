@@ -1,6 +1,7 @@
 """Which banks the leader sends a snapshot, and when."""
 
 import asyncio
+from unittest.mock import Mock
 
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.log import RingLog
@@ -39,4 +40,22 @@ async def test_standby_gets_its_snapshot_during_training_and_not_in_the_handoff(
     assert standby.events.empty()
     registry.subscribe_standby()
     assert standby.events.get_nowait().HasField("snapshot")
+    informing.cancel()
+
+
+@run_in_event_loop
+async def test_leader_sends_the_epoch_to_banks_that_connect_before_and_during_its_term():
+    ring = RingDriver(bank_count=20)
+    last_entry = ring.entries[-1].model_copy(update={"epoch": 7})
+    registry = SessionRegistry(Mock(state=ring.state, last_entry=last_entry), Timeouts())
+    *early_sessions, late_session = sessions = [BankSession(bank, 1) for bank in ring.banks]
+    for session in early_sessions:
+        registry.open_session(session)
+    assert all(session.events.empty() for session in sessions)
+
+    informing = asyncio.create_task(registry.inform_banks())
+    await asyncio.sleep(0)
+    registry.open_session(late_session)
+
+    assert [session.events.get_nowait().epoch for session in sessions] == [7] * len(sessions)
     informing.cancel()

@@ -112,6 +112,7 @@ async def _serve_ring(
         await watcher.load_data()
         await run_until_first_completes(
             watcher.run(),
+            view.watch_announced_epoch(trainer.request_update),
             check_experts(client, credentials, view, settings, lambda: watcher.latest.dataset),
             run_epochs(client, view, watcher, store),
         )
@@ -125,7 +126,6 @@ async def _serve_ring(
             workspace = Workspace(credentials, client, view, settings, watcher.latest, store)
             agent = BankAgent(workspace, watcher, profiles)
             await run_until_first_completes(agent.run(), view.wait_for_next_epoch())
-            trainer.request_update()
 
     async with create_client(config, credentials) as client:
         view = RingView(client, config.state_directory)

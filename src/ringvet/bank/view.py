@@ -63,6 +63,8 @@ class RingView:
         """The replica that is sending entries, or None while this bank is idle."""
         self.has_lost_leader = False
         """Whether leader became None through a failure, while the bank was still needed."""
+        self.announced_epoch = 0
+        """The epoch that a leader sent last. Unlike epoch, it changes while this bank is idle."""
         self.snapshot_count = 0
         self.context = b""
         self.expert_reviews: dict[str, ExpertReview] = {}
@@ -89,6 +91,15 @@ class RingView:
         """Return once an operator has forced a recovery. Call only once state is set."""
         epoch = self.epoch
         await self.changes.wait_until(lambda: self.epoch > epoch)
+
+    async def watch_announced_epoch(self, on_change: Callable[[], None]) -> None:
+        """Call on_change each time that announced_epoch takes a new value, until cancelled."""
+        epoch = 0
+        while True:
+            if epoch != self.announced_epoch:
+                epoch = self.announced_epoch
+                on_change()
+            await self.changes.wait()
 
     def announce_readiness(
         self, row_count: int, is_file_rejected: bool = False, has_only_fraud_rows: bool = False
@@ -211,6 +222,9 @@ class RingView:
                 case "expert_review":
                     review = ExpertReview.model_validate_json(event.expert_review)
                     self.expert_reviews[replica] = review
+                    self.changes.notify()
+                case "epoch":
+                    self.announced_epoch = event.epoch
                     self.changes.notify()
                 case "idle":
                     self._set_idle(replica)

@@ -101,6 +101,7 @@ class SessionRegistry:
     def open_session(self, session: BankSession) -> None:
         if self._sessions.get(session.bank) is not session:
             self._sessions[session.bank] = session
+            self._send_epoch(session)
             self._update_liveness(session.bank)
 
     def close_session(self, session: BankSession) -> None:
@@ -187,6 +188,8 @@ class SessionRegistry:
         """Send entries and heartbeats until cancelled. Call only while this replica leads."""
         self._is_leading = True
         try:
+            for session in self._sessions.values():
+                self._send_epoch(session)
             self._update_subscriptions()
             while True:
                 await asyncio.sleep(self._timeouts.heartbeat_interval_seconds)
@@ -199,6 +202,11 @@ class SessionRegistry:
         """Call once a turn is training. A snapshot grows with the membership, and would delay a
         hand-off."""
         self._update_subscriptions(adds_standby=True)
+
+    def _send_epoch(self, session: BankSession) -> None:
+        """An idle bank gets no snapshot, but must resubmit an expert that a recovery abandoned."""
+        if self._is_leading and (entry := self._log.last_entry) and entry.epoch:
+            session.send(messages.FollowEvent(epoch=entry.epoch))
 
     def _send_heartbeats(self) -> None:
         for bank, session in list(self._subscribed.items()):

@@ -200,9 +200,12 @@ class FollowEvent(_message.Message):
     HEARTBEAT_FIELD_NUMBER: _builtins.int
     PROBE_FIELD_NUMBER: _builtins.int
     EXPERT_REVIEW_FIELD_NUMBER: _builtins.int
+    EPOCH_FIELD_NUMBER: _builtins.int
     entry: _builtins.bytes
     expert_review: _builtins.bytes
     """The bank, idle or not, has a seat in this review of experts."""
+    epoch: _builtins.int
+    """The ledger's epoch, unless it is 0. Each leader sends it to every bank, idle or not."""
     @_builtins.property
     def snapshot(self) -> Global___Snapshot:
         """Starts a run of entries."""
@@ -226,12 +229,13 @@ class FollowEvent(_message.Message):
         heartbeat: Global___Empty | None = ...,
         probe: Global___Empty | None = ...,
         expert_review: _builtins.bytes = ...,
+        epoch: _builtins.int = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "expert_review", b"expert_review", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "epoch", b"epoch", "expert_review", b"expert_review", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "expert_review", b"expert_review", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "epoch", b"epoch", "expert_review", b"expert_review", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["snapshot", "entry", "idle", "heartbeat", "probe", "expert_review"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["snapshot", "entry", "idle", "heartbeat", "probe", "expert_review", "epoch"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
