@@ -134,3 +134,12 @@ def list_records(cluster: LocalCluster) -> list[Record]:
 def list_log_events(cluster: LocalCluster, name: str, event: str) -> list[dict]:
     events = read_log_events(cluster.children[name].log_path)
     return [item for item in events if item["event"] == event]
+
+
+def admit_operator(cluster: LocalCluster, name: str, directory: Path) -> Path:
+    """Enrol another operator in directory, and return the path of its configuration."""
+    run_command("enrol", "request", "operator", name, "-C", directory)
+    run_as_operator(cluster, "member", "admit", directory / f"{name}.request.json")
+    grant_path = cluster.kits.operator.with_name("grants") / f"{name}.grant.json"
+    run_command("enrol", "install", grant_path, "-C", directory)
+    return directory / "operator.toml"

@@ -13,6 +13,7 @@ from ringvet.transport.client import RequestRefusedError
 from ringvet.transport.credentials import Credentials
 from tests.commands import wait_until
 from tests.live_cluster import (
+    admit_operator,
     create_cluster,
     get_state,
     list_records,
@@ -211,3 +212,34 @@ def test_earlier_unused_request_does_not_displace_newer_keys(
             run_as_operator(cluster, "member", "rotate", earlier_path, *options)
 
     assert_is_served(cluster, kit)
+
+
+def test_later_operator_replaces_its_lost_kit_with_a_copy_from_before_its_admission(
+    cluster, tmp_path
+):
+    for name in ("authority", "other-copy"):
+        shutil.copytree(cluster.kits.authority_directory, tmp_path / name)
+    config_path, kit = admit_operator(cluster, "second", tmp_path), tmp_path / "kit"
+
+    def install_request(*options):
+        run_command("member", "rotate", get_request_path(kit), "-c", config_path, *options)
+        run_command("enrol", "install", tmp_path / "grants/second.grant.json", "-C", tmp_path)
+
+    for index in range(2):
+        lost_kit = kit.rename(tmp_path / f"lost-kit-{index}")
+        run_command("enrol", "request", "operator", "second", "-C", tmp_path)
+        shutil.copytree(kit, tmp_path / f"pending-kit-{index}")
+        shutil.copy(get_request_path(kit), tmp_path / f"request-{index}.json")
+        install_request()
+        run_command("consortium", "pause", "--reason", f"second {index}", "-c", config_path)
+        with pytest.raises(RequestRefusedError, match="not an active"):
+            assert_is_served(cluster, lost_kit)
+
+    # A copy that knows none of the keys certifies a replaced one, and the ledger refuses it.
+    current_kit = kit.rename(tmp_path / "current-kit")
+    (tmp_path / "pending-kit-0").rename(kit)
+    (tmp_path / "request-0.json").replace(get_request_path(kit))
+    install_request("--authority", tmp_path / "other-copy")
+    with pytest.raises(RequestRefusedError, match="not an active"):
+        assert_is_served(cluster, kit)
+    assert_is_served(cluster, current_kit)

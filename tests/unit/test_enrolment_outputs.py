@@ -33,6 +33,16 @@ def use_closed_port(make_requests, monkeypatch):  # noqa: F811
     run_command("enrol", "request", "replica", "r1", "--address", address, "-C", "replica")
 
 
+def advance_clock_by_two_days(monkeypatch):
+    class LaterDatetime(datetime):
+        @classmethod
+        def now(cls, tz=UTC):
+            return datetime.now(tz) + timedelta(days=2)
+
+    for module in (authority, expiry, issuer):
+        monkeypatch.setattr(module, "datetime", LaterDatetime)
+
+
 def rotate_member(request_path):
     return run_command("member", "rotate", request_path, "-c", "operator/operator.toml")
 
@@ -115,18 +125,40 @@ def test_renewal_that_failed_before_expiry_succeeds_after_it(
             patch.setattr(membership, "submit_command", Mock(side_effect=OutcomeUnknownError))
         rotate_member(Path(directory, f"{name}.request.json"))
 
-    class LaterDatetime(datetime):
-        @classmethod
-        def now(cls, tz=UTC):
-            return datetime.now(tz) + timedelta(days=2)
-
-    for module in (authority, expiry, issuer):
-        monkeypatch.setattr(module, "datetime", LaterDatetime)
+    advance_clock_by_two_days(monkeypatch)
     if not is_outcome_unknown:  # Otherwise the docs say to repeat only `member rotate`.
         run_command("enrol", "request", role, name, "-C", directory)
     assert "has expired" in rotate_member(Path(directory, f"{name}.request.json"))
     grant = load_document(Grant, Path(f"operator/grants/{name}.grant.json"))
     assert parse_certificate(grant.certificate).renews(founder)
+
+
+@pytest.mark.parametrize("role", ["operator", "bank", "auditor"])
+def test_copy_from_before_an_admission_renews_the_member_after_expiry(monkeypatch, role):
+    initialize_consortium("--valid-days", 1)
+    run_command("enrol", "request", role, "late", "-C", "late")
+    other_copy = shutil.copytree("operator/authority", "other-copy")
+    options = ("--valid-days", 1, "--authority", other_copy, "-c", "operator/operator.toml")
+    with monkeypatch.context() as patch:
+        patch.setattr(membership, "submit_command", Mock())
+        run_command("member", "admit", "late/late.request.json", *options)
+    grant_path = Path("operator/grants/late.grant.json")
+    admitted = parse_certificate(load_document(Grant, grant_path).certificate)
+
+    advance_clock_by_two_days(monkeypatch)
+    run_command("enrol", "request", role, "late", "-C", "late")
+    for _ in range(2):
+        grant_path.unlink()
+        assert "lacks the old certificate" in rotate_member("late/late.request.json")
+        assert parse_certificate(load_document(Grant, grant_path).certificate).renews(admitted)
+
+
+def test_unknown_bank_gets_no_grant_without_the_ring_before_expiry():
+    initialize_consortium()
+    run_command("enrol", "request", "bank", "late", "-C", "late")
+    with pytest.raises(ClusterUnavailableError):
+        rotate_member("late/late.request.json")
+    assert not Path("operator/grants/late.grant.json").exists()
 
 
 def create_bank_request(monkeypatch, clock_offset_hours):

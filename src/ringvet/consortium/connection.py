@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from ringvet.consortium.acknowledged_commands import load_entries, refuse_reused_id, store_entry
 from ringvet.consortium.config import ClientConfig
-from ringvet.consortium.expiry import RENEWAL_ADVICE, has_expired
+from ringvet.consortium.expiry import RENEWAL_ADVICE, list_expired_names
 from ringvet.protocol.commands import Action
 from ringvet.protocol.state import RingState
 from ringvet.transport.client import COMMAND_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
@@ -41,8 +41,7 @@ def call_ring(config: ClientConfig, call: Callable[[RingClient], Awaitable[Resul
         return asyncio.run(run_call())
     except ClusterUnavailableError as error:
         advice = "`ringvet status` shows what is awaited; `ringvet doctor` tests the links."
-        identities = (credentials.identity, *credentials.roster.identities.values())
-        if names := ", ".join({item.name: None for item in identities if has_expired(item)}):
+        if names := ", ".join(list_expired_names(credentials)):
             advice = f"Expired certificates: {names}. {RENEWAL_ADVICE}"
         raise type(error)(f"{error}\n{advice}") from error
 

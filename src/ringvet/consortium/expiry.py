@@ -18,6 +18,12 @@ def has_expired(identity: Identity) -> bool:
     return get_expiry(identity) <= datetime.now(UTC)
 
 
+def list_expired_names(credentials: Credentials) -> list[str]:
+    """Return which of the caller and the replicas have an expired certificate."""
+    identities = (credentials.identity, *credentials.roster.identities.values())
+    return list(dict.fromkeys(item.name for item in identities if has_expired(item)))
+
+
 def find_expiring_certificates(
     state: RingState | None, credentials: Credentials
 ) -> dict[str, datetime]:

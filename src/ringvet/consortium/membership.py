@@ -16,7 +16,7 @@ from ringvet.consortium.documents import (
     load_document,
     save_document,
 )
-from ringvet.consortium.expiry import has_expired
+from ringvet.consortium.expiry import has_expired, list_expired_names
 from ringvet.consortium.founding import found_consortium
 from ringvet.consortium.kits import (
     CHARTER_FILE,
@@ -115,12 +115,20 @@ def enrol_member(
     authority, charter = Authority.load(authority_directory), load_charter(authority_directory)
     issued = _list_issued_identities(authority_directory, charter, request)
     previous = _find_previous_identity(issued, request) if action_type is RotateKey else None
-    is_operator = previous is not None and previous.role is Role.OPERATOR
+    # A copy of the authority lacks the members that were admitted with another copy.
+    is_previous_unknown = (
+        action_type is RotateKey
+        and request.role is not Role.REPLICA
+        and all(item.public_key == request.signing_key for item in issued)
+    )
+    is_operator = request.role is Role.OPERATOR and (previous is not None or is_previous_unknown)
     is_kit_lost = is_operator and not (config.kit_directory / IDENTITY_FILE).exists()
-    caller = None if is_kit_lost else config.load_credentials().identity
+    credentials = None if is_kit_lost else config.load_credentials()
+    caller = credentials.identity if credentials else None
     if is_own := is_operator and caller is not None and caller.name == request.name:
         previous = caller  # A later certificate in issued may never have been installed.
-    is_expired = previous is not None and has_expired(previous)
+    is_ring_expired = bool(credentials and list_expired_names(credentials))
+    is_expired = has_expired(previous) if previous else is_previous_unknown and is_ring_expired
 
     certificate_path = _get_certificate_path(authority_directory, request)
     is_new = not certificate_path.exists()
@@ -147,7 +155,8 @@ def enrol_member(
     except (ClusterUnavailableError, RequestRefusedError) as error:
         is_unavailable = isinstance(error, ClusterUnavailableError)
         is_grantable = is_unavailable or (is_own and isinstance(error, PermissionDeniedError))
-        if not (is_grantable and previous and identity.renews(previous)):
+        is_renewal = identity.renews(previous) if previous else is_operator or is_expired
+        if not (is_grantable and is_renewal):
             if is_new and not isinstance(error, OutcomeUnknownError):
                 certificate_path.unlink()  # It must not count as one that a member holds.
             raise
@@ -157,7 +166,12 @@ def enrol_member(
                 f"{error}\nThe grant is in {GRANT_DIRECTORY}/ all the same. The old key stops "
                 f"working at the latest when the {request.role} connects with the new one."
             ) from error
-        unsent_reason = "the old certificate has expired, and the ring did not answer"
+        unsent_reason = (
+            "the old certificate has expired, and the ring did not answer"
+            if previous
+            else f"the ring did not answer. {authority_directory} lacks the old certificate, and "
+            "the new one replaces it in this way only if it has expired"
+        )
     save_document(grant, grant_path)
     return Enrolment(request, grant_path, unsent_reason)
 
