@@ -65,7 +65,7 @@ def test_every_entry_is_a_bank_or_named_and_options_survive_a_resume(tmp_path, b
 
     (banks / "b.toml").unlink()
     create_rows(300).write_parquet(banks / "c/part-1.parquet")
-    assert "banks/c has changed since the run completed" in simulate(tmp_path)
+    assert "banks/c has changed, and the model has not trained" in simulate(tmp_path)
     assert "has changed" not in simulate(tmp_path, "--laps", "2")
     assert load_input_options(tmp_path, "a") == {"missing_values": ["-999"], "time_zone": "UTC"}
     assert load_input_options(tmp_path, "b")["time_zone"] == "Asia/Tokyo"

@@ -112,9 +112,26 @@ def test_held_file_does_not_count_as_trained_and_the_lap_count_does_not_fall(cop
     assert "different lap_count (2, not 1)" in simulate(copy, "--laps", "1", expected_exit_code=1)
     run_command("bank", "confirm-data", "--config", "run/banks/a/bank.toml", cwd=copy)
     output = simulate(copy)
-    assert "banks/a.csv has changed since the run completed" in output
+    assert "banks/a.csv has changed, and the model has not trained" in output
     assert "--laps above 2" in output
     assert "banks/b.csv has changed" not in output
+
+
+@pytest.mark.parametrize("is_extension", [False, True])
+def test_file_that_changes_after_the_last_turn_of_an_interrupted_run_is_reported(
+    copy, is_extension
+):
+    """An interrupted start leaves trained-data.json as it was."""
+    if is_extension:
+        run_simulation(copy / "run", plan_run(copy, lap_count=2))
+    else:
+        (copy / "run/trained-data.json").unlink()
+    create_rows(500).write_csv(copy / "banks/a.csv")
+
+    for _ in range(2):
+        output = simulate(copy)
+        assert "banks/a.csv has changed" in output
+        assert output.count("has changed") == 1
 
 
 def test_laps_option_takes_precedence_over_the_settings_file(copy):

@@ -22,7 +22,7 @@ UTC_WARNING = (
     "pass --time-zone, or set time_zone under [input] in {data}/BANK.toml."
 )
 UNTRAINED_WARNING = (
-    "{path} has changed since the run completed, and the model has not trained on its new rows. "
+    "{path} has changed, and the model has not trained on its new rows. "
     "Pass --laps above {laps} to train on them."
 )
 
@@ -142,9 +142,7 @@ def simulate(
     claim_run_directory(output)
     if settings:
         spec = override_spec(output, spec, settings, options.get("lap_count"))
-    trained_data = bank_files.describe_data(files, spec.rules.lap_count or 0)
-    for name in bank_files.list_untrained_banks(output, trained_data):
-        print_warnings([UNTRAINED_WARNING.format(path=files[name], laps=spec.rules.lap_count)])
+    given_data = bank_files.describe_data(files, spec.rules.lap_count or 0)
     with RunDisplay() as display:
         on_progress = display.add_run("Training", spec)
         if faults is None:
@@ -152,7 +150,9 @@ def simulate(
         else:
             plan = FaultPlan.parse(faults, spec.seed)
             report = simulate_with_faults(output, spec, plan, on_progress)
-    bank_files.record_trained_data(output, trained_data)
+    trained_data = bank_files.record_trained_data(output, given_data, report.turns)
+    for name in bank_files.list_untrained_banks(given_data, trained_data):
+        print_warnings([UNTRAINED_WARNING.format(path=files[name], laps=spec.rules.lap_count)])
     print_run_summary(output, report)
     if faults is not None:
         typer.echo(f"The history breaks no promise. The faults are in {output / 'faults.json'}.")

@@ -1,16 +1,17 @@
 """The data directory of a simulation: which entry belongs to which bank, and what has changed."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringvet.bank.accepted_data import load_accepted_data
 from ringvet.consortium.documents import load_document
 from ringvet.data.errors import DataError
 from ringvet.data.tables.sources import compute_source_digest, is_parquet_file, list_source_files
+from ringvet.logs import read_log_events
 from ringvet.protocol.document import Digest, Document
 from ringvet.protocol.validation import MINIMUM_BANK_COUNT
+from ringvet.simulation.report import TurnReport
 from ringvet.simulation.run import RunError
 from ringvet.storage.files import write_atomically
 
@@ -29,7 +30,7 @@ class DataDirectory:
 
 
 class TrainedData(Document):
-    """The content of each bank's file when a run completed its newest lap."""
+    """The content of each bank's file at its newest turn in the model of a complete run."""
 
     lap_count: int
     digests: dict[str, Digest]
@@ -65,24 +66,25 @@ def describe_data(bank_files: Mapping[str, Path], lap_count: int) -> TrainedData
     return TrainedData(lap_count=lap_count, digests=digests)
 
 
-def list_untrained_banks(run_directory: Path, data: TrainedData) -> list[str]:
-    """Return the banks whose file has changed since the run completed all of data's laps."""
-    trained = _load_covering_record(run_directory, data)
-    old_digests = trained.digests if trained else data.digests
-    return [name for name, digest in data.digests.items() if old_digests.get(name) != digest]
+def list_untrained_banks(data: TrainedData, trained: TrainedData) -> list[str]:
+    """Return the banks whose file in data differs from the one in trained."""
+    return [name for name, digest in data.digests.items() if trained.digests[name] != digest]
 
 
-def record_trained_data(run_directory: Path, data: TrainedData) -> None:
-    """Call once the run is complete. A start that trained no lap leaves the record unchanged."""
-    if _load_covering_record(run_directory, data) is None:
-        # A bank that holds its file has trained on the copy that it accepted before.
-        digests = {
-            name: accepted.content_digest
-            for name in data.digests
-            if (accepted := load_accepted_data(run_directory / "banks" / name / "state"))
-        }
-        trained = TrainedData(lap_count=data.lap_count, digests=data.digests | digests)
-        write_atomically(run_directory / TRAINED_DATA_FILE, trained.to_bytes())
+def record_trained_data(
+    run_directory: Path, data: TrainedData, turns: Sequence[TurnReport]
+) -> TrainedData:
+    """Store and return the content that turns trained on. Call once the run is complete."""
+    attempt_ids = {turn.bank: turn.attempt_id for turn in turns if turn.in_final_model}
+    previous = _load_record(run_directory)
+    digests = data.digests | (previous.digests if previous else {})
+    for name in data.digests:
+        log_path = run_directory / "banks" / name / "log.jsonl"
+        if digest := _find_turn_digest(log_path, attempt_ids.get(name)):
+            digests[name] = digest
+    trained = TrainedData(lap_count=data.lap_count, digests=digests)
+    write_atomically(run_directory / TRAINED_DATA_FILE, trained.to_bytes())
+    return trained
 
 
 def count_trained_laps(run_directory: Path) -> int:
@@ -95,9 +97,19 @@ def _load_record(run_directory: Path) -> TrainedData | None:
     return load_document(TrainedData, path) if path.exists() else None
 
 
-def _load_covering_record(run_directory: Path, data: TrainedData) -> TrainedData | None:
-    trained = _load_record(run_directory)
-    return trained if trained and trained.lap_count >= data.lap_count else None
+def _find_turn_digest(log_path: Path, attempt_id: int | None) -> str | None:
+    """Return the digest of the file that a bank had loaded at attempt_id, or for None its first.
+
+    The log spans every start, however it ended. One of 0.3.0 or earlier has no digests.
+    """
+    digests: dict[int | None, str | None] = {}
+    loaded_digest = None
+    for event in read_log_events(log_path) if log_path.exists() else ():
+        if event["event"] == "data_loaded":
+            digests.setdefault(None, loaded_digest := event.get("content_digest"))
+        elif event["event"] == "turn_started":
+            digests[event["attempt_id"]] = loaded_digest
+    return digests.get(attempt_id)
 
 
 def _find_skip_reason(path: Path) -> str | None:
