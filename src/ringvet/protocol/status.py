@@ -1,5 +1,7 @@
 """What a replica reports about itself. None of it is in the ledger."""
 
+from typing import Self
+
 from ringvet.protocol.document import Document
 
 
@@ -52,6 +54,19 @@ class ReplicaStatus(Document):
     """Whether the leader is about to queue an owed turn of a bank that has returned."""
     audit_activity: Activity | None = None
     """What the leader awaits for the open release."""
+
+    @classmethod
+    def create_waiting(cls, name: str, reason: str) -> Self:
+        """Return a status that says only what the replica awaits."""
+        return cls(
+            name=name,
+            is_leader=False,
+            is_ready=False,
+            ledger_length=0,
+            connected_banks=(),
+            missing_object_count=0,
+            activity=Activity(awaiting=reason),
+        )
 
     def is_healthy(self) -> bool:
         """Return whether the replica is ready, and has no object left to copy from its peers."""

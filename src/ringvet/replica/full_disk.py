@@ -10,7 +10,7 @@ import grpc
 import structlog
 
 from ringvet.consortium.config import ReplicaConfig
-from ringvet.protocol.status import Activity, ReplicaStatus
+from ringvet.protocol.status import ReplicaStatus
 from ringvet.storage.entry_log import RepairFailedError
 from ringvet.storage.etcd_process import DISK_FULL_MESSAGE
 from ringvet.storage.files import DiskFullError
@@ -63,15 +63,7 @@ async def wait_for_space(
     credentials = config.load_credentials()
     reason = f"an operator: {error or f'{directory}: {DISK_FULL_MESSAGE}'}"
     logger.error("ledger_closed", awaiting=reason)
-    status = ReplicaStatus(
-        name=credentials.identity.name,
-        is_leader=False,
-        is_ready=False,
-        ledger_length=0,
-        connected_banks=(),
-        missing_object_count=0,
-        activity=Activity(awaiting=reason),
-    )
+    status = ReplicaStatus.create_waiting(credentials.identity.name, reason)
     server = create_server(config.bind_address, credentials)
     server.add_generic_rpc_handlers([_WaitingHandler(status)])
     await server.start()

@@ -17,6 +17,7 @@ from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Verdict
+from ringvet.protocol.status import ReplicaStatus
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.coordinator import Coordinator
 from ringvet.replica.downloads import DownloadServer
@@ -29,12 +30,12 @@ from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
 from ringvet.storage.entry_log import RepairFailedError
 from ringvet.storage.files import DiskFullError
-from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError
+from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.storage.objects import ObjectUnavailableError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
-from ringvet.transport.client import LEDGER_PAGE_SIZE
+from ringvet.transport.client import CALL_TIMEOUT_SECONDS, LEDGER_PAGE_SIZE
 from ringvet.transport.decoding import MAX_REQUEST_BYTES, DecodingInterceptor
 from ringvet.transport.download import ObjectSender
 from ringvet.transport.echo import create_echo_handler
@@ -46,6 +47,7 @@ logger = structlog.get_logger()
 BANK_LEDGER_PAGE_SIZE = 16
 """Small, so that the request rate also limits the bytes that a bank makes a replica send."""
 MAX_WITNESS_BYTES = 2 << 20
+MEMBERSHIP_TIMEOUT_SECONDS = CALL_TIMEOUT_SECONDS / 2
 
 
 class RingService(ExpertService):
@@ -171,8 +173,19 @@ class RingService(ExpertService):
         return messages.Json(data=page.to_bytes())
 
     async def GetStatus(self, _request: messages.Empty, context: Context) -> messages.Json:
-        async with self._serve(context, *Role):
-            status = self._replica.get_status(self._ledger)
+        # An empty or old ledger may lack the caller, who must still learn what the replica awaits.
+        async with self._serve(context, *Role, require_membership=False) as identity:
+            access, status = self._replica.access, self._replica.get_status(self._ledger)
+            try:
+                async with asyncio.timeout(MEMBERSHIP_TIMEOUT_SECONDS):
+                    await access.check_membership(context, identity)
+            except (LedgerUnavailableError, TimeoutError):
+                if identity.role is Role.REPLICA:  # The roster is current without a ledger.
+                    await access.require_member(context, identity)
+                reason = status.activity.awaiting
+                if status.is_ready:
+                    reason = f"a current ledger, to check the membership of {identity.name!r}"
+                status = ReplicaStatus.create_waiting(status.name, reason)
         return messages.Json(data=status.to_bytes())
 
     async def ReadLedger(
@@ -218,7 +231,12 @@ async def serve_replica(replica: Replica) -> None:
         "SubmitExpert": log.charter.rules.max_expert_bytes + MAX_REQUEST_BYTES,
         "Train": MAX_MESSAGE_BYTES,
     }
-    interceptor = DecodingInterceptor(access, max_byte_counts, {"PlanCommand": Role.OPERATOR})
+    non_member_roles = {
+        "GetStatus": list(Role),
+        "PlanCommand": [Role.OPERATOR],
+        "ShowEntry": [Role.OPERATOR],
+    }
+    interceptor = DecodingInterceptor(access, max_byte_counts, non_member_roles)
     server = create_server(config.bind_address, credentials, [interceptor])
 
     def get_state() -> RingState | None:

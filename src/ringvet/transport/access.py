@@ -162,16 +162,18 @@ class AccessControl:
 
     async def require_member(self, context: Context, identity: Identity) -> None:
         """Clients take a denial as final, so a replica that may be behind must not give one."""
-        if self._is_member(identity):
-            return
         try:
-            if self.catch_up:
-                await self.catch_up()
+            await self.check_membership(context, identity)
         except LedgerUnavailableError as error:
             await context.abort(
                 grpc.StatusCode.UNAVAILABLE,
                 f"cannot check the membership of {identity.name!r}: {error}",
             )
+
+    async def check_membership(self, context: Context, identity: Identity) -> None:
+        """Abort the call of a non-member. Raises LedgerUnavailableError if that is undecidable."""
+        if self.catch_up and not self._is_member(identity):
+            await self.catch_up()
         if not self._is_member(identity):
             await context.abort(grpc.StatusCode.PERMISSION_DENIED, _describe_non_member(identity))
 

@@ -4,7 +4,7 @@ See journal/request-memory.md.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -30,9 +30,9 @@ class DecodingInterceptor(grpc.aio.ServerInterceptor):
         self,
         access: AccessControl,
         max_byte_counts: Mapping[str, int],
-        non_member_roles: Mapping[str, Role],
+        non_member_roles: Mapping[str, Sequence[Role]],
     ) -> None:
-        """By method name: limits above MAX_REQUEST_BYTES, and a role that needs no membership."""
+        """By method name: limits above MAX_REQUEST_BYTES, and roles that need no membership."""
         self._access = access
         self._max_byte_counts, self._non_member_roles = max_byte_counts, non_member_roles
 
@@ -71,9 +71,8 @@ class DecodingInterceptor(grpc.aio.ServerInterceptor):
         )
 
     async def _read_request(self, method: str, context: Context) -> Any:
-        role = self._non_member_roles.get(method)
-        roles = [role] if role else list(Role)
-        async with self._access.authorize(context, *roles, require_membership=role is None):
+        roles = self._non_member_roles.get(method)
+        async with self._access.authorize(context, *(roles or Role), require_membership=not roles):
             try:
                 request = await context.read()
             except DecodeError as error:
