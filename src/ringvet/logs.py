@@ -35,9 +35,10 @@ def configure_logging(process_name: str, minimum_level: str = "info") -> None:
     )
 
 
-def read_log_events(path: Path) -> Iterator[dict[str, Any]]:
+def read_log_events(path: Path, byte_offset: int = 0) -> Iterator[dict[str, Any]]:
     """Yield the events in a log file, skipping what libraries printed between them."""
     with path.open(errors="replace") as file:
+        file.seek(byte_offset)
         for line in file:
             if line.startswith('{"process"'):
                 with suppress(json.JSONDecodeError):

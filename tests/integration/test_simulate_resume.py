@@ -2,16 +2,20 @@
 
 import asyncio
 import shutil
+import time
+from dataclasses import replace
 
 import pytest
 
 from ringvet.data.schema import load_schema, save_schema
 from ringvet.protocol.commands import FlagBanks
+from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.planning import find_bank_files, load_stored_options, plan_simulation
 from ringvet.simulation.run import RunError, RunMonitor, run_simulation
 from ringvet.simulation.run_directory import lock_addresses
 from ringvet.transport.client import RingClient
+from ringvet.vetting.participant import Participant
 from tests.commands import RELEASE_LIMITS_PATH, run_command
 from tests.integration.test_simulate_inputs import SCHEMA, create_rows, simulate
 
@@ -132,6 +136,24 @@ def test_file_that_changes_after_the_last_turn_of_an_interrupted_run_is_reported
         output = simulate(copy)
         assert "banks/a.csv has changed" in output
         assert output.count("has changed") == 1
+
+
+def create_delayed_participant(name, *arguments):
+    time.sleep(15 if name == "a" else 0)
+    return Participant(name, *arguments)
+
+
+def test_bank_that_loads_for_longer_than_the_timeouts_gets_its_turn(copy):
+    timeouts = Timeouts(startup_timeout_seconds=5, rejoin_timeout_seconds=5)
+    spec = replace(
+        plan_run(copy, lap_count=2),
+        timeouts=timeouts,
+        create_participant=create_delayed_participant,
+    )
+
+    report = run_simulation(copy / "run", spec)
+
+    assert ("a", 2) in {(turn.bank, turn.lap) for turn in report.turns}
 
 
 def test_laps_option_takes_precedence_over_the_settings_file(copy):

@@ -92,16 +92,16 @@ async def _serve_ring(
             no_rows = np.empty((0, len(settings.data_schema.columns)), np.float32)
             return create_participant(name, settings, Dataset(no_rows, no_rows), private_seed)
         dataset = open_bank_dataset(data.create_config(config), settings.data_schema)
+        participant = create_participant(name, settings, dataset, private_seed)
+        if settings.training.batch_row_count >= MIN_LARGE_BATCH_ROW_COUNT:
+            participant.noisy_dataset = participant.noisy_dataset.cache_rows()
+        profiles.prepare_profile(data.summary)
         logger.info(
             "data_loaded",
             row_count=dataset.row_count,
             fraud_count=dataset.fraud_count,
             content_digest=data.content_digest,
         )
-        participant = create_participant(name, settings, dataset, private_seed)
-        if settings.training.batch_row_count >= MIN_LARGE_BATCH_ROW_COUNT:
-            participant.noisy_dataset = participant.noisy_dataset.cache_rows()
-        profiles.prepare_profile(data.summary)
         return participant
 
     async def run_agent(client: RingClient, view: RingView) -> None:

@@ -107,10 +107,14 @@ def find_free_address() -> str:
 
 
 class LocalCluster(Supervisor):
-    """Provisions directory, or reuses it. As a context manager it runs every process."""
+    """Provisions directory, or reuses it. As a context manager it runs every process.
 
-    def __init__(self, directory: Path, spec: ClusterSpec) -> None:
+    Without starts_processes, the caller starts them once it has entered the context.
+    """
+
+    def __init__(self, directory: Path, spec: ClusterSpec, starts_processes: bool = True) -> None:
         self.directory, self.spec = directory.absolute(), spec
+        self._starts_processes = starts_processes
         super().__init__(self.directory / "processes.json", spec.process_initializer)
         if spec.replica_count > 1:
             require_etcd()
@@ -138,7 +142,7 @@ class LocalCluster(Supervisor):
             addresses = [replica.address for replica in self.addresses]
             stack.enter_context(lock_addresses(self.directory, addresses))
             stack.callback(self.stop)
-            for name in self.children:
+            for name in self.children if self._starts_processes else ():
                 self.start(name)
             self._exit_stack = stack.pop_all()
         return self

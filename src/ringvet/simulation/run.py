@@ -41,6 +41,7 @@ from ringvet.simulation.run_directory import (
     RunExtension,
     claim_run_directory,
 )
+from ringvet.simulation.startup import start_banks_then_replicas
 from ringvet.storage.buffers import retain_freed_memory
 from ringvet.storage.files import write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RingClient
@@ -268,9 +269,13 @@ def run_simulation(
     actions are an operator's commands, applied once the cluster has started.
     """
     torch.set_num_threads(1)  # The cores belong to the children.
-    with lock_directory(directory) as start_times, LocalCluster(directory, spec) as cluster:
+    with (
+        lock_directory(directory) as start_times,
+        LocalCluster(directory, spec, starts_processes=False) as cluster,
+    ):
         monitor = RunMonitor(cluster, on_progress, actions)
         try:
+            start_banks_then_replicas(cluster)
             warnings = asyncio.run(train_and_export(cluster, monitor, disturb))
         except KeyboardInterrupt:
             raise RunError("interrupted. The same command resumes the run.") from None
