@@ -20,3 +20,4 @@ first turn of a run, and otherwise only 20 s at the end. A new run with a slower
 **Test.** `test_bank_that_loads_for_longer_than_the_timeouts_gets_its_turn`.
 
 **Cost.** The replicas' start no longer overlaps the banks', and `status` gets no answer until the banks have loaded.
+One lap of 4 small banks on 3 cores took 23.2, 21.2 and 24.0 s before, and 21.7, 23.1 and 21.5 s after, run alternately.
