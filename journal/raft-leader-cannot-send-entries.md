@@ -50,15 +50,15 @@ in any run. Times are from the fault until 3 more checkpoints were accepted.
 `status` showed the faulty replica as not ready in each run in which it stayed up.
 
 **Test.** `tests/integration/test_raft_leader_mtu.py` relays all three ports, and discards a connection's data from the first TLS
-record of 1,400 bytes or more that the Raft leader's replica sends. Its timeout of 28 s was replaced by the usual 240 s, so that it
-asserts no speed. It fails without the fix, and passed 8 of 8 runs on 2 shared cores, with etcd 3.4 and 3.5. The version with 28 s
+record of 1,400 bytes or more that the Raft leader's replica sends. Its timeout of 28 s was replaced by 90 s, so that it
+asserts no speed; an independent check showed that 240 s let a stall of 190 s pass. It fails without the fix, and passed 8 of 8 runs on 2 shared cores, with etcd 3.4 and 3.5. The version with 28 s
 passes too. `test_raft_leader_replacement.py` checks when a replica acts.
 
 **Cost and limits.**
 
 - A transfer by the earlier rule now waits until a disconnection has ended or is confirmed: 9.3 s instead of 7.7 s in one run.
 - A fault on etcd's ports alone leaves the statuses intact, so it is not detected, and nor are dropped jumbo frames. An independent
-  test saw both stall until the repair, for up to 200 s (`tests/known_issues/test_etcd_port_mtu.py`). Failed writes alone would also match slow disks.
+  test saw a stall until the repair, for up to 200 s, in 1 of 7 and 3 of 3 runs (`tests/known_issues/test_etcd_port_mtu.py`). Failed writes alone would also match slow disks.
 - A replica that hears from no peer cannot tell whether they all have the fault, so it may then pause too, at doubling intervals.
 - The faulty member often has no quorum as a follower either. In one run the watchdog then stopped it, and it rejoined only after
   the repair.

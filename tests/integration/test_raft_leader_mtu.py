@@ -17,6 +17,7 @@ from ringvet.storage.etcd_client import EtcdClient
 from tests.ledger_cluster import LedgerCluster, connect_etcd, run_in_event_loop, run_ledger_cluster
 
 MTU_BYTES = 1400
+STALL_TIMEOUT_SECONDS = 90
 TLS_HEADER_BYTES = 5
 TIMEOUTS = Timeouts(heartbeat_timeout_seconds=4)
 """Twice the default, so that a scheduling delay does not end the stall with a Raft election."""
@@ -135,7 +136,7 @@ async def test_majority_appends_while_large_packets_of_the_raft_leader_are_dropp
         faulty_name = cluster.faulty_name = await cluster.get_raft_leader_name()
         healthy_names = [name for name in cluster.names if name != faulty_name]
 
-        await cluster.append(healthy_names[0], 3)
+        await asyncio.wait_for(cluster.append(healthy_names[0], 3), STALL_TIMEOUT_SECONDS)
 
         await cluster.check_entries(healthy_names)
         await cluster.wait_until(cluster.ledgers[faulty_name].get_wait_reason)
