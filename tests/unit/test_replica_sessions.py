@@ -39,6 +39,7 @@ async def test_standby_gets_its_snapshot_during_training_and_not_in_the_handoff(
     await asyncio.sleep(0.05)
     assert standby.events.empty()
     registry.subscribe_standby()
+    assert standby.events.get_nowait().heartbeat_interval_seconds
     assert standby.events.get_nowait().HasField("snapshot")
     informing.cancel()
 

@@ -18,7 +18,7 @@ from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.client import CALL_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
+from ringvet.transport.client import LOAD_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
 from ringvet.transport.versions import describe_call_error
 
 logger = structlog.get_logger()
@@ -71,6 +71,8 @@ class RingView:
         """The reviews that await this bank's verdict, by the replica that assigned them."""
         self._senders: set[str] = set()
         """The replicas that have sent a snapshot and may still lead. Their terms are unordered."""
+        self._heartbeat_intervals: dict[str, float] = {}
+        """The seconds between unprompted heartbeats, by the replica that asked. 0 means none."""
         self._client = client
         self._data_status = messages.FollowRequest()
         self._has_data, self._data_changes = asyncio.Event(), ChangeNotifier()
@@ -191,7 +193,7 @@ class RingView:
                 await call.write(data_status)
             await run_until_first_completes(
                 self._handle_events(replica, call, send_request),
-                self._report_data_status(send_request, data_status),
+                self._report_data_status(replica, send_request, data_status),
             )
         except asyncio.InvalidStateError:
             await call.read()  # A write to a finished call hides its status, which a read raises.
@@ -208,6 +210,9 @@ class RingView:
                         self.leader = replica
                         self.changes.notify()
                     await send_request(self._data_status)
+                case "heartbeat_interval_seconds":
+                    self._heartbeat_intervals[replica] = event.heartbeat_interval_seconds
+                    self._data_changes.notify()
                 case "probe":
                     keys = self._guard.list_stored_versions()
                     versions = messages.EndLayerVersions(
@@ -230,14 +235,16 @@ class RingView:
                     self._set_idle(replica)
 
     async def _report_data_status(
-        self, send_request: RequestSender, reported_status: messages.FollowRequest
+        self, replica: str, send_request: RequestSender, reported_status: messages.FollowRequest
     ) -> None:
-        """Never returns. An idle bank gets no heartbeat whose answer could carry the status."""
+        """Send the status when it changes, and at replica's heartbeat interval. Never returns."""
+        intervals = self._heartbeat_intervals
         with suppress(asyncio.InvalidStateError):  # _handle_events raises a finished call's status.
             while True:
-                while self._data_status is reported_status:
-                    await self._data_changes.wait()
-                await send_request(reported_status := self._data_status)
+                if self._data_status is reported_status:
+                    await self._data_changes.wait(intervals.get(replica) or None)
+                if self._data_status is not reported_status or intervals.get(replica):
+                    await send_request(reported_status := self._data_status)
         await asyncio.Future()
 
     async def _load_snapshot(self, replica: str, snapshot: messages.Snapshot) -> None:
@@ -248,7 +255,8 @@ class RingView:
             if witness.index < last_entry.index:
                 request = messages.LedgerRange(start=witness.index, limit=1)
                 stub = self._client.get_stub(replica)
-                reply = await stub.ReadLedger(request, timeout=CALL_TIMEOUT_SECONDS)
+                # The reply can queue behind a later snapshot on the same connection.
+                reply = await stub.ReadLedger(request, timeout=LOAD_TIMEOUT_SECONDS)
                 entry = LedgerEntry.from_bytes(b"".join(reply.entries))
             if entry != witness:
                 raise ForkedLedgerError(
@@ -289,6 +297,7 @@ class RingView:
 
     def _set_idle(self, replica: str, is_disconnected: bool = False) -> None:
         self._senders.discard(replica)
+        self._heartbeat_intervals.pop(replica, None)
         if self.leader == replica:
             self.leader, self.has_lost_leader = None, is_disconnected
             self.changes.notify()

@@ -96,6 +96,10 @@ class SessionRegistry:
         self._missed_limit = ceil(
             timeouts.heartbeat_timeout_seconds / timeouts.heartbeat_interval_seconds
         )
+        # The limit can be reached after half of the timeout, so a bank's interval is shorter.
+        self._interval_event = messages.FollowEvent(
+            heartbeat_interval_seconds=timeouts.heartbeat_timeout_seconds / 4
+        )
         log.observers.append(self._observe)
 
     def open_session(self, session: BankSession) -> None:
@@ -196,6 +200,8 @@ class SessionRegistry:
                 self._send_heartbeats()
         finally:
             self._is_leading = False
+            for session in self._subscribed.values():
+                session.send(messages.FollowEvent(heartbeat_interval_seconds=0))
             self._subscribed.clear()
 
     def subscribe_standby(self) -> None:
@@ -269,5 +275,6 @@ class SessionRegistry:
                 last_entry=self._log.last_entry.to_bytes(),
             )
             for bank in joining:
-                self._subscribed[bank] = self._sessions[bank]
-                self._sessions[bank].send(messages.FollowEvent(snapshot=snapshot))
+                session = self._subscribed[bank] = self._sessions[bank]
+                session.send(self._interval_event)
+                session.send(messages.FollowEvent(snapshot=snapshot))

@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1cringvet/transport/ring.proto\x12\nringvet.v3\"\x07\n\x05\x45mpty\"\x14\n\x04Json\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\"4\n\x05Hello\x12\x17\n\x0fwitnessed_entry\x18\x01 \x01(\x0c\x12\x12\n\nprocess_id\x18\x02 \x01(\t\"B\n\x10\x45ndLayerVersions\x12\x13\n\x0b\x61ttempt_ids\x18\x01 \x03(\x04\x12\x19\n\x11\x63hecksum_prefixes\x18\x02 \x03(\x06\"\x1a\n\x0c\x43heckpointId\x12\n\n\x02id\x18\x01 \x01(\x04\"\xf6\x01\n\rFollowRequest\x12\"\n\x05hello\x18\x01 \x01(\x0b\x32\x11.ringvet.v3.HelloH\x00\x12&\n\theartbeat\x18\x02 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\x19\n\x0fready_row_count\x18\x03 \x01(\x04H\x00\x12:\n\x12\x65nd_layer_versions\x18\x04 \x01(\x0b\x32\x1c.ringvet.v3.EndLayerVersionsH\x00\x12\x1d\n\x15is_data_file_rejected\x18\x05 \x01(\x08\x12\x1b\n\x13has_only_fraud_rows\x18\x06 \x01(\x08\x42\x06\n\x04kind\"-\n\x08Snapshot\x12\r\n\x05state\x18\x01 \x01(\x0c\x12\x12\n\nlast_entry\x18\x02 \x01(\x0c\"\xe9\x01\n\x0b\x46ollowEvent\x12(\n\x08snapshot\x18\x01 \x01(\x0b\x32\x14.ringvet.v3.SnapshotH\x00\x12\x0f\n\x05\x65ntry\x18\x02 \x01(\x0cH\x00\x12!\n\x04idle\x18\x03 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12&\n\theartbeat\x18\x04 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\"\n\x05probe\x18\x05 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\x17\n\rexpert_review\x18\x06 \x01(\x0cH\x00\x12\x0f\n\x05\x65poch\x18\x07 \x01(\x04H\x00\x42\x06\n\x04kind\".\n\x07\x44\x65\x63line\x12\x13\n\x0bhas_no_data\x18\x01 \x01(\x08\x12\x0e\n\x06\x64\x65tail\x18\x02 \x01(\t\"{\n\x0cTrainRequest\x12\x14\n\nattempt_id\x18\x01 \x01(\x04H\x00\x12\x0f\n\x05\x66rame\x18\x02 \x01(\x0cH\x00\x12\x14\n\ncompletion\x18\x03 \x01(\x0cH\x00\x12&\n\x07\x64\x65\x63line\x18\x04 \x01(\x0b\x32\x13.ringvet.v3.DeclineH\x00\x42\x06\n\x04kind\"\x15\n\x05\x46rame\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\".\n\x0c\x46\x65tchRequest\x12\x0e\n\x06\x64igest\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\"*\n\x05\x43hunk\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\x12\x13\n\x0bobject_size\x18\x02 \x01(\x04\">\n\x0c\x45xpertUpload\x12\x12\n\nsubmission\x18\x01 \x01(\x0c\x12\x11\n\x04\x64\x61ta\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x07\n\x05_data\" \n\rExpertDigests\x12\x0f\n\x07\x64igests\x18\x01 \x03(\t\"\x1d\n\nExpertPage\x12\x0f\n\x07\x65xperts\x18\x01 \x03(\x0c\"+\n\x0bLedgerRange\x12\r\n\x05start\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\" \n\rLedgerEntries\x12\x0f\n\x07\x65ntries\x18\x01 \x03(\x0c\x32\xe7\x06\n\x04Ring\x12@\n\x06\x46ollow\x12\x19.ringvet.v3.FollowRequest\x1a\x17.ringvet.v3.FollowEvent(\x01\x30\x01\x12\x38\n\x05Train\x12\x18.ringvet.v3.TrainRequest\x1a\x11.ringvet.v3.Frame(\x01\x30\x01\x12\x34\n\rSubmitVerdict\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x34\n\rSubmitReceipt\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x31\n\x0bPlanCommand\x12\x10.ringvet.v3.Json\x1a\x10.ringvet.v3.Json\x12\x34\n\rSubmitCommand\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x36\n\x05\x46\x65tch\x12\x18.ringvet.v3.FetchRequest\x1a\x11.ringvet.v3.Chunk0\x01\x12/\n\x08GetState\x12\x11.ringvet.v3.Empty\x1a\x10.ringvet.v3.Json\x12\x30\n\tGetStatus\x12\x11.ringvet.v3.Empty\x1a\x10.ringvet.v3.Json\x12@\n\nReadLedger\x12\x17.ringvet.v3.LedgerRange\x1a\x19.ringvet.v3.LedgerEntries\x12\x42\n\x14ListEndLayerVersions\x12\x18.ringvet.v3.CheckpointId\x1a\x10.ringvet.v3.Json\x12:\n\x0cSubmitExpert\x12\x18.ringvet.v3.ExpertUpload\x1a\x10.ringvet.v3.Json\x12:\n\x13SubmitExpertVerdict\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x32\n\x0cStoreExperts\x12\x10.ringvet.v3.Json\x1a\x10.ringvet.v3.Json\x12\x41\n\x0c\x46\x65tchExperts\x12\x19.ringvet.v3.ExpertDigests\x1a\x16.ringvet.v3.ExpertPageb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1cringvet/transport/ring.proto\x12\nringvet.v3\"\x07\n\x05\x45mpty\"\x14\n\x04Json\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\"4\n\x05Hello\x12\x17\n\x0fwitnessed_entry\x18\x01 \x01(\x0c\x12\x12\n\nprocess_id\x18\x02 \x01(\t\"B\n\x10\x45ndLayerVersions\x12\x13\n\x0b\x61ttempt_ids\x18\x01 \x03(\x04\x12\x19\n\x11\x63hecksum_prefixes\x18\x02 \x03(\x06\"\x1a\n\x0c\x43heckpointId\x12\n\n\x02id\x18\x01 \x01(\x04\"\xf6\x01\n\rFollowRequest\x12\"\n\x05hello\x18\x01 \x01(\x0b\x32\x11.ringvet.v3.HelloH\x00\x12&\n\theartbeat\x18\x02 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\x19\n\x0fready_row_count\x18\x03 \x01(\x04H\x00\x12:\n\x12\x65nd_layer_versions\x18\x04 \x01(\x0b\x32\x1c.ringvet.v3.EndLayerVersionsH\x00\x12\x1d\n\x15is_data_file_rejected\x18\x05 \x01(\x08\x12\x1b\n\x13has_only_fraud_rows\x18\x06 \x01(\x08\x42\x06\n\x04kind\"-\n\x08Snapshot\x12\r\n\x05state\x18\x01 \x01(\x0c\x12\x12\n\nlast_entry\x18\x02 \x01(\x0c\"\x8f\x02\n\x0b\x46ollowEvent\x12(\n\x08snapshot\x18\x01 \x01(\x0b\x32\x14.ringvet.v3.SnapshotH\x00\x12\x0f\n\x05\x65ntry\x18\x02 \x01(\x0cH\x00\x12!\n\x04idle\x18\x03 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12&\n\theartbeat\x18\x04 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\"\n\x05probe\x18\x05 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\x17\n\rexpert_review\x18\x06 \x01(\x0cH\x00\x12\x0f\n\x05\x65poch\x18\x07 \x01(\x04H\x00\x12$\n\x1aheartbeat_interval_seconds\x18\x08 \x01(\x01H\x00\x42\x06\n\x04kind\".\n\x07\x44\x65\x63line\x12\x13\n\x0bhas_no_data\x18\x01 \x01(\x08\x12\x0e\n\x06\x64\x65tail\x18\x02 \x01(\t\"{\n\x0cTrainRequest\x12\x14\n\nattempt_id\x18\x01 \x01(\x04H\x00\x12\x0f\n\x05\x66rame\x18\x02 \x01(\x0cH\x00\x12\x14\n\ncompletion\x18\x03 \x01(\x0cH\x00\x12&\n\x07\x64\x65\x63line\x18\x04 \x01(\x0b\x32\x13.ringvet.v3.DeclineH\x00\x42\x06\n\x04kind\"\x15\n\x05\x46rame\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\".\n\x0c\x46\x65tchRequest\x12\x0e\n\x06\x64igest\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\"*\n\x05\x43hunk\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\x12\x13\n\x0bobject_size\x18\x02 \x01(\x04\">\n\x0c\x45xpertUpload\x12\x12\n\nsubmission\x18\x01 \x01(\x0c\x12\x11\n\x04\x64\x61ta\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x07\n\x05_data\" \n\rExpertDigests\x12\x0f\n\x07\x64igests\x18\x01 \x03(\t\"\x1d\n\nExpertPage\x12\x0f\n\x07\x65xperts\x18\x01 \x03(\x0c\"+\n\x0bLedgerRange\x12\r\n\x05start\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\" \n\rLedgerEntries\x12\x0f\n\x07\x65ntries\x18\x01 \x03(\x0c\x32\xe7\x06\n\x04Ring\x12@\n\x06\x46ollow\x12\x19.ringvet.v3.FollowRequest\x1a\x17.ringvet.v3.FollowEvent(\x01\x30\x01\x12\x38\n\x05Train\x12\x18.ringvet.v3.TrainRequest\x1a\x11.ringvet.v3.Frame(\x01\x30\x01\x12\x34\n\rSubmitVerdict\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x34\n\rSubmitReceipt\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x31\n\x0bPlanCommand\x12\x10.ringvet.v3.Json\x1a\x10.ringvet.v3.Json\x12\x34\n\rSubmitCommand\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x36\n\x05\x46\x65tch\x12\x18.ringvet.v3.FetchRequest\x1a\x11.ringvet.v3.Chunk0\x01\x12/\n\x08GetState\x12\x11.ringvet.v3.Empty\x1a\x10.ringvet.v3.Json\x12\x30\n\tGetStatus\x12\x11.ringvet.v3.Empty\x1a\x10.ringvet.v3.Json\x12@\n\nReadLedger\x12\x17.ringvet.v3.LedgerRange\x1a\x19.ringvet.v3.LedgerEntries\x12\x42\n\x14ListEndLayerVersions\x12\x18.ringvet.v3.CheckpointId\x1a\x10.ringvet.v3.Json\x12:\n\x0cSubmitExpert\x12\x18.ringvet.v3.ExpertUpload\x1a\x10.ringvet.v3.Json\x12:\n\x13SubmitExpertVerdict\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x32\n\x0cStoreExperts\x12\x10.ringvet.v3.Json\x1a\x10.ringvet.v3.Json\x12\x41\n\x0c\x46\x65tchExperts\x12\x19.ringvet.v3.ExpertDigests\x1a\x16.ringvet.v3.ExpertPageb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -46,27 +46,27 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_SNAPSHOT']._serialized_start=474
   _globals['_SNAPSHOT']._serialized_end=519
   _globals['_FOLLOWEVENT']._serialized_start=522
-  _globals['_FOLLOWEVENT']._serialized_end=755
-  _globals['_DECLINE']._serialized_start=757
-  _globals['_DECLINE']._serialized_end=803
-  _globals['_TRAINREQUEST']._serialized_start=805
-  _globals['_TRAINREQUEST']._serialized_end=928
-  _globals['_FRAME']._serialized_start=930
-  _globals['_FRAME']._serialized_end=951
-  _globals['_FETCHREQUEST']._serialized_start=953
-  _globals['_FETCHREQUEST']._serialized_end=999
-  _globals['_CHUNK']._serialized_start=1001
-  _globals['_CHUNK']._serialized_end=1043
-  _globals['_EXPERTUPLOAD']._serialized_start=1045
-  _globals['_EXPERTUPLOAD']._serialized_end=1107
-  _globals['_EXPERTDIGESTS']._serialized_start=1109
-  _globals['_EXPERTDIGESTS']._serialized_end=1141
-  _globals['_EXPERTPAGE']._serialized_start=1143
-  _globals['_EXPERTPAGE']._serialized_end=1172
-  _globals['_LEDGERRANGE']._serialized_start=1174
-  _globals['_LEDGERRANGE']._serialized_end=1217
-  _globals['_LEDGERENTRIES']._serialized_start=1219
-  _globals['_LEDGERENTRIES']._serialized_end=1251
-  _globals['_RING']._serialized_start=1254
-  _globals['_RING']._serialized_end=2125
+  _globals['_FOLLOWEVENT']._serialized_end=793
+  _globals['_DECLINE']._serialized_start=795
+  _globals['_DECLINE']._serialized_end=841
+  _globals['_TRAINREQUEST']._serialized_start=843
+  _globals['_TRAINREQUEST']._serialized_end=966
+  _globals['_FRAME']._serialized_start=968
+  _globals['_FRAME']._serialized_end=989
+  _globals['_FETCHREQUEST']._serialized_start=991
+  _globals['_FETCHREQUEST']._serialized_end=1037
+  _globals['_CHUNK']._serialized_start=1039
+  _globals['_CHUNK']._serialized_end=1081
+  _globals['_EXPERTUPLOAD']._serialized_start=1083
+  _globals['_EXPERTUPLOAD']._serialized_end=1145
+  _globals['_EXPERTDIGESTS']._serialized_start=1147
+  _globals['_EXPERTDIGESTS']._serialized_end=1179
+  _globals['_EXPERTPAGE']._serialized_start=1181
+  _globals['_EXPERTPAGE']._serialized_end=1210
+  _globals['_LEDGERRANGE']._serialized_start=1212
+  _globals['_LEDGERRANGE']._serialized_end=1255
+  _globals['_LEDGERENTRIES']._serialized_start=1257
+  _globals['_LEDGERENTRIES']._serialized_end=1289
+  _globals['_RING']._serialized_start=1292
+  _globals['_RING']._serialized_end=2163
 # @@protoc_insertion_point(module_scope)

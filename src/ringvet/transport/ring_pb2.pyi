@@ -134,9 +134,7 @@ class FollowRequest(_message.Message):
     IS_DATA_FILE_REJECTED_FIELD_NUMBER: _builtins.int
     HAS_ONLY_FRAUD_ROWS_FIELD_NUMBER: _builtins.int
     ready_row_count: _builtins.int
-    """Sent once the bank has loaded its data, after each further load, and in answer to each
-    heartbeat.
-    """
+    """Sent once the bank has loaded its data, after each further load, and as its heartbeat."""
     is_data_file_rejected: _builtins.bool
     """These accompany each ready_row_count. The cause of a rejection stays at the bank."""
     has_only_fraud_rows: _builtins.bool
@@ -201,11 +199,16 @@ class FollowEvent(_message.Message):
     PROBE_FIELD_NUMBER: _builtins.int
     EXPERT_REVIEW_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
+    HEARTBEAT_INTERVAL_SECONDS_FIELD_NUMBER: _builtins.int
     entry: _builtins.bytes
     expert_review: _builtins.bytes
     """The bank, idle or not, has a seat in this review of experts."""
     epoch: _builtins.int
     """The ledger's epoch, unless it is 0. Each leader sends it to every bank, idle or not."""
+    heartbeat_interval_seconds: _builtins.float
+    """Precedes a snapshot. Until idle or the value 0, the bank also sends heartbeats unprompted at
+    this interval, since those of the leader can queue behind any large message.
+    """
     @_builtins.property
     def snapshot(self) -> Global___Snapshot:
         """Starts a run of entries."""
@@ -230,12 +233,13 @@ class FollowEvent(_message.Message):
         probe: Global___Empty | None = ...,
         expert_review: _builtins.bytes = ...,
         epoch: _builtins.int = ...,
+        heartbeat_interval_seconds: _builtins.float = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "epoch", b"epoch", "expert_review", b"expert_review", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "epoch", b"epoch", "expert_review", b"expert_review", "heartbeat", b"heartbeat", "heartbeat_interval_seconds", b"heartbeat_interval_seconds", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "epoch", b"epoch", "expert_review", b"expert_review", "heartbeat", b"heartbeat", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["entry", b"entry", "epoch", b"epoch", "expert_review", b"expert_review", "heartbeat", b"heartbeat", "heartbeat_interval_seconds", b"heartbeat_interval_seconds", "idle", b"idle", "kind", b"kind", "probe", b"probe", "snapshot", b"snapshot"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["snapshot", "entry", "idle", "heartbeat", "probe", "expert_review", "epoch"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["snapshot", "entry", "idle", "heartbeat", "probe", "expert_review", "epoch", "heartbeat_interval_seconds"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
