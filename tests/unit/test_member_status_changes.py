@@ -8,6 +8,7 @@ import pytest
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.protocol import commands
+from ringvet.protocol.command_effects import is_in_effect
 from ringvet.protocol.ledger import fold_entry, parse_snapshot
 from ringvet.protocol.records import RefusalReason
 from ringvet.replica import candidates
@@ -108,3 +109,33 @@ async def test_invalid_completion_of_an_unchanged_member_is_malformed(monkeypatc
     result = await run_owed_turn(monkeypatch, commands.PauseRing(), is_signature_valid=False)
 
     assert result == (RefusalReason.MALFORMED, {})
+
+
+def test_repeated_bank_flag_aborts_the_sealed_turn_of_a_suspended_bank():
+    ring, flag = RingDriver(4), commands.FlagBanks(names=(BANK,))
+    ring.accept_attempts(1)
+    for action in (flag, commands.SetMemberStatus(name=BANK, status="active")):
+        ring.append(ring.build_command(action))
+    while ring.state.slots[0].bank != BANK:
+        ring.accept_attempts(1)
+    ring.open_vote()
+    ring.append(ring.build_command(commands.SetMemberStatus(name=BANK, status="suspended")))
+
+    assert not is_in_effect(ring.state, flag)
+    ring.append(ring.build_command(flag))
+    assert ring.state.attempt is None
+    assert is_in_effect(ring.state, flag)
+
+
+@pytest.mark.parametrize(("version", "expected_indices"), [(3, [4]), (4, [0, 5])])
+def test_bank_admitted_during_the_last_turn_of_a_lap_trains_in_that_lap(version, expected_indices):
+    ring, bank = RingDriver(4, version=version), "bank-04"
+    ring.accept_attempts(3)
+    ring.open_vote()
+
+    ring.append(ring.build_command(commands.AdmitMember(certificate=get_member(bank).certificate)))
+    ring.append(ring.build_acceptance())
+
+    slots = [slot for slot in ring.state.slots if slot.lap <= 2]
+    assert [index for index, slot in enumerate(slots) if slot.bank == bank] == expected_indices
+    ring.accept_attempts(len(slots))

@@ -69,6 +69,8 @@ def is_in_effect(state: RingState, action: commands.Action) -> bool:
             has_turn = any(
                 item.bank in action.names and not item.is_removed for item in checkpoints
             )
+            # The flag aborts an open turn, which would be accepted if its bank were resumed.
+            has_turn |= state.attempt is not None and state.attempt.opening.bank in action.names
             experts = (state.experts[name] for name in action.names if name in state.experts)
             has_expert = any(expert.status != "withdrawn" for expert in experts)
             return not (has_turn or has_expert or any(map(state.is_active, action.names)))

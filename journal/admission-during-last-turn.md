@@ -1,0 +1,14 @@
+# A bank admitted during a lap's last turn got no turn in that lap
+
+**Found by** an independent reading of the code (M4), and confirmed on the fold, not on real processes.
+
+**How it showed.** With the fourth of 4 turns open, a fifth bank was queued only for the next lap.
+
+**Cause.** `set_member_status` took the planned laps from the queue, which the open turn has left.
+
+**Fix.** From ledger version 4, the lap of the open turn counts too, unless that turn is a deferred one. The same applies to a
+resumed bank. Versions 1 to 3 fold as before.
+
+**Test.** `test_bank_admitted_during_the_last_turn_of_a_lap_trains_in_that_lap`.
+
+**Cost.** An unreleased version 4 ledger that holds such an admission or resumption no longer folds.
