@@ -10,6 +10,8 @@ had used them. The same held for a change after one bank's last turn, and for a 
 
 **Fix.** `data_loaded` logs the file's digest. `simulate` records the digest that precedes `turn_started` of each bank's newest
 turn in the model, and warns after the run. Without such events, as in a log of 0.3.0, the stored digest stays.
+The first fix compared it with the files as they were before the run, and for flagged banks too. An independent test showed false and
+missing warnings for a file that was replaced meanwhile.
 
 | Option | Assessment |
 |---|---|

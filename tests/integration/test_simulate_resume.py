@@ -6,7 +6,9 @@ import time
 from dataclasses import replace
 
 import pytest
+from typer.testing import CliRunner
 
+from ringvet.cli.main import app
 from ringvet.data.schema import load_schema, save_schema
 from ringvet.protocol.commands import FlagBanks
 from ringvet.protocol.timeouts import Timeouts
@@ -154,6 +156,23 @@ def test_bank_that_loads_for_longer_than_the_timeouts_gets_its_turn(copy):
     report = run_simulation(copy / "run", spec)
 
     assert ("a", 2) in {(turn.bank, turn.lap) for turn in report.turns}
+
+
+def test_file_that_changes_while_the_command_runs_is_reported(copy, monkeypatch):
+    def run_and_replace_file(*arguments, **options):
+        report = run_simulation(*arguments, **options)
+        create_rows(500).write_csv(copy / "banks/a.csv")
+        create_rows(500).write_csv(copy / "banks/b.csv")
+        return report.model_copy(update={"inactive_banks": ("b",)})
+
+    monkeypatch.setattr("ringvet.simulation.run.run_simulation", run_and_replace_file)
+    monkeypatch.chdir(copy)
+
+    result = CliRunner().invoke(app, "simulate --data banks --schema schema.toml --output run")
+
+    assert result.exit_code == 0, result.output
+    assert "banks/a.csv has changed" in result.output
+    assert result.output.count("has changed") == 1
 
 
 def test_laps_option_takes_precedence_over_the_settings_file(copy):

@@ -27,7 +27,7 @@ def test_dash_after_the_decimal_separator_is_refused(tmp_path, values):
         read_path(tmp_path / "bank.csv", SCHEMA)
 
 
-@pytest.mark.parametrize("template", ["{}.-", "kr {},-", "{} Fr.-"])
+@pytest.mark.parametrize("template", ["{}.-", "kr {},-", "{} Fr.-", "{}.\u2212"])
 def test_inference_refuses_a_column_of_amounts_with_dashes(tmp_path, template):
     with pytest.raises(DataError, match="may be a sign or zero cents"):
         infer_with_column(tmp_path, "price", [template.format(item) for item in range(1, 200)])

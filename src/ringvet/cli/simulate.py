@@ -142,7 +142,6 @@ def simulate(
     claim_run_directory(output)
     if settings:
         spec = override_spec(output, spec, settings, options.get("lap_count"))
-    given_data = bank_files.describe_data(files, spec.rules.lap_count or 0)
     with RunDisplay() as display:
         on_progress = display.add_run("Training", spec)
         if faults is None:
@@ -150,6 +149,13 @@ def simulate(
         else:
             plan = FaultPlan.parse(faults, spec.seed)
             report = simulate_with_faults(output, spec, plan, on_progress)
+    # A running bank loads a replaced file, and trains on its accepted copy of a deleted one.
+    active_files = {
+        name: path
+        for name, path in files.items()
+        if name not in report.inactive_banks and path.exists()
+    }
+    given_data = bank_files.describe_data(active_files, spec.rules.lap_count or 0)
     trained_data = bank_files.record_trained_data(output, given_data, report.turns)
     for name in bank_files.list_untrained_banks(given_data, trained_data):
         print_warnings([UNTRAINED_WARNING.format(path=files[name], laps=spec.rules.lap_count)])

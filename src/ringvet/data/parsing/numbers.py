@@ -27,7 +27,7 @@ _AMBIGUITY_CAUSE = (
     "is ambiguous: the file does not show whether the mark separates decimals or "
     f'thousands. Set {describe_option("decimal_separator", ",")}, or ".".'
 )
-_ZERO_CENTS_PATTERN = r"[0-9]\s*\p{L}*[.,]-"
+_ZERO_CENTS_PATTERN = r"[0-9]\s*\p{L}*[.,][-\u2212]"
 _ZERO_CENTS_CAUSE = (
     "is ambiguous: the dash may be a sign or zero cents. Write a sign before the number, and "
     "cents as digits."
