@@ -1,4 +1,4 @@
-# Four recomputed columns gave spent rows a second budget
+# Four recomputed columns gave spent rows a second budget (open)
 
 **Found by** an independent test of the privacy budget on real processes. With 20,000 Handbook rows added, the second expert
 trained on 20,030 after the amount and its averages were restated in 100 rows, and on 21,000 after six counts were in 1,000.
@@ -6,7 +6,7 @@ trained on 20,030 after the amount and its averages were restated in 100 rows, a
 **Cause.** Every comparison chose its columns in advance: 15 of the 6,435 subsets of 8 columns, all but one column, or those
 without a placeholder. Each earlier fix added one more such choice.
 
-**Fix.** `row_pairs.py` finds each spent row's most similar new row among its neighbours in 128 random sort orders. A pair's score
+**Attempt, reverted.** `bank/row_pairs.py`, in the history, finds each spent row's most similar new row among its neighbours in 128 random sort orders. A pair's score
 is the information in its equal columns, less that needed to select the edited ones. Samples of the retained and of the new rows are
 paired in the same way, as controls. A pair counts if its score, or its set of equal columns, is far more frequent than in a control.
 This replaces `mask_filled_rows` and the fixed subsets of `mask_replacements`. `mask_matches` stays for rounded values, and
@@ -35,7 +35,7 @@ taken as spent. Sparkov has 25,519 spent and as many added rows, Handbook 36,000
 | Four columns of all rows | 0 / 630 | 0 / 630 | 0 / 7,442 | 0 / 7,449 |
 | A random 30% of the cells | 570 / 1,785 | 18 / 1,811 | 745 / 9,456 | 8 / 9,472 |
 
-**Tests.** `test_bank_row_pairs.py`: 15 of its 23 cases fail without the fix. The find's script now trains on 20,000 rows in both modes.
+With it, the find's script trained on 20,000 rows in both modes.
 
 **Cost** with 200,000 spent and 100,000 added rows, on one core of a shared machine. Seconds are the range of three alternating runs on
 each set, of which the last traced memory. Megabytes are the peak that the comparison allocates.
@@ -48,5 +48,15 @@ each set, of which the last traced memory. Megabytes are the peak that the compa
 
 In the last, misses fell from 8,477 to 23 on Sparkov and from 467 to 0 on Handbook.
 
-**Still open.** [Rows with too little left](unrecognised-spent-rows.md), and several columns
-[beside split payments](bank-split-payments-hide-edits.md) if no retained row can serve as a control.
+**Why it was reverted.** An independent test found three regressions in plain use, with no column recomputed:
+
+| Case | Before | With the search |
+|---|---:|---:|
+| 700,000 rows appended to 2,000,000 | An expert in 78 s, 1.4 GB | None within the 600 s of `simulate`, 3.0 GB |
+| A rolling window with month and day columns: of 10,000 new rows, trained | 10,000 | 5,307 |
+| A rolling window with 50 filled rows: spent twice | 0 | 50 |
+
+Both versions lose new rows that share calendar values with the removed rows alone: 7 days of Handbook moved by 4 trained no expert
+on 3,555 new rows. The retained rows are then no control for chance matches.
+
+**Tests.** `tests/known_issues/test_spent_rows.py` has the expected failures.

@@ -1,11 +1,11 @@
-# Filling a text placeholder gave spent rows a second budget
+# Filling a text placeholder gave spent rows a second budget (open)
 
 **Found by** an independent test of [the fix for emptied cells](bank-emptied-cells-spend-again.md). After 0 and "unknown" in 30% of
 the cells of 16,000 Sparkov rows were filled and 9,000 rows added, the second expert trained on 9,405.
 
 **Cause.** Only numbers in the old rows could be placeholders, and one unrecognised placeholder hid the whole row.
 
-**Fix.** [The search for similar rows](bank-four-recomputed-columns-double-spend.md) replaces that comparison. A placeholder may be
+**Attempt, reverted.** [The search for similar rows](bank-four-recomputed-columns-double-spend.md) replaces that comparison. A placeholder may be
 in any column and in either version. One that is not recognised only lowers the pair's score.
 
 **Wrong guesses.** Among 10 removed rows every value has a share above 1%, so all were placeholders and 10 added rows counted as
@@ -23,6 +23,4 @@ is sought, and none is missed.
 | Values replaced by placeholders | 1,173 / 1,135 | 1 / 1,136 | 817 / 6,216 | 1 / 6,203 |
 | Missing values filled | 5 / 235 | 0 / 170 | 8 / 1,136 | 2 / 1,054 |
 
-The remaining misses are [open](unrecognised-spent-rows.md).
-
-**Test.** `test_rows_whose_placeholders_change_get_no_new_budget`. The find's script now trains on 8,120 rows.
+**Test.** The expected failure `test_rows_whose_text_placeholders_are_filled_get_no_new_budget`.

@@ -181,10 +181,10 @@ class PrivacyBudget:
                 absent = entry.fingerprints.select_rows(is_absent)
                 if is_absent.any():
                     is_match |= absent.mask_single_column_edits(codes, sources)
+                    is_match |= absent.mask_filled_rows(codes, schema.level_counts)
                 if 0 < is_absent.sum() < is_distinct.sum():
                     is_match |= absent.mask_matches(codes)
-                is_removed = is_absent[is_distinct]
-                is_match |= distinct.mask_replacements(codes, is_removed, schema.level_counts)
+                    is_match |= distinct.mask_replacements(codes, is_absent[is_distinct])
                 shares[mask] += entry.spent_share * is_match[copy_indexes]
         return shares
 

@@ -1,9 +1,7 @@
 """Recognises rows whose values were rounded or recomputed. See journal/privacy-budget.md."""
 
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from heapq import nlargest
 from itertools import combinations, product
 from math import comb
 from typing import Self
@@ -12,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import special
 
-from ringvet.bank.row_pairs import SIGNIFICANCE_LEVEL, PairScorer, RowPairs
 from ringvet.data.columns import MISSING_INDEX
 
 MAX_COLUMN_COUNT = 16
@@ -23,17 +20,16 @@ MAX_ENUMERATED_SUBSET_COUNT = 70
 STEPS_PER_UNIT = 4096
 DROPPED_BIT_COUNTS = (0, 7, 10)
 """Encoded numbers are compared in steps of 1/4096, 1/32 and 1/4."""
+SIGNIFICANCE_LEVEL = 1e-6
 MIN_IDENTIFYING_COLUMN_COUNT, MAX_COLLISION_RATE = 4, 0.001
 MAX_GROUP_ROW_COUNT = 4
 """A key that more new rows share does not identify an edited row."""
 MAX_CHANCE_MATCH_SHARE, MAX_NEAR_DUPLICATE_SHARE = 0.01, 0.25
 """Of the new rows, when one source column is left out of the comparison."""
 MIN_MATCH_RATE_RATIO = 50
-"""Of removed to control rows. Drift, or the removal of one class, can cause a lower ratio."""
-MAX_FALSE_PAIR_SHARE = 0.1
-"""Of the pairs above a score, as estimated from a control."""
-MIN_CONTROL_ROW_COUNT = 5000
-MAX_COMMON_SUBSET_COUNT = 32
+"""Of removed to retained rows. Drift, or the removal of one class, can cause a lower ratio."""
+MIN_PLACEHOLDER_SHARE = 0.01
+"""Of the spent rows that left the file."""
 _MISSING_VALUE = -6.0
 _LEVEL_MULTIPLIER = 40503
 """Spreads level indexes over 16 bits, so that they differ after low bits are dropped."""
@@ -125,134 +121,89 @@ class RowFingerprints:
                 is_match |= np.isin(new_keys, np.intersect1d(old_keys, _list_rare_keys(new_keys)))
         return is_match
 
-    def mask_replacements(
-        self, codes: NDArray[np.uint16], is_removed: NDArray[np.bool_], level_counts: Sequence[int]
+    def mask_filled_rows(
+        self, codes: NDArray[np.uint16], level_counts: Sequence[int]
     ) -> NDArray[np.bool_]:
-        """Return whether each row of codes may be a version of a row, whichever columns differ.
+        """Return whether each row of codes equals a fingerprinted row but for missing values.
 
-        is_removed marks the fingerprinted rows that left the file. They are compared first, with
-        the retained rows as a control, which near-duplicates among the new rows do not affect.
+        Filling or emptying edits other columns in each row, so no fixed subset matches them all.
+        A frequent number that became rare, such as 0 or -999, may have meant missing too.
         """
-        missing_row = np.where(np.equal(level_counts, 0), np.nan, MISSING_INDEX).astype(np.float32)
-        missing_codes = quantize_rows(missing_row, level_counts)[self.column_indexes]
-        removed, retained = self.codes.T[is_removed], self.codes.T[~is_removed]
-        rows = codes[:, self.column_indexes]
-        is_match = _mask_partners(removed, rows, missing_codes, retained)
-        is_match[~is_match] = _mask_partners(retained, rows[~is_match], missing_codes, None)
+        indexes, old_columns = self.column_indexes[:MAX_COLUMN_COUNT], self.codes[:MAX_COLUMN_COUNT]
+        is_numeric, columns = np.equal(level_counts, 0), codes.T[indexes]
+        missing_row = np.where(is_numeric, np.nan, MISSING_INDEX).astype(np.float32)
+        missing_codes = quantize_rows(missing_row, level_counts)[indexes, None]
+        is_present = old_columns != missing_codes
+        _, is_match = _match_present_values(old_columns, is_present, columns, is_old=True)
+        is_match |= _match_present_values(columns, columns != missing_codes, old_columns, False)[0]
+        is_placeholder = is_present & is_numeric[indexes, None]
+        shares = zip(_compute_code_shares(old_columns), _compute_code_shares(columns), strict=True)
+        for index, (old_shares, new_shares) in enumerate(shares):
+            is_vanished = old_shares >= np.maximum(MIN_PLACEHOLDER_SHARE, 2 * new_shares)
+            is_placeholder[index] &= is_vanished[old_columns[index]]
+        if is_placeholder.any():
+            is_present &= ~is_placeholder
+            is_match |= _match_present_values(old_columns, is_present, columns, is_old=True)[1]
         return is_match
 
+    def mask_replacements(
+        self, codes: NDArray[np.uint16], is_removed: NDArray[np.bool_]
+    ) -> NDArray[np.bool_]:
+        """Return whether each row of codes may be a version of a row at which is_removed is true.
 
-def _mask_partners(
-    old_rows: NDArray[np.uint16],
-    new_rows: NDArray[np.uint16],
-    missing_codes: NDArray[np.uint16],
-    retained_rows: NDArray[np.uint16] | None,
-) -> NDArray[np.bool_]:
-    """Return which of new_rows are more similar to one of old_rows than unrelated rows are.
-
-    Control samples of retained_rows and of new_rows itself measure that similarity, which is high
-    among the payments of one customer. retained_rows is None if old_rows are still in the file.
-    """
-    is_match = np.zeros(len(new_rows), np.bool_)
-    if not (len(old_rows) and len(new_rows)):
-        return is_match
-    scorer = PairScorer.from_rows(old_rows, new_rows, missing_codes)
-    control_rows = old_rows[:0] if retained_rows is None else retained_rows
-    generator = np.random.default_rng(0)
-    # Near-duplicates choose the same partner, so each pass pairs one of them.
-    for _ in range(MAX_GROUP_ROW_COUNT):
-        unmatched, sample_size = new_rows[~is_match], max(len(old_rows), MIN_CONTROL_ROW_COUNT)
-        own_indexes = generator.permutation(len(unmatched))[:sample_size]
-        samples = old_rows, generator.permutation(control_rows)[:sample_size]
-        pairs, *controls = scorer.find_best_pairs(samples, unmatched, own_indexes, generator)
-        controls = [control for control in controls if len(control.rows)]
-        is_paired, is_partner = _match_common_subsets(pairs, controls, unmatched)
-        is_similar = _mask_similar_pairs(
-            pairs, controls, is_match, is_removed=retained_rows is not None
-        )
-        similar_indexes = np.flatnonzero(is_similar)[np.argsort(-pairs.scores[is_similar])]
-        partners, first_indexes = np.unique(
-            pairs.partner_indexes[similar_indexes], return_index=True
-        )
-        is_paired[similar_indexes[first_indexes]] = is_partner[partners] = True
-        is_match[~is_match], old_rows = is_partner, old_rows[~is_paired]
-        if not is_paired.any() or is_paired.all() or is_match.all():
-            break
-    return is_match
-
-
-def _match_common_subsets(
-    pairs: RowPairs, controls: Sequence[RowPairs], new_rows: NDArray[np.uint16]
-) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    """Return which of pairs.rows and of new_rows match in columns in which many pairs are equal.
-
-    This finds rows that were edited alike, even if no single pair stands out from the controls.
-    """
-    is_paired, is_partner = np.zeros(len(pairs.rows), np.bool_), np.zeros(len(new_rows), np.bool_)
-    for subset in _list_common_subsets(pairs, controls):
-        new_keys = _hash_projection(new_rows.T, subset, 0)
-        keys, counts = np.unique(new_keys, return_counts=True)
-        keys, counts = keys[counts <= MAX_GROUP_ROW_COUNT], counts[counts <= MAX_GROUP_ROW_COUNT]
-        old_keys = _hash_projection(pairs.rows.T, subset, 0)
-        has_match = ~is_paired & np.isin(old_keys, keys)
-        match_count, row_count = has_match.sum(), np.count_nonzero(~is_paired)
-        for control in controls:
-            control_keys = _hash_projection(control.rows.T, subset, 0)
-            control_count = np.isin(control_keys, keys[counts > control.is_own_sample]).sum()
-            control_share = len(control_keys) / (len(control_keys) + row_count)
-            p_value = special.bdtr(control_count, control_count + match_count, control_share)
+        The retained rows measure how often a projection matches by chance. Unlike the pairs in
+        mask_matches, that rate does not depend on near-duplicates within either set of rows.
+        """
+        is_match, columns = np.zeros(len(codes), np.bool_), codes.T[self.column_indexes]
+        removed_share = is_removed.mean()
+        large_size = _compute_large_size(len(columns))
+        for subset, dropped_bit_count in _iterate_projections(len(columns), large_size):
+            if dropped_bit_count:
+                continue
+            old_keys, new_keys = (
+                _hash_projection(item, subset, 0) for item in (self.codes, columns)
+            )
+            has_match = np.isin(old_keys, _list_rare_keys(new_keys[~is_match]))
+            match_count, retained_count = has_match.sum(), has_match[~is_removed].sum()
             if (
-                p_value < SIGNIFICANCE_LEVEL
-                and match_count * len(control_keys)
-                >= MIN_MATCH_RATE_RATIO * control_count * row_count
+                special.bdtr(retained_count, match_count, 1 - removed_share) < SIGNIFICANCE_LEVEL
+                and has_match[is_removed].mean()
+                >= MIN_MATCH_RATE_RATIO * has_match[~is_removed].mean()
             ):
-                is_paired |= has_match
-                is_partner |= np.isin(new_keys, old_keys[has_match])
-    return is_paired, is_partner
+                is_match |= np.isin(new_keys, old_keys[has_match & is_removed])
+        return is_match
 
 
-def _list_common_subsets(pairs: RowPairs, controls: Sequence[RowPairs]) -> list[list[int]]:
-    """Return the sets of equal columns that are most frequent relative to a control, by size."""
-    counts, *control_counts = (
-        Counter(map(np.ndarray.tobytes, item.is_equal)) for item in (pairs, *controls)
-    )
-    masks: set[bytes] = set()
-    for item in control_counts:
-        ratios = ((count / (item[mask] + 1), mask) for mask, count in counts.items() if count > 1)
-        masks.update(mask for _, mask in nlargest(MAX_COMMON_SUBSET_COUNT, ratios))
-    subsets = (np.flatnonzero(np.frombuffer(mask, np.bool_)).tolist() for mask in sorted(masks))
-    return sorted(subsets, key=len, reverse=True)
+def _match_present_values(
+    columns: NDArray[np.uint16],
+    is_present: NDArray[np.bool_],
+    other_columns: NDArray[np.uint16],
+    is_old: bool,
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return which incomplete rows of columns, and which other rows, agree where is_present.
 
-
-def _mask_similar_pairs(
-    pairs: RowPairs, controls: Sequence[RowPairs], is_match: NDArray[np.bool_], is_removed: bool
-) -> NDArray[np.bool_]:
-    """Return which pairs have a score that neither chance nor the controls explain.
-
-    The tolerated number of false pairs grows with the number of pairs that score as high, and of
-    new rows that earlier passes marked in is_match. is_removed tells if pairs.rows left the file.
+    is_old tells whether columns or other_columns holds the spent rows.
     """
-    scores, match_count, new_count = pairs.scores, is_match.sum(), np.count_nonzero(~is_match)
-    ranks = _count_scores_at_least(scores, scores)
-    chance_counts = len(scores) * (new_count * np.exp2(-scores)).clip(max=1)
-    is_unlikely = chance_counts <= MAX_CHANCE_MATCH_SHARE * (match_count + ranks)
-    control_shares = [
-        (_count_scores_at_least(item.scores, scores) + 1) / (len(item.scores) + 1)
-        for item in controls
-    ]
-    max_false_counts = MAX_FALSE_PAIR_SHARE * ranks + MAX_CHANCE_MATCH_SHARE * match_count
-    is_cutoff = is_unlikely & (len(scores) * np.min(control_shares, axis=0) <= max_false_counts)
-    is_similar: NDArray[np.bool_] = scores >= scores[is_cutoff].min(initial=np.inf)
-    # Near-duplicates raise the controls' scores, but differ in more than placeholders.
-    if is_removed:
-        is_similar |= is_unlikely & (pairs.edit_counts == 0)
-    return is_similar
-
-
-def _count_scores_at_least(
-    scores: NDArray[np.float64], thresholds: NDArray[np.float64]
-) -> NDArray[np.int64]:
-    return len(scores) - np.searchsorted(np.sort(scores), thresholds)
+    is_match = np.zeros(columns.shape[1], np.bool_)
+    is_other_match = np.zeros(other_columns.shape[1], np.bool_)
+    chance_shares = np.ones(columns.shape[1])
+    for index, shares in enumerate(_compute_code_shares(other_columns)):
+        chance_shares *= np.where(is_present[index], shares[columns[index]], 1)
+    is_used = ~is_present.all(axis=0) & is_present.any(axis=0)
+    old_count = is_used.sum() if is_old else other_columns.shape[1]
+    used_indexes = np.flatnonzero(is_used & (chance_shares * old_count <= MAX_CHANCE_MATCH_SHARE))
+    patterns = (1 << np.arange(len(columns))) @ is_present[:, used_indexes]
+    for pattern in np.unique(patterns):
+        subset = [index for index in range(len(columns)) if pattern >> index & 1]
+        row_indexes = used_indexes[patterns == pattern]
+        rows = columns[:, row_indexes]
+        candidates = np.flatnonzero(np.isin(other_columns[subset[0]], rows[subset[0]]))
+        keys = _hash_projection(rows, subset, 0)
+        other_keys = _hash_projection(other_columns[:, candidates], subset, 0)
+        shared_keys = np.intersect1d(keys, _list_rare_keys(other_keys))
+        is_match[row_indexes] = np.isin(keys, shared_keys)
+        is_other_match[candidates] |= np.isin(other_keys, shared_keys)
+    return is_match, is_other_match
 
 
 def _compute_code_shares(columns: NDArray[np.uint16]) -> list[NDArray[np.float64]]:
