@@ -13,7 +13,9 @@ auditor gets one if the ring does not answer and the caller's or a replica's cer
 unchanged: it refuses a replaced key, an earlier request, and a name that is not active.
 
 Assuming that an unknown certificate expires with the founders' was the other option. From day 730 on, any short outage
-would then have let the rotation of a stolen key exit with 0 while that key stayed valid.
+would then have let the rotation of a stolen key exit with 0 while that key stayed valid. An independent test showed
+that result all the same, with a copy that lacked a renewal. So the exit status is 0 only if the caller's own certificate has expired,
+or is in this copy while a replica's has expired (`test_stale_copy_does_not_report_a_rotation_that_the_ring_lacks`).
 
 **Tests.** `test_later_operator_replaces_its_lost_kit_with_a_copy_from_before_its_admission`, which also certifies a replaced
 key with a second copy, and `test_copy_from_before_an_admission_renews_the_member_after_expiry`.

@@ -9,3 +9,8 @@
 other transient error.
 
 **Test.** `test_write_error_stays_while_the_database_fails_beside_free_space` in `tests/faults/test_full_ledger_disk.py`.
+
+## The same for a delta
+
+The test of that fix showed that an error in `objects/` was reported only while an accepted object was missing, and a single replica
+accepts none without it. It is now reported while its attempt is open too (`test_failed_write_is_reported_while_its_attempt_is_open`).

@@ -153,6 +153,26 @@ def test_copy_from_before_an_admission_renews_the_member_after_expiry(monkeypatc
         assert parse_certificate(load_document(Grant, grant_path).certificate).renews(admitted)
 
 
+def test_stale_copy_does_not_report_a_rotation_that_the_ring_lacks(monkeypatch):
+    initialize_consortium("--valid-days", 1)
+    options = ("-c", "operator/operator.toml")
+    options += ("--authority", shutil.copytree("operator/authority", "other-copy"))
+    run_command("enrol", "request", "bank", "late", "-C", "late")
+    run_command("enrol", "request", "operator", "operator", "-C", "operator")
+    with monkeypatch.context() as patch:
+        patch.setattr(membership, "submit_command", Mock())
+        run_command("member", "admit", "late/late.request.json", *options)
+        run_command("member", "rotate", "operator/operator.request.json", *options)
+    run_command("enrol", "install", "operator/grants/operator.grant.json", "-C", "operator")
+
+    advance_clock_by_two_days(monkeypatch)
+    run_command("enrol", "request", "bank", "late", "-C", "late")
+    # A read-only kit keeps the replica's expired certificate after its renewal.
+    monkeypatch.setattr(membership, "list_expired_names", lambda _: ["r1"])
+    with pytest.raises(ClusterUnavailableError, match="repeat this command"):
+        rotate_member("late/late.request.json")
+
+
 def test_unknown_bank_gets_no_grant_without_the_ring_before_expiry():
     initialize_consortium()
     run_command("enrol", "request", "bank", "late", "-C", "late")

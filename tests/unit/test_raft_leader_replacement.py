@@ -1,5 +1,6 @@
 """When a replica transfers its member's Raft leadership, pauses the member, or does neither."""
 
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -8,7 +9,9 @@ from types import SimpleNamespace
 import pytest
 
 from ringvet.replica.recovery.admission import PeerStatus
+from ringvet.replica.recovery.peers import Peers
 from ringvet.replica.recovery.replicated import ReplicatedLedger
+from ringvet.storage.etcd_client import Term
 from tests.ledger_cluster import run_in_event_loop
 
 
@@ -105,15 +108,31 @@ async def test_raft_leader_is_replaced_only_on_lasting_evidence(observations, ex
 
 
 @pytest.mark.parametrize(
-    ("leadership", "reachable_names", "expected"),
-    [(object(), (), None), (None, ("b",), None), (None, (), "connections")],
-    ids=["leader", "follower_that_calls_a_peer", "isolated_follower"],
+    ("leadership", "reachable_names", "caller_count", "expected"),
+    [
+        pytest.param(object(), (), 1, None, id="leader_with_a_caller"),
+        pytest.param(object(), ("c",), 0, "connections", id="leader_without_callers"),
+        pytest.param(None, ("b",), 0, None, id="follower_that_calls_the_leader"),
+        pytest.param(None, ("c",), 1, "connections", id="follower_that_calls_a_follower"),
+        pytest.param(None, (), 0, "connections", id="isolated_follower"),
+    ],
 )
-def test_calls_in_one_direction_leave_a_replica_ready(leadership, reachable_names, expected):
+def test_only_calls_to_the_leader_leave_a_replica_ready(
+    leadership, reachable_names, caller_count, expected
+):
     ledger = object.__new__(ReplicatedLedger)
     ledger._wait_reason, ledger._log = None, SimpleNamespace(write_error=None)
     ledger._backend = SimpleNamespace(leadership=leadership)
-    ledger.peers = SimpleNamespace(list_reachable_names=lambda: reachable_names)
+    ledger.peers = object.__new__(Peers)
+    ledger.peers._peers = {
+        name: SimpleNamespace(
+            status=PeerStatus(name=name, term=term),
+            request_time=math.inf if name in reachable_names else -math.inf,
+            inbound_time=math.inf if index < caller_count else -math.inf,
+        )
+        for index, (name, term) in enumerate([("b", Term(replica="b", nonce="")), ("c", None)])
+    }
+    ledger._quorum, ledger._timeout_seconds = 2, 2
     ledger._health = SimpleNamespace(
         has_healthier_peer=lambda: False,
         is_disconnection_confirmed=lambda: True,

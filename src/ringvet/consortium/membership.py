@@ -129,6 +129,16 @@ def enrol_member(
         previous = caller  # A later certificate in issued may never have been installed.
     is_ring_expired = bool(credentials and list_expired_names(credentials))
     is_expired = has_expired(previous) if previous else is_previous_unknown and is_ring_expired
+    # Another copy may have renewed the member, unless the caller's kit confirms a general expiry.
+    is_expiry_confirmed = (
+        is_expired
+        and is_ring_expired
+        and caller is not None
+        and (
+            has_expired(caller)
+            or caller in _list_issued_identities(authority_directory, charter, caller)
+        )
+    )
 
     certificate_path = _get_certificate_path(authority_directory, request)
     is_new = not certificate_path.exists()
@@ -150,7 +160,7 @@ def enrol_member(
     unsent_reason = f"{config.kit_directory} has no key to sign a command" if is_kit_lost else None
     try:
         if not is_kit_lost:
-            timeout_seconds = RENEWAL_TIMEOUT_SECONDS if is_expired else None
+            timeout_seconds = RENEWAL_TIMEOUT_SECONDS if is_expiry_confirmed else None
             submit_command(config, action_type(certificate=certificate), timeout_seconds)
     except (ClusterUnavailableError, RequestRefusedError) as error:
         is_unavailable = isinstance(error, ClusterUnavailableError)
@@ -160,11 +170,14 @@ def enrol_member(
             if is_new and not isinstance(error, OutcomeUnknownError):
                 certificate_path.unlink()  # It must not count as one that a member holds.
             raise
-        if not (is_expired and is_unavailable):
+        if not (is_expiry_confirmed and is_unavailable):
             save_document(grant, grant_path)
+            condition = f"the {request.role} connects with the new one"
+            if request.role not in (Role.REPLICA, Role.OPERATOR):
+                condition = "you repeat this command while the ring answers"
             raise type(error)(
                 f"{error}\nThe grant is in {GRANT_DIRECTORY}/ all the same. The old key stops "
-                f"working at the latest when the {request.role} connects with the new one."
+                f"working at the latest when {condition}."
             ) from error
         unsent_reason = (
             "the old certificate has expired, and the ring did not answer"
@@ -184,7 +197,7 @@ def _find_previous_identity(issued: Sequence[Identity], request: SigningRequest)
 
 
 def _list_issued_identities(
-    authority_directory: Path, charter: Charter, request: SigningRequest
+    authority_directory: Path, charter: Charter, request: SigningRequest | Identity
 ) -> list[Identity]:
     """Return the certificates of the member that request names, oldest first."""
     paths = (authority_directory / _ISSUED_DIRECTORY).glob("*.pem")

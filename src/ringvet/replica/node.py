@@ -115,8 +115,8 @@ class Replica:
 
     def get_status(self, ledger: ReplicaLedger) -> ReplicaStatus:
         reason = ledger.get_wait_reason()
-        if self.store.missing and self.store.write_error:
-            reason = reason or f"an operator: {self.store.write_error}"
+        if write_error := self.store.find_blocking_write_error():
+            reason = reason or f"an operator: {write_error}"
         if reason:
             activity = Activity(awaiting=reason)
         elif self.coordinator:

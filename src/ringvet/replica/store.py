@@ -51,6 +51,7 @@ class CheckpointStore:
         self.changes = ChangeNotifier()
         self.write_error: str | None = None
         """Why the last write failed, until one succeeds."""
+        self._failed_digest: str | None = None
         self._built_digests: dict[int, str] = {}
         """By attempt id, the delta that this replica built. Until it is sealed, no disk has it."""
         self._writes = AsyncCache[None](capacity=0)
@@ -68,6 +69,11 @@ class CheckpointStore:
     @property
     def index(self) -> ObjectIndex:
         return self._log.fold.objects
+
+    def find_blocking_write_error(self) -> str | None:
+        """Return write_error while a repair or an open attempt needs a write."""
+        is_needed = self.missing or self._failed_digest in self.index.open_objects
+        return self.write_error if is_needed else None
 
     def _observe(self, _entry: LedgerEntry, _attempt: Attempt | None) -> None:
         for attempt_id in self._built_digests.keys() - self._log.state.open_attempts.keys():
@@ -183,7 +189,7 @@ class CheckpointStore:
             try:
                 await asyncio.to_thread(self._objects.put, data, digest)
             except (OSError, DiskFullError) as error:
-                self.write_error = str(error)
+                self.write_error, self._failed_digest = str(error), digest
                 raise
             self.write_error = None
         self._finish_write(digest)

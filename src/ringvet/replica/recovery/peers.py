@@ -113,6 +113,19 @@ class Peers:
         since, peers = time.monotonic() - timeout_seconds, self._peers.items()
         return [name for name, peer in peers if min(peer.request_time, peer.inbound_time) < since]
 
+    def count_callers(self, timeout_seconds: float) -> int:
+        """Return how many peers have called within timeout_seconds."""
+        since = time.monotonic() - timeout_seconds
+        return sum(peer.inbound_time >= since for peer in self._peers.values())
+
+    def has_leader_answered(self, timeout_seconds: float) -> bool:
+        """Return whether a peer with a term has answered a call made within timeout_seconds."""
+        since = time.monotonic() - timeout_seconds
+        return any(
+            peer.request_time >= since and peer.status and peer.status.term is not None
+            for peer in self._peers.values()
+        )
+
     def is_poll_pending(self, since: float) -> bool:
         """Return whether some peer has neither answered nor failed a call made after since."""
         return any(peer.attempt_time < since for peer in self._peers.values())

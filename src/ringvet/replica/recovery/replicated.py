@@ -97,14 +97,17 @@ class ReplicatedLedger(ReplicaLedger):
         reason = reason and (self._recovery.find_awaited_replicas() or reason)
         if reason and not reason.startswith("an operator") and is_disk_full(self._member.settings):
             return f"an operator: {self._layout.directory}: {DISK_FULL_MESSAGE}; then {reason}"
-        if self._health.has_healthier_peer() or self._is_isolated_follower():
+        if self._health.has_healthier_peer() or self._is_isolated():
             return reason or self._health.find_impairment()
         return reason
 
-    def _is_isolated_follower(self) -> bool:
+    def _is_isolated(self) -> bool:
         """The ring runs with calls in one direction, from the followers to the leader."""
-        can_take_part = self._backend.leadership or self.peers.list_reachable_names()
-        return self._health.is_disconnection_confirmed() and not can_take_part
+        if not self._health.is_disconnection_confirmed():
+            return False
+        if self._backend.leadership:
+            return 1 + self.peers.count_callers(self._timeout_seconds) < self._quorum
+        return not self.peers.has_leader_answered(self._timeout_seconds)
 
     def _get_status(self) -> PeerStatus:
         leadership, request = self._backend.leadership, self._layout.load_recovery_request()
