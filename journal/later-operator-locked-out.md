@@ -17,6 +17,9 @@ would then have let the rotation of a stolen key exit with 0 while that key stay
 that result all the same, with a copy that lacked a renewal. So the exit status is 0 only if the caller's own certificate has expired,
 or is in this copy while a replica's has expired (`test_stale_copy_does_not_report_a_rotation_that_the_ring_lacks`).
 
+**Open.** An operator whose own certificate has expired cannot ask the ring, so it cannot tell a general expiry, in which the command
+must succeed, from a renewal that its copy lacks (`test_expired_operator_does_not_report_a_rotation_that_the_ring_lacks`).
+
 **Tests.** `test_later_operator_replaces_its_lost_kit_with_a_copy_from_before_its_admission`, which also certifies a replaced
 key with a second copy, and `test_copy_from_before_an_admission_renews_the_member_after_expiry`.
 

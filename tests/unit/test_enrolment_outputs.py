@@ -173,6 +173,22 @@ def test_stale_copy_does_not_report_a_rotation_that_the_ring_lacks(monkeypatch):
         rotate_member("late/late.request.json")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue in the README")
+def test_expired_operator_does_not_report_a_rotation_that_the_ring_lacks(monkeypatch):
+    initialize_consortium("--valid-days", 1)
+    other_copy = shutil.copytree("operator/authority", "other-copy")
+    run_command("enrol", "request", "bank", "late", "-C", "late")
+    with monkeypatch.context() as patch:
+        patch.setattr(membership, "submit_command", Mock())
+        options = ("--authority", other_copy, "-c", "operator/operator.toml")
+        run_command("member", "admit", "late/late.request.json", *options)
+
+    advance_clock_by_two_days(monkeypatch)
+    run_command("enrol", "request", "bank", "late", "-C", "late")
+    with pytest.raises(ClusterUnavailableError):
+        rotate_member("late/late.request.json")
+
+
 def test_unknown_bank_gets_no_grant_without_the_ring_before_expiry():
     initialize_consortium()
     run_command("enrol", "request", "bank", "late", "-C", "late")
