@@ -180,6 +180,7 @@ are from a review of the project's records.
 | New: a large state cannot be read over a slow link | Open | `test_slow_state_read.py`, [state-read-on-slow-link](state-read-on-slow-link.md). No fix tried. |
 | New: the leader stays, and the ring stalls, if a one-way firewall keeps a majority from calling it and every replica is impaired | Not tried | `status` names the connections: [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |
 | New: an expired operator's rotation exits with 0 and changes nothing | Open | `test_enrolment_outputs.py`, [later-operator-locked-out](later-operator-locked-out.md) |
+| New: a leader that cannot write experts looks healthy | Open | `test_upload_write_error.py`, [write-error-shown-as-healthy](write-error-shown-as-healthy.md) |
 | New: a sparse morning needs `clock` | Not a bug | It is ambiguous: [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: an afternoon alone without AM or PM | Open | `test_misread_files.py`, [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: typographic punctuation in a category | Open for schema versions 1 and 2 | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |
