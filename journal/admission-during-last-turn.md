@@ -12,3 +12,6 @@ resumed bank. Versions 1 to 3 fold as before.
 **Test.** `test_bank_admitted_during_the_last_turn_of_a_lap_trains_in_that_lap`.
 
 **Cost.** An unreleased version 4 ledger that holds such an admission or resumption no longer folds.
+
+An independent reading showed that the new turn could precede deferred ones although its lap was beyond a lowered lap count, which
+ends the run without them. It now moves last (`test_admission_beyond_the_lap_count_leaves_a_deferred_turn_first`).

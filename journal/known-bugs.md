@@ -175,7 +175,7 @@ are from a review of the project's records.
 | New: recomputed columns and text placeholders spend a second budget; a short rolling window loses new rows | Open | `test_spent_rows.py`, [bank-four-recomputed-columns-double-spend](bank-four-recomputed-columns-double-spend.md), [bank-text-placeholder-double-spend](bank-text-placeholder-double-spend.md) |
 | New, in the operator's tools | Fixed | [idle-bank-misses-recovery](idle-bank-misses-recovery.md), [later-operator-locked-out](later-operator-locked-out.md), [later-operator-unknown-to-old-disk](later-operator-unknown-to-old-disk.md), [simulate-interrupted-untrained-file](simulate-interrupted-untrained-file.md), [simulate-skips-loading-bank](simulate-skips-loading-bank.md) |
 | Lead: a backup whose ledger is cut within a line restores nothing | Not a bug | By the code, the error names the line, and the rest is restored once it is deleted. |
-| Leads, each seen once: a resume accepts another `--model` after `[model]` settings; `simulate` names no cause for a corrupt single ledger; an operator's own rotation is not stored; a leader at 1 Mbit/s keeps its term; the missing value `999` does not match the category `999.000`; Buddhist-era years are read as written | Not tried | |
+| Leads, each seen once: a resume accepts another `--model` after `[model]` settings; `simulate` names no cause for a corrupt single ledger; an operator's own rotation is not stored; a leader at 1 Mbit/s keeps its term; the missing value `999` does not match the category `999.000`; Buddhist-era years are read as written; a suspended bank lacked 3 turns after a rollback of about 40 laps, probably by `max_retraining_laps`; an honest ring with 2-step turns flagged itself | Not tried | |
 | New, on slow links and with an open turn | Fixed | [admission-during-last-turn](admission-during-last-turn.md), [repeated-bank-flag-misses-open-turn](repeated-bank-flag-misses-open-turn.md), [snapshot-livelock-on-slow-link](snapshot-livelock-on-slow-link.md) |
 | New: a large state cannot be read over a slow link | Open | `test_slow_state_read.py`, [state-read-on-slow-link](state-read-on-slow-link.md). No fix tried. |
 | New: the leader stays, and the ring stalls, if a one-way firewall keeps a majority from calling it and every replica is impaired | Not tried | `status` names the connections: [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |

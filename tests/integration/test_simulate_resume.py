@@ -163,6 +163,8 @@ def test_file_that_changes_while_the_command_runs_is_reported(copy, monkeypatch)
         report = run_simulation(*arguments, **options)
         create_rows(500).write_csv(copy / "banks/a.csv")
         create_rows(500).write_csv(copy / "banks/b.csv")
+        (copy / "banks/c.csv").unlink()
+        (copy / "banks/c.csv").mkdir()
         return report.model_copy(update={"inactive_banks": ("b",)})
 
     monkeypatch.setattr("ringvet.simulation.run.run_simulation", run_and_replace_file)

@@ -11,6 +11,7 @@ from ringvet.protocol import commands
 from ringvet.protocol.command_effects import is_in_effect
 from ringvet.protocol.ledger import fold_entry, parse_snapshot
 from ringvet.protocol.records import RefusalReason
+from ringvet.protocol.state import Slot
 from ringvet.replica import candidates
 from ringvet.replica.training import TrainingStream
 from tests.ledger_cluster import run_in_event_loop
@@ -139,3 +140,16 @@ def test_bank_admitted_during_the_last_turn_of_a_lap_trains_in_that_lap(version,
     slots = [slot for slot in ring.state.slots if slot.lap <= 2]
     assert [index for index, slot in enumerate(slots) if slot.bank == bank] == expected_indices
     ring.accept_attempts(len(slots))
+
+
+def test_admission_beyond_the_lap_count_leaves_a_deferred_turn_first():
+    ring = RingDriver(4)
+    ring.accept_attempts(7)
+    ring.open_vote()
+    ring.state.add_slots([deferred := Slot(lap=1, bank=BANK, deferral_count=1)])
+    certificate = get_member("bank-04").certificate
+
+    ring.append(ring.build_command(commands.SetLapCount(lap_count=1)))
+    ring.append(ring.build_command(commands.AdmitMember(certificate=certificate)))
+
+    assert ring.state.slots[0] == deferred

@@ -149,12 +149,8 @@ def simulate(
         else:
             plan = FaultPlan.parse(faults, spec.seed)
             report = simulate_with_faults(output, spec, plan, on_progress)
-    # A running bank loads a replaced file, and trains on its accepted copy of a deleted one.
-    active_files = {
-        name: path
-        for name, path in files.items()
-        if name not in report.inactive_banks and path.exists()
-    }
+    # A running bank loads a replaced file, so the files are described after the run.
+    active_files = {name: path for name, path in files.items() if name not in report.inactive_banks}
     given_data = bank_files.describe_data(active_files, spec.rules.lap_count or 0)
     trained_data = bank_files.record_trained_data(output, given_data, report.turns)
     for name in bank_files.list_untrained_banks(given_data, trained_data):

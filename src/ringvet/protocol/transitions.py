@@ -310,3 +310,4 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
             if state.version == 1 or (lap > settled_lap and (lap, name) not in past_turns):
                 is_owed = state.version >= 4 and lap in state.owed_laps.get(name, ())
                 state.slots.insert(index + 1, Slot(lap=lap, bank=name, is_retraining=is_owed))
+        state.move_unscheduled_slots_last()

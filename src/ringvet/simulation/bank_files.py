@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -62,7 +63,11 @@ def scan_data_directory(directory: Path) -> DataDirectory:
 
 
 def describe_data(bank_files: Mapping[str, Path], lap_count: int) -> TrainedData:
-    digests = {name: compute_source_digest(path) for name, path in bank_files.items()}
+    """A file that has become unreadable is omitted: its bank has trained on the accepted copy."""
+    digests = {}
+    for name, path in bank_files.items():
+        with suppress(DataError, OSError):
+            digests[name] = compute_source_digest(path)
     return TrainedData(lap_count=lap_count, digests=digests)
 
 
