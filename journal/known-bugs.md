@@ -178,7 +178,7 @@ are from a review of the project's records.
 | Leads, each seen once: a resume accepts another `--model` after `[model]` settings; `simulate` names no cause for a corrupt single ledger; an operator's own rotation is not stored; a leader at 1 Mbit/s keeps its term; the missing value `999` does not match the category `999.000`; Buddhist-era years are read as written; a suspended bank lacked 3 turns after a rollback of about 40 laps, probably by `max_retraining_laps`; an honest ring with 2-step turns flagged itself | Not tried | |
 | New, on slow links and with an open turn | Fixed | [admission-during-last-turn](admission-during-last-turn.md), [repeated-bank-flag-misses-open-turn](repeated-bank-flag-misses-open-turn.md), [snapshot-livelock-on-slow-link](snapshot-livelock-on-slow-link.md) |
 | New: a large state cannot be read over a slow link | Open | `test_slow_state_read.py`, [state-read-on-slow-link](state-read-on-slow-link.md). No fix tried. |
-| New: the leader stays, and the ring stalls, if a one-way firewall keeps a majority from calling it and every replica is impaired | Not tried | `status` names the connections: [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |
+| New: the leader stays, and the ring stalls, if a one-way firewall keeps a majority from calling it and every replica is impaired | Open | `test_one_way_firewall.py`. No fix tried. `status` names the connections: [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |
 | New: an expired operator's rotation exits with 0 and changes nothing | Open | `test_enrolment_outputs.py`, [later-operator-locked-out](later-operator-locked-out.md) |
 | New: a leader that cannot write experts looks healthy | Open | `test_upload_write_error.py`, [write-error-shown-as-healthy](write-error-shown-as-healthy.md) |
 | New: a sparse morning needs `clock` | Not a bug | It is ambiguous: [business-hours-lose-pm](business-hours-lose-pm.md) |
