@@ -2,7 +2,7 @@
 
 import base64
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy
 import torch
@@ -43,10 +43,14 @@ def iterate_fragments(secret: bytes) -> Iterator[bytes]:
 class LeakDetector:
     """Finds any 31 consecutive bytes of a secret: raw, in hexadecimal or in base64.
 
-    Fragments with fewer than MIN_DISTINCT_BYTE_COUNT distinct bytes are exempt.
+    Fragments with fewer than MIN_DISTINCT_BYTE_COUNT distinct bytes are exempt. A run of zeros
+    and ones counts as labels, unless one of public_weights contains all of it.
     """
 
-    def __init__(self, secrets: Mapping[str, list[bytes]]) -> None:
+    def __init__(
+        self, secrets: Mapping[str, list[bytes]], public_weights: Sequence[Tensor] = ()
+    ) -> None:
+        self._public_weights = [weights.numpy().tobytes() for weights in public_weights]
         self._names = {
             fragment: name
             for name, values in secrets.items()
@@ -83,6 +87,8 @@ class LeakDetector:
         for pattern, one in self._label_patterns:
             for match in pattern.finditer(data):
                 fraud_count = match[0].count(one)
-                if MIN_CLASS_COUNT <= fraud_count <= len(match[0]) // len(one) - MIN_CLASS_COUNT:
+                if min(fraud_count, len(match[0]) // len(one) - fraud_count) < MIN_CLASS_COUNT:
+                    continue
+                if not any(match[0] in weights for weights in self._public_weights):
                     return True
         return False

@@ -18,6 +18,8 @@ from ringvet.consortium.kits import load_end_layer_seed
 from ringvet.data.loading import iterate_batches
 from ringvet.data.options import InputOptions
 from ringvet.model.end_layers import EndLayers
+from ringvet.model.ensemble.expert import Expert
+from ringvet.model.ensemble.expert_bins import BinLayout
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.faults.scenarios import run_scenario
 from ringvet.simulation.faults.session import FaultSession
@@ -77,6 +79,18 @@ def collect_local_secrets(configs: list[BankConfig]) -> dict[str, list[bytes]]:
     }
 
 
+def collect_expert_weights(configs: list[BankConfig], spec: ClusterSpec) -> list[torch.Tensor]:
+    """Return each expert's biases and weights, in the order in which its file has them."""
+    layout = BinLayout(spec.settings.data_schema.level_counts)
+    experts = [
+        Expert.from_bytes(entry.expert, layout)
+        for config in configs
+        for entry in PrivacyBudget(config.state_directory).entries
+        if entry.expert
+    ]
+    return [torch.cat([expert.biases, expert.weights.flatten()]) for expert in experts]
+
+
 def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
     configs = []
 
@@ -103,7 +117,8 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
     captures = list(tmp_path.glob("*.capture"))
     assert len(captures) == len(spec.bank_files) + spec.replica_count
     assert all(path.stat().st_size > 100_000 for path in captures)
-    detector = LeakDetector(collect_secrets(tmp_path, spec) | collect_local_secrets(configs))
+    secrets = collect_secrets(tmp_path, spec) | collect_local_secrets(configs)
+    detector = LeakDetector(secrets, collect_expert_weights(configs, spec))
     for path in filter(Path.is_file, [*captures, *(tmp_path / "replicas").rglob("*")]):
         assert detector.find_leaks(path.read_bytes().rstrip(b"\0")) == set(), path
     # Objects cross the network compressed, and the search must see inside them.
@@ -143,3 +158,15 @@ def test_detector_finds_any_31_bytes_of_a_raw_row_and_not_four_equal_integers():
         leak = row[start : start + 31]
         for data in (leak, b64encode(leak), b64encode(b"x" + leak), b64encode(b"xx" + leak)):
             assert detector.find_leaks(data) == {"rows"}
+
+
+def test_detector_finds_labels_beside_expert_weights_of_zeros_and_ones():
+    expert = Expert(torch.tensor([[0, 1]] * 16).half(), biases=torch.zeros(2).half())
+    secrets = {"a seed": [bytes(range(32))]}
+    detector = LeakDetector(secrets, [torch.cat([expert.biases, expert.weights.flatten()])])
+    sorted_one_hot_labels = torch.tensor([[1, 0]] * 112 + [[0, 1]] * 16)
+
+    assert LeakDetector(secrets).find_leaks(expert.to_bytes()) == {"labels"}
+    assert detector.find_leaks(expert.to_bytes()) == set()
+    for labels in encode_tensor(sorted_one_hot_labels):
+        assert detector.find_leaks(expert.to_bytes() + labels) == {"labels"}
