@@ -153,3 +153,15 @@ def test_admission_beyond_the_lap_count_leaves_a_deferred_turn_first():
     ring.append(ring.build_command(commands.AdmitMember(certificate=certificate)))
 
     assert ring.state.slots[0] == deferred
+
+
+def test_interrupted_turn_beyond_the_lap_count_leaves_a_deferred_turn_first():
+    ring = RingDriver(4)
+    ring.accept_attempts(7)
+    ring.open_vote()
+    ring.state.add_slots([deferred := Slot(lap=1, bank=BANK, deferral_count=1)])
+
+    ring.append(ring.build_command(commands.SetLapCount(lap_count=1)))
+    ring.append(ring.build_refusal(RefusalReason.INTERRUPTED))
+
+    assert ring.state.slots[0] == deferred

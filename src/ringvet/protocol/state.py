@@ -260,6 +260,7 @@ class RingState(MutableState):
         for attempt in filter(None, attempts):
             if attempt.slot and self.is_active(attempt.slot.bank):
                 self.slots.insert(0, attempt.slot)
+                self.move_unscheduled_slots_last()
             self.remove_attempt(attempt)
 
     def is_audit_awaited(self) -> bool:

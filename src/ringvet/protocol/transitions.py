@@ -112,6 +112,7 @@ def defer_slot(state: RingState, slot: Slot) -> None:
 def insert_slot(state: RingState, slot: Slot, distance: int) -> None:
     """Queue slot behind distance others, or at the end of the run if that comes first."""
     state.slots.insert(sum(map(state.is_scheduled, state.slots[:distance])), slot)
+    state.move_unscheduled_slots_last()
 
 
 def apply_requeueing(state: RingState, record: records.TurnRequeued) -> None:
