@@ -82,7 +82,7 @@ class EndLayerStore:
         end_layers = EndLayers(settings.model, settings.data_schema.level_counts, self._seed)
         if version is not None:
             end_layers.load_bytes(self.read_version(version) or b"")
-        return end_layers
+        return end_layers.eval()  # As they score. BankSession sets the training mode.
 
 
 def get_stem_pattern(version: EndLayerVersion) -> str:

@@ -28,7 +28,7 @@ from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.options import InputOptions
 from ringvet.errors import RingvetError
 from ringvet.model.backbone import load_scoring_backbone
-from ringvet.model.end_layers import EndLayers
+from ringvet.model.end_layers import EndLayers, check_end_layer_serialization
 from ringvet.model.ensemble.expert import InvalidExpertError, validate_expert
 from ringvet.model.export import SerializedEnsemble, export_model, load_parts
 from ringvet.model.scoring import ScoringModel
@@ -186,7 +186,7 @@ async def _load_backbone(
             warnings=(warning,) if missing_turn_count else (),
             id=checkpoint.id,
             weights=deserialize_weights(data, count_parameters(settings.model)),
-            end_layers=store.load(version).eval(),
+            end_layers=store.load(version),
         )
     )
 
@@ -249,6 +249,7 @@ async def export_release(
 ) -> Release:
     """Write the result of load_release to directory, for `ringvet predict` to load offline."""
     release = await load_release(config, release_id, expert_directory)
+    check_end_layer_serialization(release.settings.model, release.settings.data_schema.level_counts)
     ensemble = release.ensemble
     # The floor's consensus is the mean of the experts ranked 2k + 1 to 3k.
     if ensemble and len(ensemble.experts) <= 3 * (count := ensemble.calibration.malicious_count):

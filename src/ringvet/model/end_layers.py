@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 from ringvet.errors import RingvetError
 from ringvet.model.config import ModelConfig
-from ringvet.model.factory import load_factory, seed_initialization
+from ringvet.model.factory import ModelFactoryError, load_factory, seed_initialization
 from ringvet.model.feature_layout import FeatureLayout
 from ringvet.model.routing import RoutingHead
 
@@ -92,12 +92,15 @@ class EndLayers(nn.Module):
 
     def apply_tail(self, outputs: Tensor) -> Tensor:
         """Return [row] logits, or [path, row] logits if outputs has more than one path."""
-        logits = [self.tail(path) for path in torch.split(outputs, self._output_width, -1)]
+        # A custom tail may modify its input in place.
+        logits = [self.tail(path.clone()) for path in torch.split(outputs, self._output_width, -1)]
         return torch.stack(logits).squeeze(-1).squeeze(0)
 
     def to_bytes(self) -> bytes:
         """Return the parameters in safetensors format."""
-        return safetensors.torch.save(self.state_dict(), metadata={"version": "1"})
+        # safetensors refuses tied and non-contiguous tensors.
+        tensors = {name: item.contiguous().clone() for name, item in self.state_dict().items()}
+        return safetensors.torch.save(tensors, metadata={"version": "1"})
 
     def load_bytes(self, data: bytes) -> None:
         """Replace the parameters with those that to_bytes returned."""
@@ -107,3 +110,22 @@ class EndLayers(nn.Module):
             raise InvalidEndLayersError(
                 f"end layers are corrupt or do not match the model and schema: {error}"
             ) from error
+
+
+@torch.no_grad()
+def check_end_layer_serialization(config: ModelConfig, level_counts: Sequence[int]) -> None:
+    """Raise ModelFactoryError if custom end layers depend on the seed, which an export lacks."""
+    if config.factory is None:
+        return
+    original, loaded = (EndLayers(config, level_counts, seed).eval() for seed in (b"0", b"1"))
+    loaded.load_bytes(original.to_bytes())
+    generator = torch.Generator().manual_seed(0)
+    for name, width in (("head", original.feature_count), ("tail", config.output_width)):
+        values = torch.randn(8, width, generator=generator)
+        expected, actual = (item.get_submodule(name)(values.clone()) for item in (original, loaded))
+        if not torch.allclose(actual, expected, rtol=1e-4, atol=1e-5, equal_nan=True):
+            raise ModelFactoryError(
+                f'model factory "{config.factory}": the {name} returns other values after it is '
+                "saved and loaded, so an export would score wrongly. Make each random tensor a "
+                "parameter or a persistent buffer, and draw no random values in eval mode."
+            )

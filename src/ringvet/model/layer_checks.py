@@ -6,14 +6,14 @@ import torch
 
 from ringvet.model.backbone import load_backbone
 from ringvet.model.config import ModelConfig
-from ringvet.model.end_layers import EndLayers
+from ringvet.model.end_layers import EndLayers, check_end_layer_serialization
 from ringvet.model.factory import ModelFactoryError
 from ringvet.model.weights import create_initial_weights
 
 ROW_COUNT = 3
 
 
-@torch.no_grad()
+@torch.enable_grad()
 def check_custom_layers(config: ModelConfig, level_counts: Sequence[int]) -> None:
     """Raise ModelFactoryError unless each part of config.factory has its documented shape."""
     if config.factory is None:
@@ -26,7 +26,8 @@ def check_custom_layers(config: ModelConfig, level_counts: Sequence[int]) -> Non
         ("tail", end_layers.tail, config.output_width, 1),
     )
     for name, module, input_width, width in parts:
-        values = torch.zeros(ROW_COUNT, input_width)
+        # As in a turn, where a backbone that modifies its input in place fails.
+        values = torch.zeros(ROW_COUNT, input_width, requires_grad=name == "backbone")
         subject = f'model factory "{config.factory}": for input {list(values.shape)}, the {name}'
         try:
             values = module(values)
@@ -36,3 +37,4 @@ def check_custom_layers(config: ModelConfig, level_counts: Sequence[int]) -> Non
             raise ModelFactoryError(
                 f"{subject} returns {list(values.shape)}, not [{ROW_COUNT}, {width}]"
             )
+    check_end_layer_serialization(config, level_counts)

@@ -69,7 +69,7 @@ class BankSession:
     def __init__(
         self, config: ModelConfig, end_layers: EndLayers, batch_source: BatchSource, plan: TurnPlan
     ) -> None:
-        self.end_layers = end_layers
+        self.end_layers = end_layers.train()
         self.batch_source = batch_source
         self.plan = plan
         self.completed_step_count = 0
