@@ -3,6 +3,7 @@
 import polars as pl
 import pytest
 
+from ringvet.data.dataset import encode_frame
 from ringvet.data.names import ASCII_PUNCTUATION, normalize_level
 from ringvet.data.schema import MISSING_INDEX, UNSEEN_INDEX, CategoricalColumn, Schema
 from tests.unit.test_data_times import read_path
@@ -25,6 +26,15 @@ def test_both_forms_have_one_index(tmp_path, fields):
     indexes = read_categories(tmp_path, ASCII_VALUES + TYPOGRAPHIC_VALUES, 3, fields)
     assert indexes[:3] == indexes[3:]
     assert len(set(indexes) - {MISSING_INDEX, UNSEEN_INDEX}) == 3
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_frame_and_file_have_one_encoding(tmp_path, version):
+    column = CategoricalColumn(name="shop", bucket_count=4096)
+    frame = pl.DataFrame({"shop": TYPOGRAPHIC_VALUES, "y": 0})
+    rows, _ = encode_frame(frame, Schema(version=version, label="y", columns=(column,)))
+    expected = read_categories(tmp_path, TYPOGRAPHIC_VALUES, version, {"bucket_count": 4096})
+    assert rows[:, 0].tolist() == expected
 
 
 def test_both_forms_give_one_inferred_schema_and_the_same_rows(tmp_path):

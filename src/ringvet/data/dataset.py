@@ -15,6 +15,7 @@ from torch import Tensor
 from ringvet.data.cache import MAX_MAPPED_BYTES, open_cache
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
+from ringvet.data.parsing.text import normalize_punctuation
 from ringvet.data.schema import Schema
 from ringvet.data.split import hash_rows, split_indexes
 
@@ -151,6 +152,11 @@ class Dataset:
 def encode_frame(frame: pl.DataFrame, schema: Schema) -> tuple[Tensor, Tensor]:
     """Return the encoded rows and float32 labels of a typed frame, such as a generator's."""
     labels = frame[schema.label].to_numpy().astype(np.float32)
+    frame = frame.with_columns(
+        normalize_punctuation(frame[column.source], DEFAULT_INPUT_OPTIONS)
+        for column in schema.columns
+        if column.kind == "categorical" and schema.version >= 3
+    )
     return torch.from_numpy(encode_features(frame, schema)), torch.from_numpy(labels)
 
 
