@@ -72,6 +72,22 @@ def test_large_set_of_short_codes_is_hashed(infer_column, values):
     assert column.levels == ()
 
 
+@pytest.mark.parametrize("values", [("0", "1"), ("no", "yes")])
+@pytest.mark.parametrize(("label", "name"), [("fraud", "T1"), ("y", "0-30")])
+def test_label_column_may_be_named_like_a_label_value(tmp_path, label, name, values):
+    labels = np.array(values)[(INTEGERS >= 75).astype(int)]
+    pl.DataFrame({name: AMOUNTS, "amount": AMOUNTS, label: labels}).write_csv(tmp_path / "a.csv")
+    assert infer_schema([tmp_path / "a.csv"], label).schema.label == label
+
+
+def test_first_customer_with_a_word_as_label_does_not_become_the_column_names(tmp_path):
+    labels = np.where(INTEGERS >= 75, "fraud", "legit")
+    frame = pl.DataFrame({"name": "Ida Voss", "amount": AMOUNTS, "label": labels})
+    frame.write_csv(tmp_path / "a.csv", include_header=False)
+    with pytest.raises(DataError, match="Add a header row"):
+        infer_schema([tmp_path / "a.csv"], labels[0])
+
+
 def test_first_customer_does_not_become_the_column_names(tmp_path):
     frame = pl.DataFrame({"name": "Ida Voss", "amount": AMOUNTS, "fraud": INTEGERS // 75})
     frame.write_csv(tmp_path / "a.csv", include_header=False)

@@ -25,6 +25,7 @@ SAMPLE_CELL_COUNT = 4_000_000
 MAX_SCHEMA_BYTES = 3 << 19
 """Leaves a quarter of the ledger's first entry to the members' certificates."""
 _MIN_FILE_SAMPLE_ROW_COUNT = 20
+_BINARY_LABELS = frozenset({"0", "1", "true", "false"})
 _DEFAULT_LIMITS = VocabularyLimits()
 
 
@@ -112,7 +113,11 @@ def _reject_data_row_as_header(table: Table, label: str) -> None:
         return
     numbers = [name for name in table.header if is_number_or_time(name)]
     is_numbered = all(name.isdecimal() and int(name) <= len(table.header) for name in numbers)
-    is_word = normalize_level(label) not in ("0", "1", "true", "false")
+    is_word = normalize_level(label) not in _BINARY_LABELS
+    if is_word and (batch := next(table.iterate_batches([label]), None)):
+        values = set(map(normalize_level, batch.frame[label].drop_nulls().unique()))
+        if values & _BINARY_LABELS or len(values - {normalize_level(label)}) == 2 == len(values):
+            return  # The column spells its labels otherwise, so the word is its name.
     has_only_numbers = len(numbers) == len(list(filter(None, table.header)))
     if not (is_numbered and len(set(numbers)) == len(numbers) and (is_word or has_only_numbers)):
         raise DataError(
