@@ -10,7 +10,7 @@ import numpy as np
 import structlog
 
 from ringvet.bank.accepted_data import get_accepted_config
-from ringvet.bank.background import BackgroundWorker
+from ringvet.bank.background import BackgroundWorker, Result
 from ringvet.bank.data_admission import is_data_file_accepted
 from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.expert_exchange import complete_submission, fetch_experts
@@ -59,6 +59,11 @@ def is_expert_current(config: BankConfig, source_key: str) -> bool:
 def is_local_model_current(config: BankConfig, source_key: str) -> bool:
     stored = load_local_model(config)
     return stored is not None and stored.source_key == source_key
+
+
+def _run_on_accepted_copy(job: Callable[..., Result], config: BankConfig) -> Result:
+    """Choose the copy when job starts. A replacement deletes the one for which it was queued."""
+    return job(config=get_accepted_config(config))
 
 
 def _get_latest_submission(state: RingState, bank: str) -> SubmissionId:
@@ -138,10 +143,9 @@ class IdleTrainer:
 
     async def _update_local_model(self, config: BankConfig, source_key: str) -> None:
         if not await asyncio.to_thread(is_local_model_current, self._config, source_key):
-            job = partial(create_local_model_file, config, self._settings.data_schema)
-            await asyncio.to_thread(
-                store_local_model, self._config, await self._worker.run_job(job)
-            )
+            job = partial(create_local_model_file, schema=self._settings.data_schema)
+            content = await self._worker.run_job(partial(_run_on_accepted_copy, job, config))
+            await asyncio.to_thread(store_local_model, self._config, content)
             logger.info("local_model_stored")
 
     async def _update_expert(self, config: BankConfig, source_key: str) -> None:
@@ -202,16 +206,16 @@ class IdleTrainer:
             (previous,) = await fetch_experts(
                 self._client, directory / EXPERT_CACHE_DIRECTORY, [digest]
             )
-        arguments = (
+        job = partial(
+            create_budget_entry,
             self._name,
-            config,
-            self._settings,
-            latest,
-            epoch,
-            previous,
-            self._create_expert,
+            settings=self._settings,
+            latest=latest,
+            epoch=epoch,
+            previous=previous,
+            create_expert=self._create_expert,
         )
-        entry = await self._worker.run_job(partial(create_budget_entry, *arguments))
+        entry = await self._worker.run_job(partial(_run_on_accepted_copy, job, config))
         if entry is None:
             logger.info("expert_kept", reason="too few new rows have privacy budget left")
             return False

@@ -58,7 +58,9 @@ def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
         reading_version=data_file.READING_VERSION,
         creation_unix_nanoseconds=time.time_ns(),
     )
+    # Both are read before the training, during which a replacement may delete the file.
     dataset = open_bank_dataset(config, schema)
+    profile = create_file_profile(config.data_path, schema, config.input)
     model = train_local_model(dataset, schema.level_counts, config.thread_count or 1)
     rows, labels = select_calibration_rows(dataset)
     return encode_private_file(
@@ -66,7 +68,7 @@ def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
         model=None if model is None else model.to_bytes(),
         rows=rows.numpy(),
         labels=labels.numpy(),
-        profile=create_file_profile(config.data_path, schema, config.input).to_bytes(),
+        profile=profile.to_bytes(),
     )
 
 
