@@ -6,10 +6,12 @@
 
 **Cause.** `set_member_status` took the planned laps from the queue, which the open turn has left.
 
-**Fix.** From ledger version 4, the lap of the open turn counts too, unless that turn is a deferred one. The same applies to a
+**Fix.** From ledger version 4, the newest lap that has begun counts too, while a turn of it is open or deferred. The first
+fix left out deferred turns, and an independent test on real processes showed a final release without the admitted bank. The same applies to a
 resumed bank. Versions 1 to 3 fold as before.
 
-**Test.** `test_bank_admitted_during_the_last_turn_of_a_lap_trains_in_that_lap`.
+**Test.** `test_bank_admitted_during_the_last_turn_of_a_lap_trains_in_that_lap` and
+`test_bank_admitted_while_only_a_deferred_turn_remains_trains_in_that_lap`.
 
 **Cost.** An unreleased version 4 ledger that holds such an admission or resumption no longer folds.
 

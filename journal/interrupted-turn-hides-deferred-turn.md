@@ -1,6 +1,6 @@
 # An interrupted turn beyond the lap count ended the run early
 
-**Found by** reading the code behind [lower-lap-count](lower-lap-count.md), and reproduced on the fold.
+**Found by** reading the code behind [lower-lap-count](lower-lap-count.md), and by an independent test on real processes.
 
 **How it showed.** After `set-laps 1` during a turn of lap 2, and a leader change in that turn, a deferred turn of lap 1 stayed
 behind it in the queue.

@@ -165,3 +165,16 @@ def test_interrupted_turn_beyond_the_lap_count_leaves_a_deferred_turn_first():
     ring.append(ring.build_refusal(RefusalReason.INTERRUPTED))
 
     assert ring.state.slots[0] == deferred
+
+
+def test_bank_admitted_while_only_a_deferred_turn_remains_trains_in_that_lap():
+    ring = RingDriver(4, lap_count=1)
+    ring.accept_attempts(3)
+    ring.append(opening := ring.build_opening())
+    ring.append(ring.build_refusal(RefusalReason.TIMEOUT))
+    certificate = get_member("bank-04").certificate
+
+    ring.append(ring.build_command(commands.AdmitMember(certificate=certificate)))
+
+    turns = [slot.turn for slot in ring.state.list_pending_slots()]
+    assert turns == [(1, opening.bank), (1, "bank-04")]

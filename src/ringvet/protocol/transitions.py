@@ -301,9 +301,15 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
             slot.lap: index for index, slot in enumerate(state.slots) if slot.deferral_count == 0
         }
         open_slot = state.attempt.slot if state.attempt else None
-        if state.version >= 4 and open_slot and open_slot.deferral_count == 0:
-            last_indices.setdefault(open_slot.lap, -1)
         slots = [*(state.checkpoints[item].slot for item in state.lineage), open_slot]
+        if state.version >= 4:
+            # The newest lap that has begun lasts while a turn of it is open or deferred.
+            current_lap = max((slot.lap for slot in slots if slot), default=1)
+            last_indices = {
+                slot.lap: index
+                for index, slot in enumerate([open_slot, *state.slots], start=-1)
+                if slot and slot.lap == current_lap
+            } | last_indices
         # Version 1 gave a returning bank a second turn in a lap.
         past_turns = {slot.turn for slot in slots if slot} | set(state.removed_turns)
         settled_lap = state.settled_laps.get(name, 0) if state.version >= 4 else 0
