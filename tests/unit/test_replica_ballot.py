@@ -9,6 +9,7 @@ import pytest
 from ringvet.bank.verifier import Verifier
 from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.protocol import records
+from ringvet.protocol.order import list_eligible_verifiers
 from ringvet.protocol.records import AttemptKind, RefusalReason
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.validation import InvalidRecordError
@@ -211,3 +212,22 @@ def test_split_vote_does_not_wait_for_a_bank_without_rows():
     decision = asyncio.run(decide_attempt(ring, runner, {first: True, second: False}))
 
     assert decision.reason == "vote_undecided"
+
+
+@pytest.mark.parametrize(("bank_count", "returned_count"), [(9, 1), (10, 2)])
+def test_returned_bank_takes_the_seat_of_a_dead_one(bank_count, returned_count):
+    ring = RingDriver(bank_count)
+    attempt = ring.open_vote()
+    banks = list_eligible_verifiers(ring.state, attempt.opening.bank)
+    dead_banks = banks[: bank_count // 2]
+    runner, term = create_runner(ring, verdict_timeout_seconds=1000)
+    term.sessions.can_vote = term.sessions.is_alive = lambda bank: bank not in dead_banks
+    term.sessions.list_non_voting_banks = dead_banks.copy
+
+    def get_delay_seconds(bank):
+        if set(ring.entries[-1].record.unavailable) == set(banks[: bank_count // 2]):
+            del dead_banks[bank_count // 2 - returned_count :]
+        return None if bank in dead_banks else 0.01
+
+    decision = asyncio.run(decide_attempt(ring, runner, {}, get_delay_seconds))
+    assert isinstance(decision, records.CheckpointAccepted)

@@ -5,7 +5,11 @@ from time import monotonic
 
 from ringvet.protocol.decisions import PANEL_KINDS, decide_vote, is_vote_split
 from ringvet.protocol.identity import Role
-from ringvet.protocol.order import get_max_unavailable_count, select_verifiers
+from ringvet.protocol.order import (
+    get_max_unavailable_count,
+    list_eligible_verifiers,
+    select_verifiers,
+)
 from ringvet.protocol.records import AttemptKind, VerifiersSelected
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.statements import Attestation, Receipt, Verdict
@@ -144,6 +148,14 @@ class Ballot:
             return False
         return await self._seat_verifiers(draw_panel=False)
 
+    def _list_returned_banks(self, non_voting_banks: set[str]) -> list[str]:
+        """Return an unseated bank that can vote for each seat that passed-over banks would fill."""
+        eligible = set(list_eligible_verifiers(self._term.state, self.attempt.opening.bank))
+        seats = self.attempt.panel or self.attempt.committee
+        vacancy_count = max(0, len(seats) - len(eligible - self._passed_over))
+        returned_banks = (eligible & self._passed_over).difference(seats, non_voting_banks)
+        return sorted(returned_banks)[:vacancy_count]
+
     async def _seat_verifiers(self, draw_panel: bool) -> bool:
         """Append the verifiers that follow from who is available. Return whether they changed."""
         state, attempt = self._term.state, self.attempt
@@ -154,6 +166,7 @@ class Ballot:
         limit = get_max_unavailable_count(state)
         if len(self._passed_over) > limit:
             self._passed_over = set(sorted(non_voting_banks - voters)[:limit])
+        self._passed_over.difference_update(self._list_returned_banks(non_voting_banks))
         unavailable = tuple(sorted(self._passed_over))
         panel_seed = attempt.panel_seed
         if draw_panel:
