@@ -74,7 +74,13 @@ class ExpertRing:
 
 
 def create_cluster(
-    directory, bank_count, replica_count, policy="ringvet", panel_size=15, **timeouts
+    directory,
+    bank_count,
+    replica_count,
+    policy="ringvet",
+    panel_size=15,
+    initializer=None,
+    **timeouts,
 ):
     spec = create_workload_spec(directory, bank_count, replica_count, attack_name="no_attack")
     spec = replace(
@@ -82,6 +88,7 @@ def create_cluster(
         settings=spec.settings.model_copy(update={"policy": policy}),
         rules=spec.rules.model_copy(update={"minimum_panel_size": panel_size}),
         timeouts=Timeouts(**timeouts),
+        process_initializer=initializer or spec.process_initializer,
         metrics_addresses={"replica-0": find_free_address()},
     )
     cluster = LocalCluster(directory, spec)

@@ -54,6 +54,8 @@ class LedgerCluster:
         self.witnesses: dict[str, LedgerEntry | None] = dict.fromkeys(BANK_NAMES)
         """The newest entry that each connected bank has seen."""
         self.names_without_banks: set[str] = set()
+        self.unwritable_names: set[str] = set()
+        """The replicas that report a write error in objects/."""
 
     def configure(self, addresses: dict[str, str]) -> None:
         for name, kit in self.kits.replicas.items():
@@ -81,6 +83,7 @@ class LedgerCluster:
                 access,
                 get_state=lambda: None,
                 has_bank_quorum=lambda: name not in self.names_without_banks,
+                can_write_objects=lambda: name not in self.unwritable_names,
             ) as ledger:
                 await server.start()
                 self.ledgers[name] = ledger

@@ -3,17 +3,14 @@
 import asyncio
 import sqlite3
 from contextlib import closing
-from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from ringvet.consortium.connection import call_ring
 from ringvet.errors import RingvetError
 from ringvet.protocol.commands import SetLapCount
-from ringvet.replica.store import CheckpointStore
 from ringvet.simulation.faults.plan import FaultKind
 from ringvet.storage import entry_log
-from ringvet.storage.objects import ObjectStore
 from tests.ledger_cluster import run_in_event_loop, run_ledger_cluster
 from tests.live_cluster import wait_for
 from tests.procedures import (
@@ -70,19 +67,3 @@ async def test_write_error_stays_while_the_database_fails_beside_free_space(tmp_
 
         await log.probe_write()
         assert log.write_error is None
-
-
-@run_in_event_loop
-async def test_failed_write_is_reported_while_its_attempt_is_open(tmp_path):
-    store, digest = object.__new__(CheckpointStore), "0" * 64
-    index = Mock(open_objects={digest}, required=set())
-    store._log, store.missing, store.required_experts = Mock(fold=Mock(objects=index)), {}, set()
-    store._objects, store._obtain_object = ObjectStore(tmp_path), AsyncMock(return_value=b"delta")
-    store._objects.put = Mock(side_effect=OSError("I/O error"))
-
-    with pytest.raises(OSError, match="I/O error"):
-        await store._write_object(digest)
-
-    assert store.find_blocking_write_error() == "I/O error"
-    index.open_objects.clear()
-    assert store.find_blocking_write_error() is None

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from ringvet.replica.recovery.admission import PeerStatus
+from ringvet.replica.recovery.health import HealthMonitor
 from ringvet.replica.recovery.peers import Peers
 from ringvet.replica.recovery.replicated import ReplicatedLedger
 from ringvet.storage.etcd_client import Term
@@ -127,15 +128,15 @@ def test_only_calls_to_the_leader_leave_a_replica_ready(
     ledger.peers._peers = {
         name: SimpleNamespace(
             status=PeerStatus(name=name, term=term),
+            inbound_status=PeerStatus(name=name, reachable_peers=("a",)),
             request_time=math.inf if name in reachable_names else -math.inf,
+            failure_count=0,
             inbound_time=math.inf if index < caller_count else -math.inf,
         )
         for index, (name, term) in enumerate([("b", Term(replica="b", nonce="")), ("c", None)])
     }
     ledger._quorum, ledger._timeout_seconds = 2, 2
-    ledger._health = SimpleNamespace(
-        has_healthier_peer=lambda: False,
-        is_disconnection_confirmed=lambda: True,
-        find_impairment=lambda: "connections",
-    )
+    ledger._health = HealthMonitor("a", 3, None, ledger.peers, lambda: True, lambda: True, 2)
+    ledger._health.is_disconnection_confirmed = lambda: True
+    ledger._health.find_impairment = lambda: "connections"
     assert ledger.get_wait_reason() == expected

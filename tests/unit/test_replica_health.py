@@ -1,6 +1,8 @@
 """The evidence on which a follower replaces a leader that still answers."""
 
 import asyncio
+import itertools
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -10,8 +12,9 @@ from ringvet.protocol.order import get_max_unavailable_count
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.voting import Outcome
 from ringvet.replica.log import RingLog
-from ringvet.replica.recovery.admission import PeerStatus
+from ringvet.replica.recovery.admission import PeerStatus, Severity
 from ringvet.replica.recovery.health import HealthMonitor
+from ringvet.replica.recovery.peers import MAX_FAILURE_COUNT, Peers
 from ringvet.replica.sessions import BankSession, SessionRegistry
 from ringvet.simulation.in_process_links import MemoryLeadership
 from tests.ledger_cluster import run_in_event_loop
@@ -41,10 +44,15 @@ def test_takeover_needs_a_continuous_difference(
     peers = SimpleNamespace(
         list_disconnected_names=lambda _: [],
         list_latest_statuses=lambda: [
-            PeerStatus(name="a", is_impaired=is_leader_impaired(clock.seconds))
+            PeerStatus(
+                name="a",
+                severity=Severity.NO_TURNS if is_leader_impaired(clock.seconds) else Severity.NONE,
+            )
         ],
     )
-    monitor = HealthMonitor("b", 3, None, peers, lambda: not is_follower_impaired(clock.seconds), 2)
+    monitor = HealthMonitor(
+        "b", 3, None, peers, lambda: not is_follower_impaired(clock.seconds), lambda: True, 2
+    )
     takeover_times = []
 
     for check_count in range(1, 500):
@@ -59,9 +67,11 @@ def test_takeover_needs_a_continuous_difference(
 def test_disconnection_is_confirmed_without_any_status_but_only_if_continuous():
     disconnected_names = ["a", "c"]
     peers = SimpleNamespace(
-        list_disconnected_names=lambda _: disconnected_names, list_latest_statuses=list
+        list_disconnected_names=lambda _: disconnected_names,
+        list_latest_statuses=list,
+        count_callers=lambda *_: 0,
     )
-    monitor = HealthMonitor("b", 3, None, peers, lambda: True, 2)
+    monitor = HealthMonitor("b", 3, None, peers, lambda: True, lambda: True, 2)
 
     for _ in range(2):
         for _ in range(30):
@@ -71,6 +81,93 @@ def test_disconnection_is_confirmed_without_any_status_but_only_if_continuous():
         disconnected_names.remove("c")
         monitor.compare_replicas()
         disconnected_names.append("c")
+
+
+def compare_three_replicas(unwritable="", without_banks="", blocked_calls="", dropped_replies=""):
+    """Return the monitors of a, b and c after 60 exchanges. The call "ab" is from a to b."""
+    peers = {name: Peers(dict.fromkeys("abc".replace(name, "")), None, None, 2) for name in "abc"}
+    monitors = {
+        name: HealthMonitor(
+            name,
+            3,
+            None,
+            peers[name],
+            lambda name=name: name not in without_banks,
+            lambda name=name: name not in unwritable,
+            2,
+        )
+        for name in peers
+    }
+
+    def get_status(name):
+        return PeerStatus(
+            name=name,
+            severity=monitors[name].get_severity(),
+            can_write_objects=name not in unwritable,
+            reachable_peers=peers[name].list_reachable_names(),
+        )
+
+    for source, target in itertools.permutations("abc", 2):
+        peers[source]._peers[target].failure_count = MAX_FAILURE_COUNT
+    for _ in range(60):
+        for source, target in itertools.permutations("abc", 2):
+            callee, caller = peers[source]._peers[target], peers[target]._peers[source]
+            if source + target in blocked_calls:
+                continue
+            caller.inbound_status = get_status(source)
+            caller.inbound_time, caller.failure_count = math.inf, 0
+            if source + target not in dropped_replies:
+                callee.status = get_status(target)
+                callee.request_time, callee.failure_count = math.inf, 0
+        for monitor in monitors.values():
+            monitor.compare_replicas()
+    return monitors
+
+
+CALLS_OF_C = "ac ca bc cb"
+
+
+@pytest.mark.parametrize(
+    ("faults", "expected_successors"),
+    [
+        ({"unwritable": "a"}, "bc"),
+        ({"unwritable": "abc"}, ""),
+        ({"unwritable": "ab"}, ""),
+        ({"unwritable": "a", "without_banks": "bc"}, ""),
+        ({"unwritable": "a", "without_banks": "abc"}, ""),
+        ({"unwritable": "b", "without_banks": "ac"}, "b"),
+        ({"unwritable": "a", "blocked_calls": CALLS_OF_C}, ""),
+        ({"unwritable": "b", "blocked_calls": CALLS_OF_C}, ""),
+        ({"blocked_calls": "ba ca ab cb"}, "c"),
+        ({"blocked_calls": "ba ca ab cb", "without_banks": "c"}, ""),
+        ({"blocked_calls": "ab cb ac bc"}, ""),
+        ({"blocked_calls": f"ba {CALLS_OF_C}"}, "b"),
+        ({"blocked_calls": f"ab {CALLS_OF_C}"}, ""),
+        ({"blocked_calls": f"ba {CALLS_OF_C}", "dropped_replies": "ab"}, ""),
+        ({"blocked_calls": "ab bc ca"}, ""),
+    ],
+    ids=str,
+)
+def test_only_a_replica_that_can_do_more_work_replaces_the_leader(faults, expected_successors):
+    monitors = compare_three_replicas(**faults)
+
+    successors = "".join(name for name in "bc" if monitors[name].is_healthier_than("a"))
+
+    assert successors == expected_successors
+
+
+@pytest.mark.parametrize(
+    ("faults", "expected_names"),
+    [
+        ({"unwritable": "b"}, None),
+        ({"unwritable": "bc"}, "b, c"),
+        ({"unwritable": "b", "blocked_calls": CALLS_OF_C}, "b"),
+    ],
+)
+def test_storage_outage_is_reported_only_without_a_writable_majority(faults, expected_names):
+    reason = compare_three_replicas(**faults)["a"].find_storage_outage()
+
+    assert reason == (expected_names and f"an operator: {expected_names} cannot write to objects/")
 
 
 @run_in_event_loop

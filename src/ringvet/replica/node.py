@@ -34,6 +34,7 @@ from ringvet.replica.recovery import ReplicaLedger
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.renewals import RenewalRecorder
 from ringvet.replica.repair import (
+    probe_writes_continuously,
     repair_continuously,
     repair_objects,
     retry_lost_objects,
@@ -115,8 +116,8 @@ class Replica:
 
     def get_status(self, ledger: ReplicaLedger) -> ReplicaStatus:
         reason = ledger.get_wait_reason()
-        if write_error := self.store.find_blocking_write_error():
-            reason = reason or f"an operator: {write_error}"
+        if write_error := self.store.write_error:
+            reason = f"an operator: {write_error}" + (f"; then {reason}" if reason else "")
         if reason:
             activity = Activity(awaiting=reason)
         elif self.coordinator:
@@ -190,6 +191,7 @@ class Replica:
             repair_continuously(self.store, self.peers),
             retry_lost_objects(self.store, self.peers),
             scrub_continuously(self.store),
+            probe_writes_continuously(self.store, ledger.has_unwritable_peer),
             store_snapshots(self.log, self._ledger_path, snapshot_length),
         )
 

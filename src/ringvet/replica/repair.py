@@ -1,6 +1,7 @@
 """Keeps a replica's checkpoint and expert files complete and intact."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 
 import structlog
@@ -47,6 +48,16 @@ async def repair_continuously(store: CheckpointStore, peers: RingClient) -> None
         await repair_objects(store, peers, list(store.missing))
         if store.missing:
             await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+
+
+async def probe_writes_continuously(
+    store: CheckpointStore, has_unwritable_peer: Callable[[], bool]
+) -> None:
+    """Also probe after a peer's failure, so that a replica with the same fault does not lead."""
+    while True:
+        await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+        if store.write_error or has_unwritable_peer():
+            await store.probe_write()
 
 
 async def retry_lost_objects(store: CheckpointStore, peers: RingClient) -> None:

@@ -243,7 +243,14 @@ async def serve_replica(replica: Replica) -> None:
         return log.state if log.length else None
 
     ledger_context = open_ledger(
-        config, credentials, log.charter, server, access, get_state, replica.sessions.has_quorum
+        config,
+        credentials,
+        log.charter,
+        server,
+        access,
+        get_state,
+        replica.sessions.has_quorum,
+        replica.store.can_write_objects,
     )
     async with AsyncExitStack() as stack:
         try:

@@ -1,7 +1,10 @@
 """A replica's deltas, keyframes and experts: on its disk, or failing that from its peers."""
 
 import asyncio
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+import structlog
 
 from ringvet.concurrency import AsyncCache, ChangeNotifier, ComputeThread
 from ringvet.model.config import ModelConfig
@@ -16,9 +19,12 @@ from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 from ringvet.transport.checkpoints import CheckpointCache, Derivation, ObjectSource
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
 
+logger = structlog.get_logger()
+
 CACHED_PARAMETER_COUNT = 16_000_000
 MINIMUM_CACHE_CAPACITY = 3
 MAXIMUM_CACHE_CAPACITY = 32
+MIN_PROBE_BYTES = 4096
 STORAGE_ERRORS = (
     OSError,
     DiskFullError,
@@ -50,8 +56,8 @@ class CheckpointStore:
         """Those that it lacks and that every peer, when last asked, lacked too."""
         self.changes = ChangeNotifier()
         self.write_error: str | None = None
-        """Why the last write failed, until one succeeds."""
-        self._failed_digest: str | None = None
+        """Why the last write failed, until one of at least its size succeeds."""
+        self._failed_byte_count = 0
         self._built_digests: dict[int, str] = {}
         """By attempt id, the delta that this replica built. Until it is sealed, no disk has it."""
         self._writes = AsyncCache[None](capacity=0)
@@ -70,10 +76,26 @@ class CheckpointStore:
     def index(self) -> ObjectIndex:
         return self._log.fold.objects
 
-    def find_blocking_write_error(self) -> str | None:
-        """Return write_error while a repair or an open attempt needs a write."""
-        is_needed = self.missing or self._failed_digest in self.index.open_objects
-        return self.write_error if is_needed else None
+    def can_write_objects(self) -> bool:
+        return self.write_error is None
+
+    @contextmanager
+    def _record_write_result(self, byte_count: int) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, DiskFullError) as error:
+            if self.can_write_objects():
+                logger.error("object_write_failed", error=str(error))
+            self.write_error, self._failed_byte_count = str(error), byte_count
+            raise
+        if byte_count >= self._failed_byte_count:
+            self.write_error, self._failed_byte_count = None, 0
+
+    async def probe_write(self) -> None:
+        """Set or clear write_error, since no write of an object may follow."""
+        byte_count = max(self._failed_byte_count, MIN_PROBE_BYTES)
+        with suppress(OSError, DiskFullError), self._record_write_result(byte_count):
+            await asyncio.to_thread(self._objects.probe_write, byte_count)
 
     def _observe(self, _entry: LedgerEntry, _attempt: Attempt | None) -> None:
         for attempt_id in self._built_digests.keys() - self._log.state.open_attempts.keys():
@@ -169,7 +191,8 @@ class CheckpointStore:
         """Make data durable on this disk, even if the caller is cancelled."""
 
         async def write_file(digest: str) -> None:
-            await thread.run(self._objects.put, data, digest)
+            with self._record_write_result(len(data)):
+                await thread.run(self._objects.put, data, digest)
             self._finish_write(digest)
 
         await self._writes.get(compute_digest(data), write_file)
@@ -186,12 +209,8 @@ class CheckpointStore:
             await self.read_from_disk(digest)
         except ObjectUnavailableError:
             data = await self._obtain_object(digest)
-            try:
+            with self._record_write_result(len(data)):
                 await asyncio.to_thread(self._objects.put, data, digest)
-            except (OSError, DiskFullError) as error:
-                self.write_error, self._failed_digest = str(error), digest
-                raise
-            self.write_error = None
         self._finish_write(digest)
 
     async def _obtain_object(self, digest: str) -> Buffer:

@@ -10,6 +10,7 @@ from blake3 import blake3
 from ringvet.errors import RingvetError
 from ringvet.storage.buffers import allocate_buffer
 from ringvet.storage.files import (
+    TEMPORARY_SUFFIX,
     Buffer,
     create_directory,
     remove_temporary_files,
@@ -52,6 +53,12 @@ class ObjectStore:
         digest = digest or hash_object(data)
         write_atomically(self.get_path(digest), data)
         return digest
+
+    def probe_write(self, byte_count: int) -> None:
+        """Raise the error that put would raise for byte_count bytes, without adding an object."""
+        path = self.directory / f".probe{TEMPORARY_SUFFIX}"
+        write_atomically(path, bytes(byte_count))
+        path.unlink()
 
     def get(self, digest: str) -> memoryview:
         """Return the verified content. A corrupt file is renamed to DIGEST.corrupt."""

@@ -94,6 +94,7 @@ async def open_ledger(
     access: AccessControl,
     get_state: StateGetter,
     has_bank_quorum: Callable[[], bool],
+    can_write_objects: Callable[[], bool],
 ) -> AsyncIterator[ReplicaLedger]:
     """Yield the ledger at once. It stays closed until get_wait_reason returns None.
 
@@ -125,6 +126,7 @@ async def open_ledger(
                         clients,
                         channels,
                         has_bank_quorum,
+                        can_write_objects,
                     )
                     ledger.peers.add_to_server(server, access)
                 server.add_generic_rpc_handlers(

@@ -10,7 +10,7 @@ A bank can show that an entry is missing, but never that none is.
 """
 
 from collections.abc import Sequence
-from enum import Enum, auto
+from enum import Enum, IntEnum, auto
 
 from ringvet.protocol.document import Document
 from ringvet.replica.recovery.layout import RecoveryRequest
@@ -26,6 +26,15 @@ EMPTY_LEDGER_REASON = (
     "a restored backup: the requested recovery found no ledger entry. To start the run again "
     "from the initial weights, repeat `ringvet replica recover` with `--allow-empty`"
 )
+
+
+class Severity(IntEnum):
+    """The work that a replica could not do as the leader. A higher value is worse."""
+
+    NONE = 0
+    NO_EXPERTS = 1
+    NO_TURNS = 2
+    NO_APPENDS = 3
 
 
 class PeerStatus(Document):
@@ -58,10 +67,8 @@ class PeerStatus(Document):
     """The replica removed the Raft log when nothing depended on it, so its absence is no loss."""
     term: Term | None = None
     reachable_peers: tuple[str, ...] = ()
-    is_impaired: bool = False
-    """The replica could not do a leader's work. See HealthMonitor.find_impairment."""
-    is_disk_blocked: bool = False
-    """The worst impairment: the replica could not even append an operator's command."""
+    severity: Severity = Severity.NONE
+    can_write_objects: bool = True
 
 
 class Start(Enum):

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from ringvet.concurrency import run_until_first_completes
-from ringvet.replica.recovery.admission import compute_quorum, format_names
+from ringvet.replica.recovery.admission import Severity, compute_quorum, format_names
 from ringvet.replica.recovery.peers import POLL_INTERVAL_SECONDS, Peers
 from ringvet.storage.entry_log import EntryLog
 
@@ -22,9 +22,11 @@ class HealthMonitor:
         log: EntryLog,
         peers: Peers,
         has_bank_quorum: Callable[[], bool],
+        can_write_objects: Callable[[], bool],
         timeout_seconds: float,
     ) -> None:
         self.is_disk_blocked = False
+        self.can_write_objects, self._quorum = can_write_objects, compute_quorum(replica_count)
         self._name, self._replica_count, self._log, self._peers = name, replica_count, log, peers
         self._has_bank_quorum, self._timeout_seconds = has_bank_quorum, timeout_seconds
         # Counting checks, not seconds, keeps a pause of this process from counting as evidence.
@@ -34,17 +36,44 @@ class HealthMonitor:
         self._disconnected_check_count = 0
 
     def find_impairment(self) -> str | None:
-        """Return what this replica would await as the leader, or None if it could lead."""
+        """Return what this replica would await as the leader, other than its own objects/."""
+        return self._find_worst_impairment()[1]
+
+    def get_severity(self) -> Severity:
+        return self._find_worst_impairment()[0]
+
+    def _find_worst_impairment(self) -> tuple[Severity, str | None]:
         if self.is_disk_blocked:
-            return f"its disk: an operation on {self._log.path} does not complete"
-        if reason := self.find_disconnection():
-            return reason
-        return None if self._has_bank_quorum() else "connections from the banks"
+            path = self._log.path
+            return Severity.NO_APPENDS, f"its disk: an operation on {path} does not complete"
+        disconnection = self.find_disconnection()
+        if disconnection and not self.has_caller_quorum():
+            return Severity.NO_TURNS, disconnection
+        if not self._has_bank_quorum():
+            return Severity.NO_TURNS, disconnection or "connections from the banks"
+        if reason := self.find_storage_outage():
+            return Severity.NO_TURNS, reason
+        if disconnection or not self.can_write_objects():
+            return Severity.NO_EXPERTS, disconnection  # Replica.get_status shows a write error.
+        return Severity.NONE, None
+
+    def has_caller_quorum(self) -> bool:
+        """A turn needs calls only from the followers to the leader. An expert needs both ways."""
+        return 1 + self._peers.count_callers(self._name, self._timeout_seconds) >= self._quorum
+
+    def find_storage_outage(self) -> str | None:
+        """Return what is awaited if write errors leave no majority that can sign a receipt."""
+        results = {item.name: item.can_write_objects for item in self._peers.list_latest_statuses()}
+        results[self._name] = self.can_write_objects()
+        names = sorted(name for name, can_write in results.items() if not can_write)
+        if names and sum(results.values()) < self._quorum:
+            return f"an operator: {format_names(names)} cannot write to objects/"
+        return None
 
     def find_disconnection(self) -> str | None:
         """Return what is awaited unless this replica exchanges statuses with a majority."""
         names = self._peers.list_disconnected_names(self._timeout_seconds)
-        if self._replica_count - len(names) < compute_quorum(self._replica_count):
+        if self._replica_count - len(names) < self._quorum:
             return f"connections both to and from {format_names(names)}"
         return None
 
@@ -63,8 +92,8 @@ class HealthMonitor:
 
     def compare_replicas(self) -> None:
         statuses = self._peers.list_latest_statuses()
-        severities = {item.name: item.is_impaired + item.is_disk_blocked for item in statuses}
-        severities[self._name] = (self.find_impairment() is not None) + self.is_disk_blocked
+        severities = {item.name: item.severity for item in statuses}
+        severities[self._name] = self.get_severity()
         self._check_counts = {
             (healthy, impaired): self._check_counts.get((healthy, impaired), 0) + 1
             for healthy in severities

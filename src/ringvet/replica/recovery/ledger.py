@@ -60,6 +60,10 @@ class ReplicaLedger(ABC):
         error = self._log.write_error
         return self._wait_reason or (error and f"an operator: {error}")
 
+    def has_unwritable_peer(self) -> bool:
+        """Return whether a reachable replica reports that it cannot write objects."""
+        return False
+
     def record_witness(self, bank: str, entry: LedgerEntry | None) -> None:
         """Record the newest entry that an authenticated bank has seen."""
         self._witnesses.record(bank, entry, self._get_replica_keys())

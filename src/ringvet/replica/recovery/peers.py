@@ -113,10 +113,14 @@ class Peers:
         since, peers = time.monotonic() - timeout_seconds, self._peers.items()
         return [name for name, peer in peers if min(peer.request_time, peer.inbound_time) < since]
 
-    def count_callers(self, timeout_seconds: float) -> int:
-        """Return how many peers have called within timeout_seconds."""
+    def count_callers(self, own_name: str, timeout_seconds: float) -> int:
+        """Return how many peers have called within timeout_seconds, and hear from own_name."""
         since = time.monotonic() - timeout_seconds
-        return sum(peer.inbound_time >= since for peer in self._peers.values())
+        return sum(
+            own_name in peer.inbound_status.reachable_peers
+            for peer in self._peers.values()
+            if peer.inbound_status and peer.inbound_time >= since
+        )
 
     def has_leader_answered(self, timeout_seconds: float) -> bool:
         """Return whether a peer with a term has answered a call made within timeout_seconds."""

@@ -11,6 +11,7 @@ from ringvet.consortium.config import ReplicaConfig
 from ringvet.protocol.identity import Identity
 from ringvet.replica.recovery.admission import (
     PeerStatus,
+    Severity,
     Start,
     compute_quorum,
     describe_fork,
@@ -63,6 +64,7 @@ class ReplicatedLedger(ReplicaLedger):
         clients: Mapping[str, EtcdClient],
         peer_channels: Mapping[str, grpc.aio.Channel],
         has_bank_quorum: Callable[[], bool],
+        can_write_objects: Callable[[], bool],
     ) -> None:
         super().__init__(identity, StateLayout(config.state_directory), log, witnesses)
         self._run_id = run_id
@@ -71,7 +73,13 @@ class ReplicatedLedger(ReplicaLedger):
         self._member = Member(settings, clients)
         self.peers = Peers(peer_channels, log, self._get_status, self._timeout_seconds)
         self._health = HealthMonitor(
-            identity.name, len(clients), log, self.peers, has_bank_quorum, self._timeout_seconds
+            identity.name,
+            len(clients),
+            log,
+            self.peers,
+            has_bank_quorum,
+            can_write_objects,
+            self._timeout_seconds,
         )
         client = clients[identity.name]
         peer_clients = [item for item in clients.values() if item is not client]
@@ -99,14 +107,17 @@ class ReplicatedLedger(ReplicaLedger):
             return f"an operator: {self._layout.directory}: {DISK_FULL_MESSAGE}; then {reason}"
         if self._health.has_healthier_peer() or self._is_isolated():
             return reason or self._health.find_impairment()
-        return reason
+        return reason or self._health.find_storage_outage()
+
+    def has_unwritable_peer(self) -> bool:
+        return not all(status.can_write_objects for status in self.peers.list_latest_statuses())
 
     def _is_isolated(self) -> bool:
         """The ring runs with calls in one direction, from the followers to the leader."""
         if not self._health.is_disconnection_confirmed():
             return False
         if self._backend.leadership:
-            return 1 + self.peers.count_callers(self._timeout_seconds) < self._quorum
+            return not self._health.has_caller_quorum()
         return not self.peers.has_leader_answered(self._timeout_seconds)
 
     def _get_status(self) -> PeerStatus:
@@ -131,8 +142,8 @@ class ReplicatedLedger(ReplicaLedger):
             is_log_discarded=self._startup.is_log_discarded,
             term=leadership.term if leadership else None,
             reachable_peers=self.peers.list_reachable_names(),
-            is_impaired=self._health.find_impairment() is not None,
-            is_disk_blocked=self._health.is_disk_blocked,
+            severity=self._health.get_severity(),
+            can_write_objects=self._health.can_write_objects(),
         )
 
     def _list_peer_statuses(self) -> list[PeerStatus]:
@@ -171,7 +182,8 @@ class ReplicatedLedger(ReplicaLedger):
         """End a replaced term, which _monitor_member cannot notice while it waits for the disk."""
         while True:
             if self._health.is_disk_blocked and any(
-                peer.term and not peer.is_disk_blocked for peer in self._list_peer_statuses()
+                peer.term and peer.severity < Severity.NO_APPENDS
+                for peer in self._list_peer_statuses()
             ):
                 self._end_term("another replica took over")
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)

@@ -1,15 +1,10 @@
 """A firewall that lets the replicas call only one follower."""
 
-import asyncio
-from contextlib import suppress
 from unittest.mock import Mock
 
 from ringvet.consortium.config import split_address
-from tests.integration.test_raft_leader_mtu import TIMEOUTS, RelayedCluster, run_relayed_cluster
-from tests.known_issues.marks import BROKEN_PROMISE
+from tests.integration.test_raft_leader_mtu import RelayedCluster, run_relayed_cluster
 from tests.ledger_cluster import run_in_event_loop
-
-pytestmark = BROKEN_PROMISE
 
 
 class FirewalledCluster(RelayedCluster):
@@ -27,17 +22,18 @@ class FirewalledCluster(RelayedCluster):
 
 
 @run_in_event_loop
-async def test_only_replica_that_can_be_called_may_replace_the_leader(tmp_path):
-    cluster, may_take_over = FirewalledCluster(tmp_path), False
+async def test_only_replica_that_can_be_called_replaces_the_leader(tmp_path):
+    cluster = FirewalledCluster(tmp_path)
     ports = {item.name: split_address(item.address)[1] for item in cluster.configs["a"].replicas}
     async with run_relayed_cluster(cluster):
-        health = cluster.ledgers["c"]._health
-        cluster.blocked_ports = ports["a"], ports["b"]
-        with suppress(TimeoutError):
-            async with asyncio.timeout(10 * TIMEOUTS.heartbeat_timeout_seconds):
-                await cluster.wait_until(lambda: health.is_healthier_than("a"))
-                may_take_over = True
-        if not cluster.ledgers["a"].get_wait_reason():
-            raise RuntimeError("the firewall did not block the calls to the leader")
+        old_leadership = await cluster.ledgers["a"].acquire_leadership()
 
-    assert may_take_over, "promise: a majority keeps the ring running"
+        cluster.blocked_ports = ports["a"], ports["b"]
+
+        await cluster.wait_until(lambda: cluster.ledgers["c"]._health.is_healthier_than("a"))
+        assert not cluster.ledgers["b"]._health.is_healthier_than("a")
+        leadership = await cluster.ledgers["c"].acquire_leadership()
+        entry = cluster.create_entry("c")
+        await leadership.append(entry.index, entry.to_bytes())
+        await old_leadership.wait_until_lost()
+        await cluster.wait_for_reason("a", "connections both to and from b, c")
