@@ -24,6 +24,7 @@ from ringvet.transport.download import Download
 from ringvet.transport.expert_client import ExpertClient
 from ringvet.transport.pool import (
     CALL_TIMEOUT_SECONDS,
+    LOAD_TIMEOUT_SECONDS,
     ClusterUnavailableError,
     PermissionDeniedError,
     RequestRefusedError,
@@ -35,6 +36,7 @@ if TYPE_CHECKING:
 
 __all__ = [
     "CALL_TIMEOUT_SECONDS",
+    "LOAD_TIMEOUT_SECONDS",
     "ClusterUnavailableError",
     "OutcomeUnknownError",
     "RequestRefusedError",
@@ -43,7 +45,6 @@ __all__ = [
 
 logger = structlog.get_logger()
 
-LOAD_TIMEOUT_SECONDS = 120.0
 COMMAND_TIMEOUT_SECONDS = 30.0
 LEDGER_PAGE_SIZE = 256
 MAX_REPORTED_VERSION_COUNT = 4096
@@ -83,21 +84,16 @@ class RingClient(ExpertClient):
 
     async def get_state(self, timeout_seconds: float = 15.0) -> RingState:
         """Return a state that includes every entry appended before this call."""
-        reply = await self._call(
-            lambda stub: stub.GetState(messages.Empty(), timeout=CALL_TIMEOUT_SECONDS),
-            timeout_seconds,
-        )
-        return parse_snapshot(reply.data)
+        reply = await self._read_large_reply("GetState", messages.Empty(), timeout_seconds)
+        return parse_snapshot(messages.Json.FromString(reply).data)
 
     async def read_entries(
         self, start: int, limit: int = LEDGER_PAGE_SIZE, timeout_seconds: float = 15.0
     ) -> list[LedgerEntry]:
         """Return up to limit entries from index start. The list is empty at the ledger's end."""
         request = messages.LedgerRange(start=start, limit=limit)
-        reply = await self._call(
-            lambda stub: stub.ReadLedger(request, timeout=CALL_TIMEOUT_SECONDS), timeout_seconds
-        )
-        return [LedgerEntry.from_bytes(data) for data in reply.entries]
+        reply = await self._read_large_reply("ReadLedger", request, timeout_seconds)
+        return [*map(LedgerEntry.from_bytes, messages.LedgerEntries.FromString(reply).entries)]
 
     async def iterate_entries(self, start: int = 0) -> AsyncIterator[LedgerEntry]:
         while entries := await self.read_entries(start):

@@ -7,13 +7,14 @@ from contextlib import AsyncExitStack
 from typing import TYPE_CHECKING, Self, TypeVar
 
 import grpc
+from google.protobuf.message import Message
 
 from ringvet.errors import RingvetError
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.ring_pb2_grpc import RingStub
 from ringvet.transport.roster_exchange import follow_roster
-from ringvet.transport.versions import describe_call_error
+from ringvet.transport.versions import PROTOCOL_PACKAGE, describe_call_error
 
 if TYPE_CHECKING:
     from ringvet.transport.ring_pb2_grpc import RingAsyncStub
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 
 CALL_TIMEOUT_SECONDS = 3.0
+LOAD_TIMEOUT_SECONDS = 120.0
 RETRY_INTERVAL_SECONDS = 0.1
 DEMOTION_SECONDS = 30.0
 REFUSAL_CODES = frozenset({grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED})
@@ -77,11 +79,41 @@ class ReplicaPool:
         timeout_seconds: float,
         bulk: bool = False,
     ) -> Result:
+        return await self._try_replicas(
+            lambda replica: invoke(self.get_stub(replica, bulk)), timeout_seconds
+        )
+
+    async def _read_large_reply(
+        self, method_name: str, request: Message, timeout_seconds: float
+    ) -> bytes:
+        """Call a unary method whose reply must begin, not end, within CALL_TIMEOUT_SECONDS."""
+
+        async def read_reply(replica: str) -> bytes:
+            # The same on the wire, but only a stream reports its metadata before its end.
+            method: grpc.aio.UnaryStreamMultiCallable[bytes, bytes]
+            channel = self._get_channel(replica, bulk=True)
+            method = channel.unary_stream(f"/{PROTOCOL_PACKAGE}.Ring/{method_name}")
+            call = method(request.SerializeToString(), timeout=LOAD_TIMEOUT_SECONDS)
+            try:
+                async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
+                    await call.initial_metadata()
+                return b"".join([data async for data in call])
+            except TimeoutError as error:
+                code, metadata = grpc.StatusCode.DEADLINE_EXCEEDED, grpc.aio.Metadata()
+                raise grpc.aio.AioRpcError(code, metadata, metadata, "Deadline Exceeded") from error
+            finally:
+                call.cancel()
+
+        return await self._try_replicas(read_reply, timeout_seconds)
+
+    async def _try_replicas(
+        self, invoke: Callable[[str], Awaitable[Result]], timeout_seconds: float
+    ) -> Result:
         deadline, errors = time.monotonic() + timeout_seconds, {}
         while True:
             for replica in self._order_replicas(self.preferred_replica):
                 try:
-                    return await invoke(self.get_stub(replica, bulk))
+                    return await invoke(replica)
                 except grpc.aio.AioRpcError as error:
                     errors[replica] = self._handle_error(replica, error)
             if time.monotonic() >= deadline:
