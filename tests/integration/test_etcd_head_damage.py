@@ -3,16 +3,16 @@
 import asyncio
 import re
 from contextlib import suppress
+from unittest.mock import AsyncMock
 
 import pytest
-from aetcd.rpc.rpc_pb2 import PutRequest
+from aetcd.rpc.rpc_pb2 import PutRequest, RequestOp, TxnRequest
 from aetcd.rpc.rpc_pb2_grpc import KVStub
 
 from ringvet.replica.recovery.operations import request_recovery
-from ringvet.storage.etcd_client import LENGTH_KEY, TERM_KEY
-from ringvet.storage.ledger import LedgerUnavailableError
+from ringvet.storage.etcd_client import ENTRY_KEY_PREFIX, LENGTH_KEY, TERM_KEY, EtcdClient
+from ringvet.storage.ledger import LedgerUnavailableError, add_checksum
 from tests.etcd_programs import list_archives
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 
 ENTRY_COUNT = 5
@@ -185,11 +185,13 @@ async def test_ring_survives_a_snapshot_from_the_damaged_member(tmp_path, case):
         await cluster.check_entries(cluster.names)
 
 
-@pytest.mark.parametrize("is_recovered", [pytest.param(False, marks=BROKEN_PROMISE), True])
+@pytest.mark.parametrize("is_recovered", [False, True])
 @run_in_event_loop
 async def test_ring_resumes_after_a_power_loss_raised_the_length_of_the_snapshot_source(
-    tmp_path, is_recovered
+    tmp_path, monkeypatch, is_recovered
 ):
+    if is_recovered:  # As if trimming had left no entry that shows the length.
+        monkeypatch.setattr(EtcdClient, "read_last_append", AsyncMock(return_value=None))
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         await (await start_term(cluster)).resign()
         await cluster.kill("b")
@@ -206,11 +208,29 @@ async def test_ring_resumes_after_a_power_loss_raised_the_length_of_the_snapshot
             await cluster.wait_for_reason("a", "no reachable replica holds ledger entry 5")
             request_recovery(cluster.configs["a"])
 
-        try:
-            await cluster.get_length("c")
-        except AssertionError as error:
-            raise AssertionError("promise: one damaged disk does not stop the ring") from error
         await cluster.check_entries(cluster.names)
+        await cluster.append("c")
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+@run_in_event_loop
+async def test_length_is_not_lowered_if_the_key_of_the_last_entry_is_damaged(tmp_path, is_batch):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", ENTRY_COUNT)
+        backend, length = cluster.ledgers["a"]._backend, ENTRY_COUNT + 1 + is_batch
+        values = {LENGTH_KEY: b"%d" % length}
+        for index in range(ENTRY_COUNT, length):
+            prefix = ENTRY_KEY_PREFIX if index < length - 1 else b"untry\0"
+            values[b"%s%012d" % (prefix, index)] = add_checksum(index, cluster.entries[-1])
+        puts = [RequestOp(request_put=PutRequest(key=key, value=values[key])) for key in values]
+        async with connect_etcd(cluster, "a") as channel:
+            await KVStub(channel).Txn(TxnRequest(success=puts))
+
+        for name in cluster.names:
+            await cluster.wait_for_reason(name, "no reachable replica holds ledger entry")
+
+        assert (await backend.client.read_head()).length == length
 
 
 @pytest.mark.parametrize("case", ["lower length", "higher length", "length key"])

@@ -45,6 +45,13 @@ class LedgerHead:
 
 
 @dataclass(frozen=True)
+class LastAppend:
+    revision: int
+    index: int
+    entry: bytes
+
+
+@dataclass(frozen=True)
 class EtcdMember:
     member_id: int
     name: str
@@ -117,6 +124,35 @@ class EtcdClient:
         is_current = stored_length == b"%d" % length
         if is_current and all_entries.count and last_entries.count != min(length, 1):
             raise CorruptEntryError(f"etcd's entries do not end at its length {length}")
+
+    async def read_last_append(self) -> LastAppend | None:
+        """Return the transaction that last wrote the length, if it wrote one intact entry too.
+
+        A damaged key keeps its revision, so an entry cannot be overlooked because of its key.
+        """
+        heads = (await _call(self._kv.Range, rpc.RangeRequest(key=LENGTH_KEY))).kvs
+        if not heads:
+            return None
+        revision = heads[0].mod_revision
+        request = rpc.RangeRequest(
+            key=b"\0", range_end=b"\0", min_mod_revision=revision, max_mod_revision=revision
+        )
+        items = (await _call(self._kv.Range, request, BULK_TIMEOUT_SECONDS)).kvs
+        if len(items) != 2 or not (match := ENTRY_KEY_PATTERN.fullmatch(items[0].key)):
+            return None
+        return LastAppend(revision, int(match[1]), strip_checksum(int(match[1]), items[0].value))
+
+    async def repeat_append(self, append: LastAppend) -> bool:
+        """Write the entry and the length of append again, unless a later append has followed."""
+        target, value = rpc.Compare.MOD, add_checksum(append.index, append.entry)
+        request = rpc.TxnRequest(
+            compare=[rpc.Compare(key=LENGTH_KEY, target=target, mod_revision=append.revision)],
+            success=[
+                _put_value(_format_entry_key(append.index), value),
+                _put_value(LENGTH_KEY, b"%d" % (append.index + 1)),
+            ],
+        )
+        return bool((await _call(self._kv.Txn, request)).succeeded)
 
     async def read_entries(self, start: int, stop: int) -> list[bytes]:
         """Return entries below a length that this member has reported, so it has applied them."""

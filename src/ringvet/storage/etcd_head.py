@@ -8,8 +8,12 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 
-from ringvet.storage.etcd_client import EtcdClient, LedgerHead
+import structlog
+
+from ringvet.storage.etcd_client import EtcdClient, LastAppend, LedgerHead
 from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
+
+logger = structlog.get_logger()
 
 
 async def _compare_head(head: LedgerHead, client: EtcdClient, peer: EtcdClient) -> bool | None:
@@ -50,3 +54,23 @@ async def read_confirmed_head(client: EtcdClient, peers: Sequence[EtcdClient]) -
         await client.verify_length(head.length)
     cause = "differs from another's" if False in results else "was not confirmed by a majority"
     raise LedgerUnavailableError(f"etcd: this member's head {cause}")
+
+
+async def repair_length(length: int, client: EtcdClient, peers: Sequence[EtcdClient]) -> None:
+    """Correct a confirmed length that is too high, because a snapshot has spread its damage.
+
+    An entry and its length share a revision. A majority must name the same entry for the length's
+    revision, and no member another.
+    """
+    try:
+        await client.verify_length(length)
+    except CorruptEntryError:
+        reads = (member.read_last_append() for member in (client, *peers))
+        results = await asyncio.gather(*reads, return_exceptions=True)
+        answers = [item for item in results if not isinstance(item, LedgerUnavailableError)]
+        if 2 * len(answers) <= len(results) or len(set(answers)) > 1:
+            return
+        if not isinstance(append := answers[0], LastAppend) or append.index + 1 >= length:
+            return
+        if await client.repeat_append(append):
+            logger.error("etcd_length_repaired", damaged_length=length, length=append.index + 1)

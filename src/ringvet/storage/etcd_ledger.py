@@ -11,7 +11,7 @@ import structlog
 from ringvet.errors import RingvetError
 from ringvet.storage.entry_log import EntryLog, EntryLogError
 from ringvet.storage.etcd_client import BULK_TIMEOUT_SECONDS, EtcdClient, LedgerHead, Term
-from ringvet.storage.etcd_head import read_confirmed_head
+from ringvet.storage.etcd_head import read_confirmed_head, repair_length
 from ringvet.storage.ledger import (
     MAX_ENTRY_BYTES,
     CorruptEntryError,
@@ -171,7 +171,11 @@ class EtcdLedger:
             confirmed.end("another replica took over")
         if head.term != self._term and request_time > self._term_time:
             self._term, self._term_time = head.term, time.monotonic()
-        await self._copy_entries(head.length)
+        try:
+            await self._copy_entries(head.length)
+        except LedgerUnavailableError:
+            await repair_length(head.length, self.client, self._peer_clients)
+            raise
         return head
 
     async def _copy_entries(self, length: int) -> None:
