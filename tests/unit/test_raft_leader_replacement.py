@@ -25,10 +25,12 @@ class Observation:
     can_write: bool = True
     is_connected: bool = True
     is_disconnection_confirmed: bool = False
+    is_replication_blocked: bool = False
 
 
 HEALTHY = Observation()
 SLOW_DISKS = Observation(can_write=False)
+SMALL_ETCD_MTU = replace(SLOW_DISKS, is_replication_blocked=True)
 BLOCKED_DISKS = replace(SLOW_DISKS, can_read=False)
 CPU_OVERLOAD = replace(BLOCKED_DISKS, is_connected=False)
 NO_STATUSES = Observation(is_connected=False, is_disconnection_confirmed=True)
@@ -40,7 +42,7 @@ STALLED_FOLLOWER = replace(SMALL_MTU, is_raft_leader=False)
 class ScriptedReplica:
     """A stub of ReplicatedLedger and its member, peers and health monitor."""
 
-    _timeout_seconds, _quorum = 0, 2
+    _timeout_seconds, _quorum, _stalled_check_count = 0, 2, 0
 
     def __init__(self, observations: Sequence[Observation]) -> None:
         self.actions: dict[int, str] = {}
@@ -58,7 +60,13 @@ class ScriptedReplica:
         return PeerStatus(name="a", has_quorum=self._current.can_read)
 
     def list_latest_statuses(self) -> list[PeerStatus]:
-        return [PeerStatus(name="b", has_quorum=self._current.can_read)]
+        return [
+            PeerStatus(
+                name="b",
+                has_quorum=self._current.can_read,
+                is_write_failing=not self._current.can_write,
+            )
+        ]
 
     def find_disconnection(self) -> str | None:
         return None if self._current.is_connected else "connections"
@@ -71,6 +79,9 @@ class ScriptedReplica:
 
     async def can_commit_write(self) -> bool:
         return self._current.can_write
+
+    async def is_replication_blocked(self) -> bool:
+        return self._current.is_replication_blocked
 
     async def pause_raft_leader(self) -> None:
         self.actions[self._check_count] = "pause"
@@ -91,6 +102,8 @@ CASES = {
         ([SMALL_MTU] * 6 + [RUNNING_FOLLOWER] + [STALLED_FOLLOWER] * 3) * 3,
         {3: "pause", 15: "pause"},
     ),
+    "small MTU on etcd's ports": ([SMALL_ETCD_MTU] * 25, {3: "pause", 9: "pause", 21: "pause"}),
+    "large entries on a slow link": (([SMALL_ETCD_MTU] * 2 + [HEALTHY]) * 8, {}),
     "slow disks": ([SLOW_DISKS] * 25, {}),
     "blocked disks": ([BLOCKED_DISKS] * 10, {3: "transfer", 9: "transfer"}),
     "CPU overload": (([CPU_OVERLOAD] * 4 + [HEALTHY]) * 5, {}),
@@ -135,7 +148,7 @@ def test_only_calls_to_the_leader_leave_a_replica_ready(
         )
         for index, (name, term) in enumerate([("b", Term(replica="b", nonce="")), ("c", None)])
     }
-    ledger._quorum, ledger._timeout_seconds = 2, 2
+    ledger._stalled_check_count, ledger._timeout_seconds = 0, 2
     ledger._health = HealthMonitor("a", 3, None, ledger.peers, lambda: True, lambda: True, 2)
     ledger._health.is_disconnection_confirmed = lambda: True
     ledger._health.find_impairment = lambda: "connections"

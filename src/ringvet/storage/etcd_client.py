@@ -243,6 +243,9 @@ class EtcdClient:
     async def get_raft_leader_id(self) -> int:
         return int((await _call(self._maintenance.Status, rpc.StatusRequest())).leader)
 
+    async def get_commit_index(self) -> int:
+        return int((await _call(self._maintenance.Status, rpc.StatusRequest())).raftIndex)
+
     async def move_raft_leader(self, member_id: int) -> None:
         """Transfer Raft leadership. Only the current Raft leader accepts this call."""
         request = rpc.MoveLeaderRequest(targetID=member_id)

@@ -1,6 +1,7 @@
 """The replicated ledger: etcd orders the entries and keeps the newest; local logs keep them all."""
 
 import asyncio
+import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -25,6 +26,7 @@ RETAINED_ENTRY_COUNT = 512
 RETRY_INTERVAL_SECONDS = 0.05
 FIRST_APPEND_TIMEOUT_SECONDS = 0.5
 MAX_APPEND_TIMEOUT_SECONDS = 4.0
+WRITE_FAILURE_EXPIRY_SECONDS = MAX_APPEND_TIMEOUT_SECONDS + 1
 
 TakeoverRule = Callable[[Term | None, float], bool]
 """Whether this replica may replace a term that it first saw at the given monotonic time."""
@@ -67,6 +69,21 @@ class EtcdLedger:
         self._term_time = 0.0
         self._compared_length = 0
         self._copy_lock = asyncio.Lock()
+        self._write_failure_time = -math.inf
+
+    def is_write_failing(self) -> bool:
+        """Return whether the last append or claim failed, and its retry may be in progress."""
+        return time.monotonic() - self._write_failure_time < WRITE_FAILURE_EXPIRY_SECONDS
+
+    async def run_write(self, write: Awaitable[bool]) -> bool:
+        """Return the result of write, and record it for is_write_failing."""
+        try:
+            result = await write
+        except LedgerUnavailableError:
+            self._write_failure_time = time.monotonic()
+            raise
+        self._write_failure_time = -math.inf
+        return result
 
     async def get_length(self) -> int:
         return (await self._read_head_or_fail()).length
@@ -152,7 +169,7 @@ class EtcdLedger:
         # Peers see the claim in this replica's status before they can read it from etcd.
         self.leadership = leadership
         try:
-            await self.client.replace_term(expected, leadership.term)
+            await self.run_write(self.client.replace_term(expected, leadership.term))
             # The reply is only this member's opinion of the comparison.
             if (await self._read_head_or_fail()).term != leadership.term:
                 return None
@@ -229,8 +246,10 @@ class EtcdLeadership:
         timeout_seconds = FIRST_APPEND_TIMEOUT_SECONDS
         while not self._ended.is_set():
             try:
-                client = self._ledger.client
-                if await client.append_entries(index, [entry], self.term, timeout_seconds):
+                write = self._ledger.client.append_entries(
+                    index, [entry], self.term, timeout_seconds
+                )
+                if await self._ledger.run_write(write):
                     await self._ledger.store_entry(index, entry)
                     return
                 self.end(f"another replica leads, or {index} is not the ledger's length")

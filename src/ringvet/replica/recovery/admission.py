@@ -69,6 +69,8 @@ class PeerStatus(Document):
     reachable_peers: tuple[str, ...] = ()
     severity: Severity = Severity.NONE
     can_write_objects: bool = True
+    is_write_failing: bool = False
+    """The replica is retrying an append or a claim that etcd has not committed."""
 
 
 class Start(Enum):

@@ -15,7 +15,7 @@ from ringvet.storage.etcd_client import EtcdClient, EtcdMember
 from ringvet.storage.etcd_process import DISK_FULL_MESSAGE, EtcdProcess, remove_member_data
 from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.etcd_wal import LogPosition, read_log_position
-from ringvet.storage.ledger import LedgerUnavailableError
+from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
 
 MAX_CRASH_COUNT = 3
 STABLE_UPTIME_SECONDS = 5.0
@@ -137,6 +137,20 @@ class Member:
             return True
         return False
 
+    async def is_replication_blocked(self) -> bool:
+        """Return whether a majority gets this Raft leader's heartbeats, but not its entries.
+
+        A read needs answers to a heartbeat, and a member answers only after it has synced and
+        acknowledged the entries before. So a slow disk fails the read, or the commit index rises.
+        """
+        client = self._clients[self.settings.name]
+        with suppress(LedgerUnavailableError, CorruptEntryError):
+            commit_index = await client.get_commit_index()
+            if not await self.can_commit_write():
+                await client.read_head()
+                return await client.get_commit_index() == commit_index
+        return False
+
     async def pause_raft_leader(self) -> None:
         """Stop this member's heartbeats, if it leads, so that the others hold an election.
 
@@ -145,7 +159,7 @@ class Member:
         """
         if await self.is_raft_leader() and self._process:
             duration_seconds = PAUSE_TIMEOUT_FACTOR * self.settings.clamp_election_timeout()
-            reason = "no write commits, and no majority answers statuses; check the path MTU"
+            reason = "no write commits under this Raft leader; check the path MTU"
             logger.warning("raft_leader_paused", seconds=round(duration_seconds, 1), reason=reason)
             await self._process.pause_execution(duration_seconds)
 

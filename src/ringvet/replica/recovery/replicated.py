@@ -46,6 +46,7 @@ CLUSTER_STALL_FACTOR = 5
 """How many heartbeat timeouts a term outlasts while no member of a running majority answers."""
 RAFT_TRANSFER_FACTOR = 3
 """For how many heartbeat timeouts a Raft leader stays while most replicas cannot use it."""
+STALLED_WRITE_REASON = "etcd to commit a write: check the replicas' disks and the path MTU"
 
 logger = structlog.get_logger()
 
@@ -97,6 +98,8 @@ class ReplicatedLedger(ReplicaLedger):
         self._watchdog = MemberWatchdog()
         self._quota_guard = QuotaGuard(client, settings.quota_bytes, self._get_copied_length)
         self._has_quorum = False
+        self._stalled_check_count = 0
+        """For how many heartbeat timeouts some replica's writes to etcd have failed."""
         self._fork_reason: str | None = None
         """Set while the local log contradicts the peers', and only an operator may give it up."""
 
@@ -107,6 +110,8 @@ class ReplicatedLedger(ReplicaLedger):
             return f"an operator: {self._layout.directory}: {DISK_FULL_MESSAGE}; then {reason}"
         if self._health.has_healthier_peer() or self._is_isolated():
             return reason or self._health.find_impairment()
+        if self._stalled_check_count >= RAFT_TRANSFER_FACTOR:
+            return reason or STALLED_WRITE_REASON
         return reason or self._health.find_storage_outage()
 
     def has_unwritable_peer(self) -> bool:
@@ -144,6 +149,7 @@ class ReplicatedLedger(ReplicaLedger):
             reachable_peers=self.peers.list_reachable_names(),
             severity=self._health.get_severity(),
             can_write_objects=self._health.can_write_objects(),
+            is_write_failing=self._backend.is_write_failing(),
         )
 
     def _list_peer_statuses(self) -> list[PeerStatus]:
@@ -192,7 +198,7 @@ class ReplicatedLedger(ReplicaLedger):
         """Give up a Raft leadership under which no majority of the replicas can read or write.
 
         One follower keeps a Raft leader in place, even if the leader is cut off from the rest. So
-        do heartbeats on a path that drops large packets, and thus entries and padded statuses.
+        do heartbeats on a path that drops large packets, and thus entries.
         """
         failure_count, max_count = 0, RAFT_TRANSFER_FACTOR
         while True:
@@ -201,7 +207,10 @@ class ReplicatedLedger(ReplicaLedger):
             statuses = [self._get_status(), *self.peers.list_latest_statuses()]
             can_majority_read = sum(status.has_quorum for status in statuses) >= self._quorum
             is_connected = self._health.find_disconnection() is None
-            if can_majority_read and is_connected:
+            is_write_failing = any(status.is_write_failing for status in statuses)
+            is_stalled = is_write_failing and self._log.length == previous_length
+            self._stalled_check_count = self._stalled_check_count + 1 if is_stalled else 0
+            if can_majority_read and is_connected and not is_stalled:
                 failure_count, max_count = 0, RAFT_TRANSFER_FACTOR
                 continue
             failure_count = failure_count + 1 if await self._member.is_raft_leader() else 0
@@ -211,12 +220,14 @@ class ReplicatedLedger(ReplicaLedger):
             is_link_stable = is_connected or self._health.is_disconnection_confirmed()
             if failure_count < max_count or not is_link_stable:
                 continue
-            if not is_connected and not await self._member.can_commit_write():
+            if (not is_connected and not await self._member.can_commit_write()) or (
+                is_stalled and await self._member.is_replication_blocked()
+            ):
                 await self._member.pause_raft_leader()
-            elif can_majority_read:
-                continue
-            else:
+            elif not can_majority_read:
                 await self._member.transfer_raft_leadership()
+            else:
+                continue
             # A new Raft leader restarts the snapshot of a member that is catching up.
             failure_count, max_count = 0, 2 * max_count
 
