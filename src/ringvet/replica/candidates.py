@@ -12,7 +12,7 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.delta import Delta, InvalidDeltaError, combine_deltas
 from ringvet.model.devices import parse_device
 from ringvet.model.schedule import TurnPlan
-from ringvet.model.sessions import BackboneTrainer, ServerSession
+from ringvet.model.sessions import BackboneTrainer, InvalidFrameError, UploadSession
 from ringvet.model.thread_team import claim_threads
 from ringvet.model.weights import Weights
 from ringvet.protocol.records import DELTA, AttemptKind, CandidateSealed, RefusalReason
@@ -20,7 +20,7 @@ from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.validation import InvalidRecordError, validate_sealing
 from ringvet.replica.store import CheckpointStore
 from ringvet.replica.term import Term
-from ringvet.replica.training import AttemptFailedError, TrainingStream, TurnTrainer
+from ringvet.replica.training import AttemptFailedError, LeaderSession, TrainingStream, TurnTrainer
 from ringvet.storage.objects import hash_object
 from ringvet.transport.checkpoints import build_candidate
 from ringvet.vetting.policy import Policy
@@ -93,14 +93,18 @@ class CandidateBuilder:
             raise AttemptFailedError(reason, str(error)) from error
         return record
 
-    def _start_session(self, base: Weights, plan: TurnPlan) -> ServerSession:
+    def _start_session(self, base: Weights, plan: TurnPlan) -> LeaderSession:
+        if self._policy.settings.turn_kind == "local":
+            return UploadSession(self._model, base, plan)
         # Created on first use, so that a follower holds neither GPU memory nor a CUDA context.
         self._trainer = self._trainer or BackboneTrainer(self._model, self._device)
         return self._trainer.start_session(base, plan)
 
-    def _seal_update(self, attempt: Attempt, plan: TurnPlan, session: ServerSession) -> Delta:
+    def _seal_update(self, attempt: Attempt, plan: TurnPlan, session: LeaderSession) -> Delta:
         try:
             return self._policy.seal_update(attempt.opening.context, plan, session.get_update())
+        except InvalidFrameError as error:
+            raise AttemptFailedError(RefusalReason(error.reason), str(error)) from error
         except InvalidDeltaError as error:
             # Rows can overflow a branch's gradient and cancel out in the shared one.
             raise AttemptFailedError(RefusalReason.NON_FINITE, str(error)) from error

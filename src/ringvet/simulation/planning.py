@@ -28,7 +28,7 @@ from ringvet.storage.etcd_binary import find_etcd
 from ringvet.storage.files import write_atomically
 from ringvet.vetting.panel import choose_audit_panel_size
 from ringvet.vetting.policies import create_policy
-from ringvet.vetting.settings import LearningSettings
+from ringvet.vetting.settings import LearningSettings, TurnKind
 
 DEFAULT_REPLICA_COUNT = 3
 VALIDATION_THREAD_COUNT = 4
@@ -71,11 +71,13 @@ def plan_learning(
     order: Literal["shuffled", "fixed"] = "shuffled",
     policy: str = "ringvet",
     model: str = "small",
+    turn_kind: TurnKind = "split",
 ) -> tuple[LearningSettings, RingRules]:
     """Return the default settings and rules for banks with row_counts."""
     training, lap_count = choose_training_config(row_counts, lap_count)
     settings = LearningSettings(
         policy=policy,
+        turn_kind=turn_kind,
         data_schema=schema,
         model=choose_model_config(model, schema.level_counts, sum(row_counts)),
         training=training,
@@ -109,6 +111,7 @@ def plan_simulation(
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. A large one has 7 verifiers working at once.
     core_count = count_usable_cores() if model in LARGE_PRESETS else 1
+    verifier_thread_count = max(1, core_count // (rules.committee_size + 1))
     return ClusterSpec(
         bank_files,
         settings,
@@ -117,7 +120,7 @@ def plan_simulation(
         seed,
         input_options=input_options,
         replica_thread_count=core_count,
-        bank_thread_count=max(1, core_count // (rules.committee_size + 1)),
+        bank_thread_count=core_count if settings.turn_kind == "local" else verifier_thread_count,
     )
 
 
@@ -157,6 +160,7 @@ def load_stored_options(directory: Path) -> dict[str, Any]:
         "seed": charter.seed,
         "order": charter.rules.order,
         "policy": settings.policy,
+        "turn_kind": settings.turn_kind,
         "lap_count": max(lap_counts) or None,
     }
 

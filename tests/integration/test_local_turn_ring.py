@@ -1,0 +1,209 @@
+"""In-process rings under a charter with local turns."""
+
+import math
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+import torch
+
+from ringvet.model.factory import TRUSTED_FACTORY_VARIABLE
+from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions.frames import FrameCodec
+from ringvet.model.weights import count_parameters
+from ringvet.protocol.records import AttemptKind, AttemptOpened, AttemptRefused, RefusalReason
+from ringvet.replica import next_record
+from ringvet.simulation.attacks.in_process_run import create_planned_ring
+from ringvet.simulation.attacks.outcomes import summarize_turns
+from ringvet.simulation.in_process import InProcessRing
+from ringvet.simulation.in_process_links import MemoryCall
+from ringvet.vetting.context import parse_context
+from ringvet.vetting.participant import Participant
+from ringvet.vetting.repair import RepairBatchSource
+from tests.faults.leaks import LeakDetector, encode_tensor
+from tests.known_issues.rings import plan_ring
+from tests.local_turns import encode_frames, patch_attackers, shrink_to_bounds
+
+FACTORY = "custom_model:GatedModelFactory"
+
+
+def plan_local_ring(attack_name="no_attack", placement=None, **options):
+    options = {"turn_kind": "local", "mean_row_count": 2000} | options
+    return plan_ring(attack_name, placement, step_count=16, **options)
+
+
+def run_ring(plan):
+    ring = create_planned_ring(plan)
+    ring.run()
+    return ring, summarize_turns(ring.entries, ring.state, plan.scenario)
+
+
+def list_records(ring, record_type):
+    return [entry.record for entry in ring.entries if isinstance(entry.record, record_type)]
+
+
+def list_turn_openings(ring):
+    return [item for item in list_records(ring, AttemptOpened) if item.kind is AttemptKind.TRAIN]
+
+
+def run_first_turn(ring):
+    while not list_turn_openings(ring):
+        ring.run_step()
+
+
+def record_results(monkeypatch, owner, name):
+    """Return a list that receives the result of each call of the method."""
+    results, original = [], getattr(owner, name)
+
+    def call_and_record(*arguments):
+        results.append(original(*arguments))
+        return results[-1]
+
+    monkeypatch.setattr(owner, name, call_and_record)
+    return results
+
+
+@pytest.fixture
+def requests(monkeypatch):
+    """Every message that a bank writes to a training stream."""
+    messages, write = [], MemoryCall.write
+
+    async def record_and_write(call, message):
+        messages.append(message)
+        await write(call, message)
+
+    monkeypatch.setattr(MemoryCall, "write", record_and_write)
+    return messages
+
+
+@pytest.mark.parametrize(
+    ("model", "factory", "bank_count"),
+    [("small", None, 10), ("routed", None, 3), ("small", FACTORY, 3)],
+)
+def test_local_turns_give_the_checkpoints_limits_and_release_of_split_turns(
+    monkeypatch, model, factory, bank_count
+):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+    monkeypatch.setenv(TRUSTED_FACTORY_VARIABLE, FACTORY)
+    results = []
+    for turn_kind in ("split", "local"):
+        plan = plan_local_ring("heavy", turn_kind=turn_kind, model=model, bank_count=bank_count)
+        config = plan.settings.model.model_copy(update={"factory": factory})
+        settings = plan.settings.model_copy(update={"model": config})
+        ring, outcomes = run_ring(replace(plan, settings=settings))
+        digests = ring.state.tip.digest, ring.state.release.digest
+        results.append((digests, outcomes, list_turn_openings(ring)))
+
+    assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("turn_kind", ["split", "local"])
+def test_only_split_turns_send_per_row_values_with_repair_rows(monkeypatch, requests, turn_kind):
+    cut_frames = record_results(monkeypatch, FrameCodec, "encode")
+    repair_batches = record_results(monkeypatch, RepairBatchSource, "create_batch")
+    ring = create_planned_ring(plan_local_ring("heavy", turn_kind=turn_kind, lap_count=3))
+    while not repair_batches:
+        requests.clear()
+        cut_frames.clear()
+        assert ring.run_step()
+
+    rows = [data for batch in repair_batches for data in encode_tensor(batch.rows)]
+    detector = LeakDetector({"activations and gradients": cut_frames, "rows": rows})
+    leaks = detector.find_leaks(b"".join(item.SerializeToString() for item in requests))
+    assert leaks == ({"activations and gradients"} if turn_kind == "split" else set())
+    plan = TurnPlan.model_validate_json(list_turn_openings(ring)[-1].plan)
+    expected = encode_frames(plan, torch.zeros(count_parameters(ring.settings.model)))
+    sizes = [len(item.frame) for item in requests if item.HasField("frame")]
+    assert (sizes == list(map(len, expected))) == (turn_kind == "local")
+
+
+def test_leader_that_runs_a_split_turn_gets_no_activation(requests):
+    plan = plan_local_ring(bank_count=3)
+    banks = {
+        name: Participant(name, plan.settings, rows, 0) for name, rows in plan.datasets.items()
+    }
+    leader_settings = plan.settings.model_copy(update={"turn_kind": "split"})
+    ring = InProcessRing(leader_settings, plan.rules, banks, plan.seed)
+
+    run_first_turn(ring)
+
+    assert '"turn_kind":"split"' in ring.state.settings
+    assert {item.frame for item in requests if item.HasField("frame")} == {b""}
+    assert list_records(ring, AttemptRefused)[0].reason is RefusalReason.MALFORMED
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"step_count": 1},
+        {"step_count": 17},
+        {"batch_row_count": 33},
+        {"fraud_row_count": 1},
+        {"backward_row_count": 1},
+        {"backbone_learning_rate": 1e-6},
+    ],
+)
+def test_bank_declines_a_plan_that_contradicts_its_charter(monkeypatch, requests, fields):
+    plan_turn = next_record.plan_turn
+    monkeypatch.setattr(
+        next_record, "plan_turn", lambda *arguments: plan_turn(*arguments).model_copy(update=fields)
+    )
+    ring = create_planned_ring(plan_local_ring(bank_count=3))
+
+    run_first_turn(ring)
+
+    assert [item.WhichOneof("kind") for item in requests] == ["attempt_id", "decline"]
+    assert "contradicts [training]" in list_records(ring, AttemptRefused)[0].detail
+
+
+@pytest.mark.parametrize(
+    ("craft_update", "reason"),
+    [
+        (lambda update: update * math.nan, "non_finite"),
+        (lambda update: update * 1e22, "oversized"),
+        (lambda update: update * 30, "oversized"),
+        (lambda update: update[1:], "wrong_shape"),
+        (lambda update: update.repeat(2), "oversized"),
+    ],
+    ids=["nan", "huge", "scaled", "short", "long"],
+)
+def test_crafted_first_update_costs_only_its_turn_and_is_not_calibrated_on(
+    monkeypatch, craft_update, reason
+):
+    patch_attackers(monkeypatch, lambda _config, _plan, _base, update: craft_update(update))
+
+    ring, outcomes = run_ring(plan_local_ring("heavy", "first"))
+
+    assert outcomes.refusal_counts == {reason: 1}
+    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count == 9
+    sealed_ids = [
+        entry.record.attempt_id for entry in ring.entries if entry.record.type == "candidate_sealed"
+    ]
+    assert list_records(ring, AttemptRefused)[0].attempt_id not in sealed_ids
+
+
+@pytest.mark.parametrize("factor", [0, 30])
+def test_extreme_first_update_within_the_bounds_hardly_moves_the_limits(monkeypatch, factor):
+    control, _ = run_ring(plan_local_ring())
+    patch_attackers(
+        monkeypatch,
+        lambda config, plan, base, update: shrink_to_bounds(config, plan, base, factor * update),
+    )
+
+    ring, outcomes = run_ring(plan_local_ring("heavy", "first"))
+
+    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count
+    context, expected = (
+        parse_context(list_turn_openings(item)[9].context) for item in (ring, control)
+    )
+    assert context.clip_size == pytest.approx(expected.clip_size, rel=0.3)
+    assert context.spectral_limit == pytest.approx(expected.spectral_limit, rel=0.3)
+
+
+def test_bank_whose_own_training_is_not_finite_declines_its_turn():
+    ring, outcomes = run_ring(plan_local_ring("nan_frame"))
+
+    assert {item.detail for item in list_records(ring, AttemptRefused)} == {
+        "the local turn failed: non_finite"
+    }
+    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count == 9
