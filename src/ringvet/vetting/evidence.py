@@ -37,6 +37,10 @@ class VettedUpdate:
     server_report: Report
     reports: Mapping[str, Report]
     """By verifier name, for committee and panel. Verifiers that lost standing are left out."""
+    height: int = 0
+    """In History.releases, the number of turns in the release."""
+    reference_id: int | None = None
+    """In History.releases, the served release that the panel measured on the same rows."""
 
 
 @dataclass(frozen=True)
