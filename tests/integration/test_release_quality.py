@@ -2,6 +2,7 @@
 
 import pytest
 
+from ringvet.data.dataset import Dataset
 from ringvet.protocol.commands import FlagCheckpoint, ResetReference, SetLapCount
 from ringvet.protocol.records import AttemptRefused, CheckpointAccepted, RefusalReason
 from ringvet.simulation.attacks.attacker import create_attacker
@@ -87,6 +88,22 @@ def test_ruined_release_is_refused_until_an_operator_resets_the_reference(
     ring.submit_action(ResetReference())
     ring.run()
 
+    assert ring.state.is_complete()
+
+
+def test_labels_that_no_model_predicts_refuse_no_later_release() -> None:
+    ring = create_released_ring("obstruct")
+    for participant in ring.participants.values():
+        held_out = participant.held_out
+        rows, labels = held_out.get_first_rows(held_out.fraud_count, held_out.legitimate_count)
+        labels[: 2 * held_out.fraud_count] = True
+        participant.held_out = Dataset.from_tensors(rows, labels)
+
+    for lap_count in (2, 3):
+        ring.submit_action(SetLapCount(lap_count=lap_count))
+        ring.run()
+
+    assert list_refusals(ring) == []
     assert ring.state.is_complete()
 
 

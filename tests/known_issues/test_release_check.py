@@ -15,6 +15,7 @@ from tests.unit.test_vetting_release import (
 pytestmark = BROKEN_PROMISE
 
 REFUSAL_PROMISE = "promise: a clearly worse release is refused"
+PROGRESS_PROMISE = "promise: honest progress is not thrown away"
 
 
 def create_reports(indexes, value, fraud_count=200):
@@ -108,11 +109,23 @@ def test_liars_do_not_decide_at_banks_with_two_held_out_fraud_rows(loss):
     assert bool(fault) == (loss > 0), "promise: a tenth of the banks cannot decide a release"
 
 
-def test_release_that_equals_the_served_one_on_harder_files_is_accepted():
-    consortium = create_consortium(20, create_reports(range(15), GOOD))
-    quality = create_quality(GOOD - 0.2, 200)
-    reports = create_bank_reports(range(15), quality=quality, reference_quality=quality)
+def test_files_that_become_harder_slowly_do_not_pause_a_ring_whose_panels_share_few_banks():
+    consortium = Consortium(240)
+    for _ in range(20):
+        consortium.propose_release(GOOD)
+        consortium.replace_files(index_change=-0.005)
 
-    faults = [consortium.record_audit(reports) for _ in range(13)]
+    faults = [consortium.propose_release(GOOD) for _ in range(13)]
 
-    assert None in faults, "promise: honest progress is not thrown away"
+    assert None in faults, PROGRESS_PROMISE
+
+
+def test_harder_files_do_not_pause_a_ring_whose_releases_are_all_flagged():
+    consortium = Consortium(20)
+    consortium.propose_release(GOOD)
+    consortium.flag_releases()
+    consortium.replace_files(index_change=-0.2)
+
+    faults = [consortium.propose_release(GOOD) for _ in range(13)]
+
+    assert None in faults, PROGRESS_PROMISE

@@ -41,7 +41,7 @@ def conclude_review(ring, confirmed):
 
 def choose_record(ring, contexts=()):
     updates = [SimpleNamespace(attempt_id=key, context=value) for key, value in contexts]
-    history = SimpleNamespace(updates=updates, turn_index=0, planned_turn_count=None)
+    history = SimpleNamespace(updates=updates, releases=(), turn_index=0, planned_turn_count=None)
     advice = Advice(history, b"current limits", (), None)
     return choose_next_record(ring.state, advice, TrainingConfig(), Timeouts(), 1000)
 

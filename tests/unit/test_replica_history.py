@@ -2,15 +2,19 @@
 
 import pytest
 
+from ringvet.model.schedule import TrainingConfig
 from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.protocol.records import RingPaused
+from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.history import HISTORY_LENGTH, EvidenceLog
+from ringvet.replica.next_record import Advice, choose_next_record
 from tests.ring_driver import RingDriver
 
 
 class ObservedRing(RingDriver):
-    def __init__(self, bank_count):
+    def __init__(self, bank_count, **rules):
         self.evidence = EvidenceLog()
-        super().__init__(bank_count)
+        super().__init__(bank_count, **rules)
         self.evidence.read_entry = self.entries.__getitem__
 
     def append_entry(self, entry):
@@ -48,3 +52,42 @@ def test_rollback_keeps_the_audit_of_an_ancestor_that_was_decided_after_the_flag
     ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=flagged_id)))
 
     assert [item.attempt_id for item in ring.list_updates()] == [*kept_ids, later_id, release_id]
+
+
+def accept_release(ring):
+    release_id = ring.open_vote(release=True).id
+    ring.append(ring.build_acceptance())
+    return release_id
+
+
+def test_release_records_its_height_and_the_release_that_was_served_during_its_audit():
+    ring = ObservedRing(bank_count=3)
+    ring.accept_attempts(2)
+    served_id = accept_release(ring)
+    flagged_id = ring.accept_attempts(2)[1]
+    accept_release(ring)
+    ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=flagged_id)))
+    accept_release(ring)
+
+    releases = ring.evidence.build_history(ring.state).releases
+
+    expected = [(2, None), (4, served_id), (3, served_id)]
+    assert [(item.height, item.reference_id) for item in releases] == expected
+
+
+def test_failed_audits_pause_the_ring_only_beyond_the_height_of_the_flagged_release():
+    rules = {"max_retraining_laps": 1, "release_interval_turns": 8, "max_extra_turns": 8}
+    ring = ObservedRing(bank_count=3, lap_count=None, **rules)
+    flagged_id = ring.accept_attempts(60)[0]
+    accept_release(ring)
+    ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=flagged_id)))
+    ring.state.failed_audit_count = 15
+
+    def is_pause_due(height):
+        while ring.state.tip.height < height:
+            ring.accept_attempts()
+        advice = Advice(ring.evidence.build_history(ring.state), b"", (), None)
+        record = choose_next_record(ring.state, advice, TrainingConfig(), Timeouts(), 1000)
+        return isinstance(record, RingPaused)
+
+    assert list(map(is_pause_due, (30, 75, 76))) == [False, False, True]

@@ -102,10 +102,14 @@ class Consortium:
         attempt_id = len(history.updates) + 1
         status = "refused" if fault else "released"
         audit = VettedUpdate(attempt_id, "release", None, status, context, Report(True, 0), reports)
+        served_ids = (item.attempt_id for item in history.releases if item.status == "released")
+        record = replace(
+            audit, height=history.turn_index, reference_id=max(served_ids, default=None)
+        )
         self.history = replace(
             history,
             updates=[*history.updates, audit],
-            releases=history.releases if fault else [*history.releases, audit][-64:],
+            releases=history.releases if fault else [*history.releases, record][-64:],
             previous_context=context,
         )
         return fault
@@ -113,6 +117,9 @@ class Consortium:
     def flag_releases(self) -> None:
         releases = [replace(item, status="flagged") for item in self.history.releases]
         self.history, self.served_quality = replace(self.history, releases=releases), None
+
+    def replace_files(self, index_change: float) -> None:
+        self.offsets = [offset + index_change for offset in self.offsets]
 
     def reset_reference(self) -> None:
         index = len(self.history.updates)
@@ -285,6 +292,81 @@ def test_slide_of_one_percent_a_release_is_stopped(bank_count: int) -> None:
 
     assert consortium.served_quality is not None
     assert 0.85 * GOOD < consortium.served_quality < 0.98 * GOOD
+
+
+@pytest.mark.parametrize(("bank_count", "max_refusal_count"), [(3, 0), (20, 0), (30, 0), (240, 1)])
+@pytest.mark.parametrize("lie", [False, True])
+def test_harder_files_block_no_equal_model_and_hide_no_slide(bank_count, max_refusal_count, lie):
+    """At 240 banks, two panels share few banks, so the change is estimated from their levels."""
+    consortium = create_attacked_consortium(bank_count, seed=0)
+    assert not any(consortium.propose_release(GOOD) for _ in range(3))
+
+    consortium.replace_files(index_change=-0.2)
+
+    faults = [consortium.propose_release(GOOD, lie=lie) for _ in range(13)]
+    assert sum(map(bool, faults)) <= max_refusal_count
+    for index in range(40):
+        consortium.propose_release(GOOD * 0.99**index)
+    assert consortium.served_quality > 0.85 * GOOD
+
+
+@pytest.mark.parametrize("bank_count", [3, 20, 30])
+def test_files_that_become_harder_slowly_refuse_no_equal_model(bank_count):
+    consortium = create_attacked_consortium(bank_count, seed=0)
+
+    for _ in range(20):
+        assert consortium.propose_release(GOOD, lie=False) is None
+        consortium.replace_files(index_change=-0.01)
+
+
+def test_files_that_become_easier_do_not_hide_a_slide():
+    consortium = create_attacked_consortium(20, seed=0)
+
+    for index in range(30):
+        consortium.propose_release(GOOD - index / 100)
+        consortium.replace_files(index_change=0.01)
+
+    assert consortium.served_quality > 0.85 * GOOD
+
+
+def test_best_of_many_noisy_records_does_not_refuse_an_equal_model():
+    """At 11 banks of 2 fraud rows the standard error is 0.032, and one record is 0.08 too high."""
+    consortium = Consortium(11)
+
+    for value in [0.5] * 15 + [0.54, 0.58, 0.54] + [0.5] * 13:
+        reports = create_bank_reports(range(11), quality=create_quality(value, 2))
+        assert consortium.record_audit(reports) is None
+
+
+def propose_with_training_figures(consortium, turn_count, held_out_value, training_value):
+    consortium.history = replace(consortium.history, turn_index=turn_count)
+    reports = create_bank_reports(
+        range(consortium.bank_count),
+        quality=create_quality(held_out_value, 2),
+        training_quality=create_quality(training_value, 18),
+    )
+    return consortium.record_audit(reports)
+
+
+@pytest.mark.parametrize(("training_value", "is_refused"), [(0.7, False), (0.6, True)])
+def test_retrained_model_is_compared_on_training_rows_with_one_of_as_many_turns(
+    training_value, is_refused
+):
+    consortium = Consortium(11)
+    for turn_count, value in [(100, 0.6), (200, 0.7), (600, 0.9)]:
+        assert propose_with_training_figures(consortium, turn_count, 0.5, value) is None
+    consortium.flag_releases()
+
+    assert bool(propose_with_training_figures(consortium, 190, 0.5, training_value)) == is_refused
+
+
+def test_slide_on_held_out_and_training_rows_is_stopped_at_banks_with_two_held_out_fraud_rows():
+    consortium = Consortium(5)
+    values = [0.55 - index / 100 for index in range(12)]
+
+    faults = [propose_with_training_figures(consortium, 100, value, value) for value in values]
+
+    assert "training rows" in next(filter(None, faults))
 
 
 def test_worse_model_is_released_after_a_reset() -> None:

@@ -181,13 +181,19 @@ def is_run_complete(state: RingState) -> bool:
     return state.is_complete() and find_objected_checkpoint(state) is None
 
 
-def find_release_failure(state: RingState) -> str | None:
-    """Return why the ring must pause, if it has trained long enough without a release passing."""
+def find_release_failure(state: RingState, flagged_height: int = 0) -> str | None:
+    """Return why the ring must pause, if it has trained long enough without a release passing.
+
+    flagged_height is the highest turn count of a flagged release that audits compare with.
+    Scheduled turns up to it only replace rolled-back ones, so they do not count.
+    """
     rules = state.rules
     if not state.is_scheduled(state.slots[0]):
         turn_count, limit = state.extra_turn_count, rules.max_extra_turns
     else:
         turn_count = state.failed_audit_count * AUDIT_RETRY_TURNS
+        if flagged_height:
+            turn_count = min(turn_count, max(0, state.tip.height - flagged_height))
         limit = rules.release_interval_turns + rules.max_extra_turns
     if turn_count < limit:
         return None

@@ -110,7 +110,9 @@ class EvidenceLog:
         if len(self._decisions) > HISTORY_LENGTH:
             self._updates.pop(self._decisions[-HISTORY_LENGTH - 1], None)
         if is_release and isinstance(record, CheckpointAccepted):
-            self._releases.append(update)
+            height = state.checkpoints[attempt.id].height
+            reference_id = max(state.releases[:-1], default=None)
+            self._releases.append(replace(update, height=height, reference_id=reference_id))
             self._release_panel_seed = attempt.panel_seed
 
     def _rewind_updates(self, tip_id: int) -> None:

@@ -69,7 +69,8 @@ def choose_next_record(
         return build_rollback(state, poisoned_ids)
     if advice.coefficients is not None:
         return build_opening(kind=AttemptKind.RELEASE)
-    if reason := find_release_failure(state):
+    flagged_heights = (item.height for item in advice.history.releases if item.status == "flagged")
+    if reason := find_release_failure(state, max(flagged_heights, default=0)):
         return records.RingPaused(reason=reason)
     slot, history, base_id = state.slots[0], advice.history, find_base_id(state)
     if row_count is None:

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import Protocol
 
@@ -32,6 +32,10 @@ class Panel:
     """By bank. Empty for an audit that was stored before quality was measured."""
     max_liar_count: int
     """A conclusion needs the support of more banks than this."""
+    height: int = 0
+    """The number of turns in the audited release."""
+    reference_id: int | None = None
+    """The release that reference_quality describes."""
 
     @classmethod
     def from_reports(cls, reports: Mapping[str, EvidenceCarrier], bank_count: int) -> "Panel":
@@ -48,13 +52,16 @@ class Panel:
             )
             for name, item in self.figures.items()
         }
-        return Panel(figures, self.max_liar_count)
+        return replace(self, figures=figures)
 
 
 @dataclass(frozen=True)
 class Estimate:
     mean: float
     standard_error: float
+
+    def subtract_errors(self, error_count: float) -> "Estimate":
+        return replace(self, mean=self.mean - error_count * self.standard_error)
 
 
 def choose_audit_panel_size(row_counts: Sequence[int], preset: str) -> int:

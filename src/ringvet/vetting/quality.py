@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from dataclasses import dataclass, replace
 from operator import attrgetter
 
-from ringvet.vetting.context import Quality
+from ringvet.vetting.context import AuditFigures, Quality
 from ringvet.vetting.panel import Estimate, EvidenceCarrier, Panel, estimate_mean, parse_figures
 from ringvet.vetting.settings import VettingConfig
 
@@ -24,6 +24,11 @@ MIN_PAIRED_SHARE = 0.75
 """Above this overlap of two panels, their levels are not compared."""
 SUFFICIENT_PAIR_COUNT = 21
 """Liars are a majority of this many random banks less than once in a million draws."""
+MIN_SHARED_BANK_COUNT = 11
+"""Liars are a majority of this many random banks 3 times in 10,000 draws."""
+ROW_EFFECT_ERROR_COUNT = 5
+"""Standard errors from which two panels' levels of one release show that the rows became harder.
+Liars shift each level by about one, and every false result would lower the records permanently."""
 
 
 @dataclass(frozen=True)
@@ -51,10 +56,8 @@ def find_quality_loss(
     releases has the audits of the earlier releases by attempt id, oldest first.
     """
     for row_kind, comparison in _select_comparisons(config, panel, releases):
-        limit = (paired_limit_factor if comparison.is_paired else 1) * math.hypot(
-            comparison.tolerance * comparison.baseline,
-            config.quality_standard_error_count * comparison.drop.standard_error,
-        )
+        factor = paired_limit_factor if comparison.is_paired else 1
+        limit = factor * _compute_limit(config, comparison)
         # Liars may be most of a few banks, so then more banks than them must see the loss.
         drops, liar_count = comparison.bank_drops, panel.max_liar_count
         is_supported = len(drops) > 2 * liar_count or sum(d > limit for d in drops) > liar_count
@@ -93,6 +96,13 @@ def compute_quality_index(quality: Quality) -> float:
     return statistics.fmean(getattr(quality, name) for name in METRIC_NAMES)
 
 
+def _compute_limit(config: VettingConfig, comparison: Comparison) -> float:
+    return math.hypot(
+        comparison.tolerance * comparison.baseline,
+        config.quality_standard_error_count * comparison.drop.standard_error,
+    )
+
+
 def _select_comparisons(
     config: VettingConfig, panel: Panel, releases: Mapping[int, Panel]
 ) -> Iterator[tuple[str, Comparison]]:
@@ -101,7 +111,8 @@ def _select_comparisons(
     Training rows can only refuse a release: an overfitted model has high figures on them.
     """
     tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
-    comparisons = list(_iterate_comparisons(panel, releases, config.quality_tolerance, tolerance))
+    records = _adjust_records(panel, releases)
+    comparisons = list(_iterate_comparisons(panel, records, config.quality_tolerance, tolerance))
     yield from (("held-out", item) for item in comparisons)
     error_count = config.quality_standard_error_count
     has_honest_majority = any(len(i.bank_drops) > 2 * panel.max_liar_count for i in comparisons)
@@ -114,10 +125,88 @@ def _select_comparisons(
     # Banks with enough held-out fraud omit these figures, so liars may be most of a minority.
     if 2 * len(_get_qualities(training_panel)) <= len(_get_qualities(panel)):
         return
-    newest_record = {key: releases[key].select_training_figures() for key in list(releases)[-1:]}
-    for item in _iterate_comparisons(training_panel, newest_record, tolerance, tolerance):
+    records = {key: item.select_training_figures() for key, item in releases.items()}
+    records = _adjust_records(training_panel, records)
+    # New banks lower the training figures too, so a slow decline must also show on held-out rows.
+    has_loss = any(item.drop.mean > 0 for item in comparisons)
+    records = _select_training_records(panel, records, include_older=has_loss)
+    for item in _iterate_comparisons(training_panel, records, tolerance, tolerance):
         if item.is_paired:
             yield "training", item
+
+
+def _select_training_records(
+    panel: Panel, releases: Mapping[int, Panel], include_older: bool
+) -> dict[int, Panel]:
+    """Return the release nearest to panel.height, among the served one and later flagged ones.
+
+    More turns memorise more rows, which raises the training figures and not the quality.
+    include_older adds the earlier releases that have no more turns than the nearest one.
+    """
+    release_ids = [
+        key for key in sorted(releases, reverse=True) if key >= (panel.reference_id or 0)
+    ]
+    if not release_ids:
+        return {}
+    nearest_id = min(release_ids, key=lambda key: abs(releases[key].height - panel.height))
+    return {
+        key: item
+        for key, item in releases.items()
+        if key == nearest_id
+        or (include_older and key < nearest_id and item.height <= releases[nearest_id].height)
+    }
+
+
+def _adjust_records(panel: Panel, releases: Mapping[int, Panel]) -> dict[int, Panel]:
+    """Return releases with the figures that they would have on the rows of panel's audit.
+
+    Each audit measures the served release again. A difference from its record is due to the rows.
+    """
+    offsets = {bank: 0.0 for audit in releases.values() for bank in audit.figures}
+    offsets_by_id: dict[int, dict[str, float]] = {}
+    for key, audit in (*releases.items(), (-1, panel)):
+        if audit.reference_id is not None and audit.reference_id in releases:
+            changes, default = _estimate_row_effects(audit, releases[audit.reference_id])
+            earlier = offsets_by_id[audit.reference_id]
+            offsets = {bank: item + changes.get(bank, default) for bank, item in earlier.items()}
+        offsets_by_id[key] = offsets
+
+    def adjust_figures(key: int, bank: str, quality: Quality) -> AuditFigures:
+        change = offsets[bank] - offsets_by_id[key][bank]
+        metrics = {name: getattr(quality, name) + change for name in METRIC_NAMES}
+        return AuditFigures(quality=quality.model_copy(update=metrics))
+
+    return {
+        key: replace(
+            audit,
+            figures={
+                bank: adjust_figures(key, bank, item)
+                for bank, item in _get_qualities(audit).items()
+            },
+        )
+        for key, audit in releases.items()
+    }
+
+
+def _estimate_row_effects(audit: Panel, record: Panel) -> tuple[dict[str, float], float]:
+    """Return how the index of one release changed from its record to a later audit.
+
+    The results are the change at each bank on both panels, and an estimate for the other banks.
+    """
+    old = _get_qualities(record)
+    new = {bank: i.reference_quality for bank, i in audit.figures.items() if i.reference_quality}
+    changes = {
+        bank: compute_quality_index(new[bank]) - compute_quality_index(old[bank])
+        for bank in new.keys() & old.keys()
+    }
+    if min(len(old), len(new)) <= 2 * audit.max_liar_count:
+        return changes, 0.0
+    if len(changes) >= min(2 * audit.max_liar_count + 1, MIN_SHARED_BANK_COUNT):
+        return changes, statistics.median(changes.values())
+    deviation = max(_estimate_bank_deviation(item.values()) for item in (old, new))
+    drop = _estimate_level_drop(_estimate_level(old.values(), deviation), new.values(), deviation)
+    is_harder = drop.mean > ROW_EFFECT_ERROR_COUNT * drop.standard_error
+    return {}, -drop.mean if is_harder else 0.0
 
 
 def _iterate_comparisons(
@@ -140,20 +229,22 @@ def _iterate_comparisons(
     for release_id in dict.fromkeys((max(releases), *levels)):
         recorded, level = _get_qualities(releases[release_id]), levels.get(release_id)
         name = f"release {release_id} as recorded"
+        # The best of many records is partly sampling error, of its banks and of their rows.
+        is_selected = release_id < max(levels, default=0)
+        bias_error_count = math.sqrt(math.log(len(releases))) if is_selected else 0.0
         pairs = [(item, recorded[bank]) for bank, item in qualities.items() if bank in recorded]
         if pairs:
-            yield _compare_pairs(name, tolerance, pairs)
+            paired = _compare_pairs(name, tolerance, pairs)
+            yield replace(paired, drop=paired.drop.subtract_errors(bias_error_count))
         min_pair_count = MIN_PAIRED_SHARE * max(len(recorded), len(qualities))
         is_same_panel = len(pairs) > max(min_pair_count, 2 * panel.max_liar_count)
         if level is None or is_same_panel or len(pairs) >= SUFFICIENT_PAIR_COUNT:
             continue
         # Levels are compared only where pairs are few, since liars can shift them further.
-        current = _estimate_level(qualities.values(), deviation)
-        error = math.hypot(level.standard_error, current.standard_error)
+        level = level.subtract_errors(bias_error_count)
+        drop = _estimate_level_drop(level, qualities.values(), deviation)
         drops = [level.mean - compute_quality_index(item) for item in qualities.values()]
-        yield Comparison(
-            name, level.mean, tolerance, Estimate(level.mean - current.mean, error), drops
-        )
+        yield Comparison(name, level.mean, tolerance, drop, drops)
 
 
 def _estimate_baseline_levels(releases: Mapping[int, Panel]) -> tuple[dict[int, Estimate], float]:
@@ -169,11 +260,6 @@ def _estimate_baseline_levels(releases: Mapping[int, Panel]) -> tuple[dict[int, 
     deviation = statistics.median(_estimate_bank_deviation(i.values()) for i in records.values())
     levels = {key: _estimate_level(item.values(), deviation) for key, item in records.items()}
     best_id = max(levels, key=lambda item: levels[item].mean - levels[item].standard_error)
-    if best_id != max(records):
-        # The best of many records is partly the luck of its panel.
-        best = levels[best_id]
-        excess = math.sqrt(math.log(len(records))) * best.standard_error
-        levels[best_id] = replace(best, mean=best.mean - excess)
     return {key: levels[key] for key in (max(records), best_id)}, deviation
 
 
@@ -186,6 +272,15 @@ def _compare_pairs(
     baseline = statistics.median(compute_quality_index(old) for _, old in pairs)
     drop = estimate_mean(drops, row_counts, PAIRED_ROW_DEVIATION)
     return Comparison(name, baseline, tolerance, drop, drops, is_paired=True)
+
+
+def _estimate_level_drop(
+    level: Estimate, qualities: Collection[Quality], bank_deviation: float
+) -> Estimate:
+    """Estimate how far the level of qualities lies below that of another panel."""
+    current = _estimate_level(qualities, bank_deviation)
+    error = math.hypot(level.standard_error, current.standard_error)
+    return Estimate(level.mean - current.mean, error)
 
 
 def _get_qualities(panel: Panel) -> dict[str, Quality]:

@@ -1,7 +1,8 @@
 """The limits of a release audit, and the decision over a panel's evidence."""
 
 import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
+from dataclasses import replace
 from itertools import takewhile
 
 from ringvet.vetting.context import AUDIT_FALSE_POSITIVE_RATES, Context, parse_context
@@ -65,21 +66,34 @@ def find_release_fault(
     config: VettingConfig, history: History, context: Context, reports: Mapping[str, Report]
 ) -> str | None:
     """Return why the release that reports describe must be refused, or None."""
-    panel = Panel.from_reports(reports, history.bank_count)
+    panel = _parse_proposal(history, reports)
     if fault := _find_hidden_fraud(context, panel):
         return fault
-    releases = _parse_audits(history.releases, history.bank_count)
-    failed = list(_parse_audits(list_failed_audits(history), history.bank_count).values())
+    releases = _parse_releases(history)
+    failed = [_parse_proposal(history, audit.reports) for audit in list_failed_audits(history)]
     if not any(find_quality_loss(config, audit, releases) for audit in failed):
         return find_quality_loss(config, panel, releases)
     pooled = [*failed, panel][-POOLED_AUDIT_COUNT:]
     newest_figures = {bank: item for audit in pooled for bank, item in audit.figures.items()}
-    panel = Panel(newest_figures, panel.max_liar_count)
+    panel = replace(panel, figures=newest_figures)
     return find_quality_loss(config, panel, releases, RETRY_LIMIT_FACTOR)
 
 
-def _parse_audits(audits: Iterable[VettedUpdate], bank_count: int) -> dict[int, Panel]:
-    return {audit.attempt_id: Panel.from_reports(audit.reports, bank_count) for audit in audits}
+def _parse_proposal(history: History, reports: Mapping[str, Report]) -> Panel:
+    served_ids = (item.attempt_id for item in history.releases if item.status == "released")
+    panel = Panel.from_reports(reports, history.bank_count)
+    return replace(panel, height=history.turn_index, reference_id=max(served_ids, default=None))
+
+
+def _parse_releases(history: History) -> dict[int, Panel]:
+    return {
+        item.attempt_id: replace(
+            Panel.from_reports(item.reports, history.bank_count),
+            height=item.height,
+            reference_id=item.reference_id,
+        )
+        for item in history.releases
+    }
 
 
 def _find_hidden_fraud(context: Context, panel: Panel) -> str | None:
