@@ -232,3 +232,21 @@ def test_bank_with_a_certificate_that_the_old_disk_lacks_exposes_it(tmp_path):
         start_processes(cluster, name)
 
         wait_for_status_text(cluster, f"{bank} has seen")
+
+
+def test_entry_signed_with_a_key_that_the_old_disk_lacks_exposes_it(tmp_path):
+    with run_paused_ring(tmp_path, replica_count=1) as cluster:
+        (name,), address = cluster.spec.replica_names, cluster.addresses[0].address
+        copy_disks(cluster, name)
+        start_processes(cluster, name)
+        rotate_key(cluster, cluster.kits.replicas[name], "--address", address, count=1)
+        stop_processes(cluster, name)
+        start_processes(cluster, name)
+        train_until_release(cluster)
+        stop_processes(cluster, name)
+        rotate_key(cluster, cluster.kits.replicas[name], "--address", address, count=1)
+
+        roll_disks_back(cluster, name)
+        start_processes(cluster, name)
+
+        wait_for_status_text(cluster, " has seen")

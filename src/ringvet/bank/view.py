@@ -20,6 +20,7 @@ from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.client import LOAD_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
 from ringvet.transport.versions import describe_call_error
+from ringvet.transport.witnessing import encode_witnessed_entry
 
 logger = structlog.get_logger()
 
@@ -182,10 +183,8 @@ class RingView:
 
         try:
             await call.wait_for_connection()
-            hello = messages.Hello(
-                witnessed_entry=self._witness.to_bytes() if self._witness else b"",
-                process_id=self._guard.process_id,
-            )
+            data = self._witness and encode_witnessed_entry(self._witness, self._client.credentials)
+            hello = messages.Hello(witnessed_entry=data or b"", process_id=self._guard.process_id)
             await call.write(messages.FollowRequest(hello=hello))
             await run_until_first_completes(self._is_ready.wait(), call.code())
             data_status = self._data_status

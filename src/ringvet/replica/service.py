@@ -13,7 +13,6 @@ from ringvet.protocol.command_effects import ActionRequest, plan_command
 from ringvet.protocol.commands import Command
 from ringvet.protocol.end_layer_versions import PAGE_CHECKPOINT_COUNT, list_versions
 from ringvet.protocol.identity import Role
-from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Verdict
@@ -41,6 +40,7 @@ from ringvet.transport.download import ObjectSender
 from ringvet.transport.echo import create_echo_handler
 from ringvet.transport.ring_pb2_grpc import add_RingServicer_to_server
 from ringvet.transport.roster_exchange import create_roster_handler
+from ringvet.transport.witnessing import decode_witnessed_entry
 
 logger = structlog.get_logger()
 
@@ -74,10 +74,10 @@ class RingService(ExpertService):
                 return
             data = limit_size(request.hello.witnessed_entry, MAX_WITNESS_BYTES)
             with self._replica.access.count_processor_time(identity):
-                if entry := LedgerEntry.from_bytes(data) if data else None:
-                    self._ledger.record_witness(identity.name, entry)
+                if data:
+                    self._ledger.record_witness(identity.name, *decode_witnessed_entry(data))
         async with self._serve(context, Role.BANK) as identity:
-            if entry is None:  # That a bank has seen nothing counts only if it is a member.
+            if not data:  # That a bank has seen nothing counts only if it is a member.
                 self._ledger.record_witness(identity.name, None)
             await start_reply_stream(context)
             await run_session(self._replica, context, identity, request.hello.process_id)

@@ -23,6 +23,7 @@ from ringvet.protocol.identity import (
     parse_certificate,
     verify_certificate,
 )
+from ringvet.protocol.ledger import LedgerEntry
 from ringvet.storage.files import DiskFullError, create_directory, write_atomically
 
 logger = structlog.get_logger()
@@ -75,6 +76,12 @@ class ReplicaRoster:
         """Return the sort_key of the first known certificate with the key of identity."""
         certified = filter(identity.has_same_key, (identity, *self._known_pems))
         return min(item.sort_key for item in certified)
+
+    def find_signer_certificate(self, entry: LedgerEntry) -> str | None:
+        for identity, pem in self._known_pems.items():
+            if identity.name == entry.signer and entry.is_signed_by(identity.public_key):
+                return pem
+        return None
 
     def get_trust_anchor(self, replica: str | None) -> str:
         """Return the certificates of replica's newest key without their issuer, else the root."""

@@ -19,14 +19,26 @@ _FIRST_ANSWER_TIMEOUT_SECONDS = 1.0
 _REPEAT_INTERVAL_SECONDS = 1.0
 
 
+def encode_witnessed_entry(entry: LedgerEntry, credentials: Credentials) -> bytes:
+    """Return entry and the certificate of its signer, which an old disk may lack."""
+    certificate = credentials.roster.find_signer_certificate(entry) or ""
+    return entry.to_bytes() + b"\n" + certificate.encode()
+
+
+def decode_witnessed_entry(data: bytes) -> tuple[LedgerEntry, str]:
+    """Return the entry and the unverified certificate. Raises InvalidRecordError."""
+    line, _, certificate = data.partition(b"\n")
+    return LedgerEntry.from_bytes(line), certificate.decode(errors="replace")
+
+
 def create_witness_handler(
-    access: AccessControl, record_witness: Callable[[str, LedgerEntry], None]
+    access: AccessControl, record_witness: Callable[[str, LedgerEntry, str], None]
 ) -> grpc.GenericRpcHandler:
     async def show_entry(request: bytes, context: Context) -> bytes:
         # An old ledger may lack this operator's admission, and a replica has signed the entry.
         async with access.authorize(context, Role.OPERATOR, require_membership=False) as identity:
             try:
-                record_witness(identity.name, LedgerEntry.from_bytes(request))
+                record_witness(identity.name, *decode_witnessed_entry(request))
             except InvalidRecordError as error:
                 await context.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
             return b""
@@ -50,7 +62,7 @@ async def show_entry_continuously(
             show = channel.unary_unary(f"/{_SERVICE}/ShowEntry")
             while True:
                 with suppress(grpc.aio.AioRpcError):  # The caller's own calls report failures.
-                    await show(entry.to_bytes(), wait_for_ready=True)
+                    await show(encode_witnessed_entry(entry, credentials), wait_for_ready=True)
                 has_answer.set()
                 await asyncio.sleep(_REPEAT_INTERVAL_SECONDS)
 

@@ -64,9 +64,9 @@ class ReplicaLedger(ABC):
         """Return whether a reachable replica reports that it cannot write objects."""
         return False
 
-    def record_witness(self, bank: str, entry: LedgerEntry | None) -> None:
+    def record_witness(self, bank: str, entry: LedgerEntry | None, signer_pem: str = "") -> None:
         """Record the newest entry that an authenticated bank has seen."""
-        self._witnesses.record(bank, entry, self._get_replica_keys())
+        self._witnesses.record(bank, entry, self._get_replica_keys(), signer_pem)
 
     async def get_length(self) -> int:
         if self._wait_reason:

@@ -2,9 +2,15 @@
 
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 
-from ringvet.protocol.identity import Role, parse_certificate
+from ringvet.protocol.identity import (
+    InvalidCertificateError,
+    Role,
+    parse_certificate,
+    verify_certificate,
+)
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import Charter
 from ringvet.protocol.state import RingState
@@ -35,15 +41,17 @@ class Witnesses:
     """A bank can withhold an entry but cannot forge one, because the leader signed it."""
 
     def __init__(self, charter: Charter, get_state: StateGetter, grace_seconds: float) -> None:
-        self._run_id = charter.run_id
+        self._run_id, self._root_pem = charter.run_id, charter.root_certificate
         self._founders = [parse_certificate(pem) for pem in charter.certificates]
         self._get_state = get_state
         self._unconfirmed: dict[str, Sighting] = {}
         self._reporters: set[str] = set()
         self._grace_deadline = time.monotonic() + grace_seconds
 
-    def record(self, bank: str, entry: LedgerEntry | None, peer_keys: Mapping[str, str]) -> None:
-        """peer_keys are the replicas' current keys, which an old disk may not know."""
+    def record(
+        self, bank: str, entry: LedgerEntry | None, peer_keys: Mapping[str, str], signer_pem: str
+    ) -> None:
+        """An old disk may know neither peer_keys, which are the current ones, nor signer_pem."""
         state = self._get_state()
         if entry is None or entry.run_id != self._run_id:
             self._reporters.add(bank)
@@ -53,6 +61,12 @@ class Witnesses:
             item.name: item.public_key for item in identities if item.role is Role.REPLICA
         }
         keys = {known_keys.get(entry.signer), peer_keys.get(entry.signer)}
+        with suppress(InvalidCertificateError):
+            signer = verify_certificate(signer_pem, self._root_pem)
+            is_named = (signer.role, signer.name) == (Role.REPLICA, entry.signer)
+            # A key that this disk knows to be replaced may be stolen.
+            if is_named and state and state.is_renewal(signer):
+                keys.add(signer.public_key)
         if any(map(entry.is_signed_by, filter(None, keys))):
             sighting = Sighting(entry.epoch, entry.index, entry.compute_hash(), bank)
             self._unconfirmed[bank] = max(sighting, self._unconfirmed.get(bank, sighting))
