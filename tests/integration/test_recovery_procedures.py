@@ -243,7 +243,6 @@ def test_entry_signed_with_a_key_that_the_old_disk_lacks_exposes_it(tmp_path):
         stop_processes(cluster, name)
         start_processes(cluster, name)
         train_until_release(cluster)
-        stop_processes(cluster, name)
         rotate_key(cluster, cluster.kits.replicas[name], "--address", address, count=1)
 
         roll_disks_back(cluster, name)
