@@ -141,10 +141,10 @@ def test_only_calls_to_the_leader_leave_a_replica_ready(
     ledger.peers._peers = {
         name: SimpleNamespace(
             status=PeerStatus(name=name, term=term),
-            inbound_status=PeerStatus(name=name, reachable_peers=("a",)),
             request_time=math.inf if name in reachable_names else -math.inf,
             failure_count=0,
-            inbound_time=math.inf if index < caller_count else -math.inf,
+            inbound_time=-math.inf,
+            call_time=math.inf if index < caller_count else -math.inf,
         )
         for index, (name, term) in enumerate([("b", Term(replica="b", nonce="")), ("c", None)])
     }

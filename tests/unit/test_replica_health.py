@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import math
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -88,9 +89,12 @@ def test_disconnection_is_confirmed_without_any_status_but_only_if_continuous():
         disconnected_names.append("c")
 
 
+@patch("ringvet.replica.recovery.peers.time", SimpleNamespace(monotonic=lambda: 100.0))
 def compare_three_replicas(unwritable="", without_banks="", blocked_calls="", dropped_replies=""):
     """Return the monitors of a, b and c after 60 exchanges. The call "ab" is from a to b."""
-    peers = {name: Peers(dict.fromkeys("abc".replace(name, "")), None, None, 2) for name in "abc"}
+    peers = {
+        name: Peers(name, dict.fromkeys("abc".replace(name, "")), None, None, 2) for name in "abc"
+    }
     monitors = {
         name: HealthMonitor(
             name,
@@ -110,6 +114,7 @@ def compare_three_replicas(unwritable="", without_banks="", blocked_calls="", dr
             severity=monitors[name].get_severity(),
             can_write_objects=name not in unwritable,
             reachable_peers=peers[name].list_reachable_names(),
+            answering_peers=peers[name].list_answering_names(2),
         )
 
     for source, target in itertools.permutations("abc", 2):
@@ -119,8 +124,7 @@ def compare_three_replicas(unwritable="", without_banks="", blocked_calls="", dr
             callee, caller = peers[source]._peers[target], peers[target]._peers[source]
             if source + target in blocked_calls:
                 continue
-            caller.inbound_status = get_status(source)
-            caller.inbound_time, caller.failure_count = math.inf, 0
+            caller.record_request(get_status(source), target)
             if source + target not in dropped_replies:
                 callee.status = get_status(target)
                 callee.request_time, callee.failure_count = math.inf, 0
@@ -150,6 +154,8 @@ CALLS_OF_C = "ac ca bc cb"
         ({"blocked_calls": f"ab {CALLS_OF_C}"}, ""),
         ({"blocked_calls": f"ba {CALLS_OF_C}", "dropped_replies": "ab"}, ""),
         ({"blocked_calls": "ab bc ca"}, ""),
+        ({"dropped_replies": "ba ca"}, "bc"),
+        ({"dropped_replies": "ba"}, ""),
     ],
     ids=str,
 )

@@ -67,6 +67,8 @@ class PeerStatus(Document):
     """The replica removed the Raft log when nothing depended on it, so its absence is no loss."""
     term: Term | None = None
     reachable_peers: tuple[str, ...] = ()
+    answering_peers: tuple[str, ...] = ()
+    """The reachable peers whose replies arrive, and not only their requests."""
     severity: Severity = Severity.NONE
     can_write_objects: bool = True
     is_write_failing: bool = False

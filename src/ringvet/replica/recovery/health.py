@@ -59,7 +59,7 @@ class HealthMonitor:
 
     def has_caller_quorum(self) -> bool:
         """A turn needs calls only from the followers to the leader. An expert needs both ways."""
-        return 1 + self._peers.count_callers(self._name, self._timeout_seconds) >= self._quorum
+        return 1 + self._peers.count_callers(self._timeout_seconds) >= self._quorum
 
     def find_storage_outage(self) -> str | None:
         """Return what is awaited if write errors leave no majority that can sign a receipt."""

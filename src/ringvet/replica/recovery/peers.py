@@ -71,7 +71,14 @@ class _Peer:
     """The status in the peer's last request, which is of unknown age."""
     inbound_time: float = 0.0
     """When that request arrived."""
+    call_time: float = 0.0
+    """When the last request arrived that confirmed the arrival of this replica's replies."""
     failure_count: int = 0
+
+    def record_request(self, status: PeerStatus, own_name: str) -> None:
+        self.inbound_status, self.inbound_time, self.failure_count = status, time.monotonic(), 0
+        if own_name in status.answering_peers:
+            self.call_time = self.inbound_time
 
     def get_status(self, since: float) -> PeerStatus | None:
         """Return the status without anything that was observed before the time since."""
@@ -91,12 +98,13 @@ class _Peer:
 class Peers:
     def __init__(
         self,
+        own_name: str,
         channels: Mapping[str, grpc.aio.Channel],
         log: EntryLog,
         get_own_status: Callable[[], PeerStatus],
         timeout_seconds: float,
     ) -> None:
-        self._log = log
+        self._own_name, self._log = own_name, log
         self._get_own_status = get_own_status
         self._call_timeout_seconds = timeout_seconds / MAX_FAILURE_COUNT
         self._peers = {name: _Peer(channel) for name, channel in channels.items()}
@@ -123,16 +131,17 @@ class Peers:
     def list_disconnected_names(self, timeout_seconds: float) -> list[str]:
         """Return the peers that have not both answered and called within timeout_seconds."""
         since, peers = time.monotonic() - timeout_seconds, self._peers.items()
-        return [name for name, peer in peers if min(peer.request_time, peer.inbound_time) < since]
+        return [name for name, peer in peers if min(peer.request_time, peer.call_time) < since]
 
-    def count_callers(self, own_name: str, timeout_seconds: float) -> int:
-        """Return how many peers have called within timeout_seconds, and hear from own_name."""
+    def list_answering_names(self, timeout_seconds: float) -> tuple[str, ...]:
+        """Return the peers that have answered a call made within timeout_seconds."""
         since = time.monotonic() - timeout_seconds
-        return sum(
-            own_name in peer.inbound_status.reachable_peers
-            for peer in self._peers.values()
-            if peer.inbound_status and peer.inbound_time >= since
-        )
+        return tuple(name for name, peer in self._peers.items() if peer.request_time >= since)
+
+    def count_callers(self, timeout_seconds: float) -> int:
+        """Return how many peers have called within timeout_seconds, and receive the replies."""
+        since = time.monotonic() - timeout_seconds
+        return sum(peer.call_time >= since for peer in self._peers.values())
 
     def has_leader_answered(self, timeout_seconds: float) -> bool:
         """Return whether a peer with a term has answered a call made within timeout_seconds."""
@@ -169,8 +178,7 @@ class Peers:
         async def exchange_status(request: bytes, context: Context) -> PeerStatus:
             async with access.authorize(context, Role.REPLICA) as identity:
                 if peer := self._peers.get(identity.name):
-                    peer.inbound_status = PeerStatus.model_validate_json(request)
-                    peer.inbound_time, peer.failure_count = time.monotonic(), 0
+                    peer.record_request(PeerStatus.model_validate_json(request), self._own_name)
                 return self._get_own_status()
 
         async def read_entries(request: bytes, context: Context) -> EntryPage:

@@ -72,7 +72,9 @@ class ReplicatedLedger(ReplicaLedger):
         self._replica_names = [replica.name for replica in config.replicas]
         self._timeout_seconds = config.timeouts.heartbeat_timeout_seconds
         self._member = Member(settings, clients)
-        self.peers = Peers(peer_channels, log, self._get_status, self._timeout_seconds)
+        self.peers = Peers(
+            identity.name, peer_channels, log, self._get_status, self._timeout_seconds
+        )
         self._health = HealthMonitor(
             identity.name,
             len(clients),
@@ -147,6 +149,7 @@ class ReplicatedLedger(ReplicaLedger):
             is_log_discarded=self._startup.is_log_discarded,
             term=leadership.term if leadership else None,
             reachable_peers=self.peers.list_reachable_names(),
+            answering_peers=self.peers.list_answering_names(self._timeout_seconds),
             severity=self._health.get_severity(),
             can_write_objects=self._health.can_write_objects(),
             is_write_failing=self._backend.is_write_failing(),
