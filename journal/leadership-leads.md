@@ -18,10 +18,8 @@ absent member returns through a snapshot of that database, and the two outvote t
 **Fix.** A member that differs from another, without a majority either way, compares its length with its own last entry
 key, and is set aside if they do not fit. An intact ring makes no further call.
 
-**Not fixed.** If the bit flips during a power loss, the snapshot is sent before etcd answers any read: 8 of 8 runs stalled
-with the fix. No entry is lost, and `replica recover` resumes the ring. Two options were considered and not built.
-Lowering the length automatically could drop an entry whose key is the damaged part. Holding the absent member back
-changes admission, on which the loss bound rests.
+If the bit flips during a power loss, the snapshot is sent before etcd answers any read: 8 of 8 runs stalled with this
+fix. That needed [another](damaged-length-after-power-loss.md).
 
 **Tests.** In `test_etcd_head_damage.py`: the two with `snapshot` in their names, and
 `test_member_with_a_damaged_length_is_discarded_without_a_third`. Wrong guess: that a transaction's comparison sees what

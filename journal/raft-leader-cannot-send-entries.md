@@ -58,8 +58,7 @@ passes too. `test_raft_leader_replacement.py` checks when a replica acts.
 **Cost and limits.**
 
 - A transfer by the earlier rule now waits until a disconnection has ended or is confirmed: 9.3 s instead of 7.7 s in one run.
-- A fault on etcd's ports alone leaves the statuses intact, so it is not detected, and nor are dropped jumbo frames. An independent
-  test saw a stall until the repair, for up to 200 s, in 1 of 7 and 3 of 3 runs (`tests/known_issues/test_etcd_port_mtu.py`). Failed writes alone would also match slow disks.
+- A fault on etcd's ports alone, or for jumbo frames alone, needed [another fix](mtu-fault-beside-intact-statuses.md).
 - A replica that hears from no peer cannot tell whether they all have the fault, so it may then pause too, at doubling intervals.
 - The faulty member often has no quorum as a follower either. In one run the watchdog then stopped it, and it rejoined only after
   the repair.

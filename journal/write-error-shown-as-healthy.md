@@ -13,7 +13,4 @@ other transient error.
 ## The same for a delta
 
 The test of that fix showed that an error in `objects/` was reported only while an accepted object was missing, and a single replica
-accepts none without it. It is now reported while its attempt is open too (`test_failed_write_is_reported_while_its_attempt_is_open`).
-
-**Open.** A third test showed that a failed write of an uploaded expert is not reported, and that such a leader keeps its term. No fix
-was tried (`tests/known_issues/test_upload_write_error.py`).
+accepts none without it. Reporting it while its attempt was open too still [missed experts](unwritable-objects.md).
