@@ -25,3 +25,7 @@ one run each, in checkpoints accepted from 16 s to about 40 s after the fault:
 **Open.** The leader collects the receipts for experts by calling the followers, so experts stay `pending` under such a firewall
 (`tests/known_issues/test_one_way_experts.py`). Receipts that followers send, as for turns, need the batch in the ledger before it is
 stored, and so a new record. That was not built.
+
+**Random faults after these changes** (`overlapping_faults.py`, 300 padding commands). No violation with 1 replica (seed 9103) or 3
+(seed 9301, before requests named the replies). With 5 (seed 9502), a replica did not exit within 30 s of SIGTERM, on cores so overloaded
+that `status` took 46 s. The cause was not established. The same seed passed under less load, which does not rule out a bug.
