@@ -10,6 +10,7 @@ import torch
 from ringvet.model.backbone import Backbone
 from ringvet.model.batches import Batch, ClassificationLoss
 from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.delta import decode_delta, encode_update
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TrainingConfig, is_plan_permitted, plan_turn
 from ringvet.model.sessions import (
@@ -156,6 +157,19 @@ def test_worst_gradients_of_a_split_turn_pass_the_bounds_unless_scaled(
     validate_update(config, plan, base, update)
     with pytest.raises(InvalidFrameError, match="largest change" if is_growing else "norm"):
         validate_update(config, plan, base, (10 if is_growing else 3) * update)
+
+
+def test_bank_cannot_amplify_its_update_by_predicting_the_stochastic_rounding():
+    """The bank keeps the values that a rehearsal rounded up, and a regular sample of the others."""
+    config = CONFIGS["routed"]
+    update = torch.full([1 << 20], config.weight_resolution / 10)
+    is_kept = decode_delta(encode_update(config, update)) > 0
+    is_kept[::257] = True
+    crafted = update * is_kept
+
+    gain = decode_delta(encode_update(config, crafted)).sum() / crafted.sum()
+
+    assert gain == pytest.approx(1, abs=0.1)
 
 
 def test_abandoned_turn_frees_its_trainer_without_garbage_collection(monkeypatch):
