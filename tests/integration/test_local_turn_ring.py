@@ -7,8 +7,10 @@ from pathlib import Path
 import pytest
 import torch
 
+from ringvet.model.delta import decode_delta
 from ringvet.model.factory import TRUSTED_FACTORY_VARIABLE
 from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions import ServerSession
 from ringvet.model.sessions.frames import FrameCodec
 from ringvet.model.weights import count_parameters
 from ringvet.protocol.records import AttemptKind, AttemptOpened, AttemptRefused, RefusalReason
@@ -21,7 +23,7 @@ from ringvet.vetting.context import parse_context
 from ringvet.vetting.participant import Participant
 from ringvet.vetting.repair import RepairBatchSource
 from tests.faults.leaks import LeakDetector, encode_tensor
-from tests.known_issues.rings import plan_ring
+from tests.known_issues.rings import plan_ring, run_first_malicious_turn
 from tests.local_turns import encode_frames, patch_attackers, shrink_to_bounds
 
 FACTORY = "custom_model:GatedModelFactory"
@@ -200,6 +202,22 @@ def test_extreme_first_update_within_the_bounds_hardly_moves_the_limits(monkeypa
     assert context.spectral_limit == pytest.approx(expected.spectral_limit, rel=0.3)
 
 
+@pytest.mark.parametrize("turn_index", [0, 3])
+def test_tripled_update_is_clipped_before_the_calibration(monkeypatch, turn_index):
+    ring = create_planned_ring(plan_local_ring(generator="transactions", mean_row_count=6000))
+    updates = record_results(monkeypatch, ServerSession, "get_update")
+    get_update, factors = ServerSession.get_update, iter([1] * turn_index + [3])
+    monkeypatch.setattr(ServerSession, "get_update", lambda item: next(factors) * get_update(item))
+    deltas = record_results(monkeypatch, ring.policy, "seal_update")
+
+    while len(updates) <= turn_index:
+        assert ring.run_step()
+
+    sealed_norm = decode_delta(deltas[turn_index]).norm()
+    damping = TurnPlan.model_validate_json(list_turn_openings(ring)[turn_index].plan).damping
+    assert sealed_norm < 2.5 * damping * updates[turn_index].norm()
+
+
 def test_bank_whose_own_training_is_not_finite_declines_its_turn():
     ring, outcomes = run_ring(plan_local_ring("nan_frame"))
 
@@ -207,3 +225,13 @@ def test_bank_whose_own_training_is_not_finite_declines_its_turn():
         "the local turn failed: non_finite"
     }
     assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count == 9
+
+
+def test_tripled_heavy_poison_is_refused_in_the_first_turn(monkeypatch):
+    patch_attackers(
+        monkeypatch,
+        lambda config, plan, base, update: shrink_to_bounds(config, plan, base, 3 * update),
+    )
+    options = {"generator": "transactions", "bank_count": 20, "mean_row_count": 12_000, "seed": 101}
+
+    assert not run_first_malicious_turn(plan_local_ring("heavy", "first", **options)).is_accepted

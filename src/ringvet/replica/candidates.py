@@ -23,6 +23,7 @@ from ringvet.replica.term import Term
 from ringvet.replica.training import AttemptFailedError, LeaderSession, TrainingStream, TurnTrainer
 from ringvet.storage.objects import hash_object
 from ringvet.transport.checkpoints import build_candidate
+from ringvet.vetting.context import parse_context
 from ringvet.vetting.policy import Policy
 
 logger = structlog.get_logger()
@@ -65,7 +66,7 @@ class CandidateBuilder:
         base_digest = term.state.checkpoints[attempt.opening.parent_id].digest
         base = await self._store.cache.get_weights(base_digest)
         await self._thread.run(claim_threads)
-        session = await self._thread.run(self._start_session, base, plan)
+        session = await self._thread.run(self._start_session, attempt, base, plan)
         logger.info("training_started", attempt_id=attempt.id, base_digest=base_digest)
         trainer = TurnTrainer(term, attempt.slot, stream, plan, self._thread)
         await trainer.train(session, self._device)
@@ -93,9 +94,11 @@ class CandidateBuilder:
             raise AttemptFailedError(reason, str(error)) from error
         return record
 
-    def _start_session(self, base: Weights, plan: TurnPlan) -> LeaderSession:
+    def _start_session(self, attempt: Attempt, base: Weights, plan: TurnPlan) -> LeaderSession:
         if self._policy.settings.turn_kind == "local":
-            return UploadSession(self._model, base, plan)
+            context = attempt.opening.context
+            needs_clip = bool(context) and parse_context(context).clip_size is None
+            return UploadSession(self._model, base, plan, needs_clip)
         # Created on first use, so that a follower holds neither GPU memory nor a CUDA context.
         self._trainer = self._trainer or BackboneTrainer(self._model, self._device)
         return self._trainer.start_session(base, plan)

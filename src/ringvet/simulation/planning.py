@@ -20,6 +20,7 @@ from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
+from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.bank_files import count_trained_laps, scan_data_directory
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.run import RunError
@@ -33,6 +34,10 @@ from ringvet.vetting.settings import LearningSettings, TurnKind
 DEFAULT_REPLICA_COUNT = 3
 VALIDATION_THREAD_COUNT = 4
 RANK_POLICIES = ("safesplit", "zorro")
+LARGE_LOCAL_TURN_TIMEOUTS = Timeouts(
+    first_step_timeout_seconds=600, step_timeout_seconds=600, turn_timeout_seconds=86_400
+)
+"""These include the backbone's computation, for which a simulated bank has few threads."""
 
 
 def find_bank_files(directory: Path) -> dict[str, Path]:
@@ -111,7 +116,7 @@ def plan_simulation(
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. A large one has 7 verifiers working at once.
     core_count = count_usable_cores() if model in LARGE_PRESETS else 1
-    verifier_thread_count = max(1, core_count // (rules.committee_size + 1))
+    has_large_local_turns = settings.turn_kind == "local" and model in LARGE_PRESETS
     return ClusterSpec(
         bank_files,
         settings,
@@ -120,7 +125,8 @@ def plan_simulation(
         seed,
         input_options=input_options,
         replica_thread_count=core_count,
-        bank_thread_count=core_count if settings.turn_kind == "local" else verifier_thread_count,
+        bank_thread_count=max(1, core_count // (rules.committee_size + 1)),
+        timeouts=LARGE_LOCAL_TURN_TIMEOUTS if has_large_local_turns else Timeouts(),
     )
 
 

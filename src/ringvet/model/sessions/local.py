@@ -17,7 +17,7 @@ from ringvet.model.sessions.bank import BankSession
 from ringvet.model.sessions.frames import InvalidFrameError
 from ringvet.model.sessions.in_process import iterate_training_steps
 from ringvet.model.sessions.server import BackboneTrainer
-from ringvet.model.sessions.update_bounds import validate_update
+from ringvet.model.sessions.update_bounds import clip_uncalibrated_update, validate_update
 from ringvet.model.weights import Weights
 
 CHUNK_VALUE_COUNT = 1 << 18
@@ -43,17 +43,21 @@ class UploadSession:
     """The leader's end, with the interface of ServerSession. Every frame is untrusted input.
 
     The row counts are those of plan, without repair rows, since the leader observes none.
+    needs_clip is for the first turns, in which the policy has no calibrated clip size.
     """
 
     step_multiplication_count = 0
 
-    def __init__(self, config: ModelConfig, base: Weights, plan: TurnPlan) -> None:
+    def __init__(
+        self, config: ModelConfig, base: Weights, plan: TurnPlan, needs_clip: bool = False
+    ) -> None:
         self.completed_step_count = self._value_count = 0
         self.row_count = self.forward_row_count = plan.step_count * plan.batch_row_count
         sampled_row_count = plan.backward_row_count or plan.batch_row_count
         self.backward_row_count = plan.step_count * sampled_row_count
         self._config, self._base, self._plan = config, base, plan
         self._update = allocate_vector(len(base), torch.float32)
+        self._needs_clip = needs_clip
 
     @property
     def is_complete(self) -> bool:
@@ -77,4 +81,6 @@ class UploadSession:
     def get_update(self) -> Tensor:
         """Return the complete update, or raise InvalidFrameError if no split turn could give it."""
         validate_update(self._config, self._plan, self._base, self._update)
+        if self._needs_clip:
+            clip_uncalibrated_update(self._config, self._plan, self._update)
         return self._update

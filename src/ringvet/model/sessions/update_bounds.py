@@ -1,10 +1,7 @@
-"""Upper bounds on what BackboneOptimizer can change in one turn, whatever its gradients.
-
-They need no calibration, so they hold from the first turn, and no honest update exceeds them
-(journal/local-turns.md has the derivation).
-"""
+"""Limits on an uploaded update that need no calibration. See journal/local-turns.md."""
 
 import math
+from dataclasses import dataclass
 
 import torch
 from torch import Tensor
@@ -25,36 +22,60 @@ from ringvet.model.weights import Weights
 
 ROUNDING_MARGIN = 1.02
 """The optimizer may compute the norm by which it clips a gradient in bfloat16."""
+UNCALIBRATED_CLIP_RATIO = 1.5
+"""Relative to the norm of a random walk of full steps. Honest first turns reach up to 1.2."""
+
+
+@dataclass(frozen=True)
+class _ParameterGroup:
+    """The shared parameters or the branches, and how the optimizer treats them in one turn."""
+
+    spans: dict[str, slice]
+    learning_rates: list[float]
+    betas: tuple[float, float]
+    max_gradient_norm: float
+
+    def compute_norm(self, vector: Tensor) -> float:
+        return math.hypot(*(vector_norm(vector[span].float()) for span in self.spans.values()))
 
 
 def validate_update(config: ModelConfig, plan: TurnPlan, base: Weights, update: Tensor) -> None:
-    """Raise InvalidFrameError if a value of update, or its shared parameters' norm, is too large.
+    """Raise InvalidFrameError if no gradients can give a value or the norm of update under plan."""
+    for group in _list_parameter_groups(config, plan):
+        rate_sum, max_step = sum(group.learning_rates), _compute_max_adam_step(*group.betas)
+        for name, span in group.spans.items():
+            if not math.isfinite(change := _find_max_magnitude(update[span])):
+                raise InvalidFrameError("non_finite", f"the update of {name} has NaN or infinity")
+            limit = _compute_limit(plan, rate_sum, max_step, _find_max_magnitude(base[span]))
+            _validate_size(f"the largest change in {name}", change, limit)
+        if math.isfinite(max_step_norm := group.max_gradient_norm / config.adam_epsilon):
+            limit = _compute_limit(plan, rate_sum, max_step_norm, group.compute_norm(base))
+            _validate_size("the norm of the update", group.compute_norm(update), limit)
 
-    The gradients of branches are not clipped, so only their single values have a bound.
-    """
-    backbone = create_empty_backbone(config)
-    branch_parameters = find_branch_parameters(backbone)
+
+def clip_uncalibrated_update(config: ModelConfig, plan: TurnPlan, update: Tensor) -> None:
+    """Scale update down in place to a norm that depends on config and plan alone."""
+    for group in _list_parameter_groups(config, plan):
+        parts = [update[span] for span in group.spans.values()]
+        step_norm = min(MAX_GRADIENT_NORM / config.adam_epsilon, math.sqrt(sum(map(len, parts))))
+        limit = UNCALIBRATED_CLIP_RATIO * step_norm * math.hypot(*group.learning_rates)
+        if (norm := group.compute_norm(update)) > limit:
+            torch._foreach_mul_(parts, limit / norm)
+
+
+def _list_parameter_groups(config: ModelConfig, plan: TurnPlan) -> list[_ParameterGroup]:
+    peak_rate = plan.backbone_learning_rate * config.learning_rate_scale
     update_steps = filter(plan.is_update_step, range(plan.step_count))
-    shared_rate_sum = plan.backbone_learning_rate * config.learning_rate_scale
-    shared_rate_sum *= sum(map(plan.get_learning_rate_factor, update_steps))
-    branch_factor = compute_branch_rate_factor(plan.batch_row_count * plan.micro_batch_count)
-    start, update_norm, base_norm = 0, 0.0, 0.0
+    rates = [peak_rate * plan.get_learning_rate_factor(step) for step in update_steps]
+    factor = compute_branch_rate_factor(plan.batch_row_count * plan.micro_batch_count)
+    shared = _ParameterGroup({}, rates, choose_betas(plan.pipeline_depth), MAX_GRADIENT_NORM)
+    branches = _ParameterGroup({}, [factor * rate for rate in rates], BRANCH_BETAS, math.inf)
+    backbone, start = create_empty_backbone(config), 0
+    branch_parameters = find_branch_parameters(backbone)
     for name, parameter in backbone.named_parameters():
-        span = slice(start, start := start + parameter.numel())
-        if parameter in branch_parameters:
-            rate_sum, betas = branch_factor * shared_rate_sum, BRANCH_BETAS
-        else:
-            rate_sum, betas = shared_rate_sum, choose_betas(plan.pipeline_depth)
-            update_norm = math.hypot(update_norm, vector_norm(update[span]))
-            base_norm = math.hypot(base_norm, vector_norm(base[span], dtype=torch.float32))
-        if not math.isfinite(change := _find_max_magnitude(update[span])):
-            raise InvalidFrameError("non_finite", f"the update of {name} contains NaN or infinity")
-        max_weight = _find_max_magnitude(base[span])
-        limit = _compute_limit(plan, rate_sum, _compute_max_adam_step(*betas), max_weight)
-        _validate_size(f"the largest change in {name}", change, limit)
-    max_step_norm = MAX_GRADIENT_NORM / config.adam_epsilon
-    limit = _compute_limit(plan, shared_rate_sum, max_step_norm, base_norm)
-    _validate_size("the norm of the update", update_norm, limit)
+        group = branches if parameter in branch_parameters else shared
+        group.spans[name] = slice(start, start := start + parameter.numel())
+    return [shared, branches]
 
 
 def _find_max_magnitude(values: Tensor) -> float:
