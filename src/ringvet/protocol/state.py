@@ -65,6 +65,7 @@ class Checkpoint(MutableState):
     """Whether a flag named it, its turn or its bank, and not only one of its ancestors."""
     objectors: tuple[str, ...] = ()
     judged_by_panel: bool = False
+    is_quality_established: bool = Field(default=False, exclude_if=lambda item: not item)
 
     @property
     def delta_digest(self) -> str | None:
