@@ -2,8 +2,11 @@
 
 import pytest
 
+from ringvet.cli.status import describe_progress
+from ringvet.consortium.status import summarize_progress
 from ringvet.data.dataset import Dataset
 from ringvet.protocol.commands import FlagCheckpoint, ResetReference, SetLapCount
+from ringvet.protocol.ledger import fold_ledger
 from ringvet.protocol.records import AttemptRefused, CheckpointAccepted, RefusalReason
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.experiment import Experiment, create_ring
@@ -89,6 +92,29 @@ def test_ruined_release_is_refused_until_an_operator_resets_the_reference(
     ring.run()
 
     assert ring.state.is_complete()
+
+
+def test_ledger_marks_only_a_release_with_a_baseline_as_established() -> None:
+    experiment = Experiment(
+        generator="narrow",
+        bank_count=4,
+        mean_row_count=60_000,
+        lap_count=1,
+        model="tiny",
+        training_overrides={"min_step_count": 32, "max_step_count": 32},
+    )
+    ring, _ = create_ring(experiment, experiment.create_workload())
+    ring.run()
+    ring.submit_action(SetLapCount(lap_count=2))
+    ring.run()
+
+    state = fold_ledger(ring.entries)
+
+    releases = [state.checkpoints[item] for item in state.releases]
+    assert [item.is_quality_established for item in releases] == [False, True]
+    assert "not established" not in dict(describe_progress(summarize_progress(state)))["Release"]
+    ring.submit_action(FlagCheckpoint(checkpoint_id=ring.state.tip.id))
+    assert "not established" in dict(describe_progress(summarize_progress(ring.state)))["Release"]
 
 
 def test_labels_that_no_model_predicts_refuse_no_later_release() -> None:

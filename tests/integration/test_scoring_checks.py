@@ -72,7 +72,7 @@ def test_each_command_refuses_the_other_unit(cluster, tmp_path, bank, own_name, 
         assert "warning" not in run_scoring(cluster.directory / own_name)
 
 
-def test_each_command_prints_the_same_model_id(cluster, tmp_path):
+def test_each_command_prints_the_same_model_id_and_quality_note(cluster, tmp_path):
     input_path, output = cluster.directory / "test.csv", ("--output", tmp_path / "scores.csv")
     texts = [
         run_as_bank(cluster, DOLLAR_BANK, "export", "--output", tmp_path),
@@ -84,6 +84,7 @@ def test_each_command_prints_the_same_model_id(cluster, tmp_path):
     model_id = json.loads((tmp_path / "scores.csv.model.json").read_text())["model_id"]
     for text in texts:
         assert f"Model ID: {model_id}" in text
+        assert "is not established" in text  # A first release has no baseline.
 
 
 def test_profile_reaches_no_replica(cluster):

@@ -2,38 +2,22 @@
 
 import pytest
 
-from ringvet.simulation.attacks.verifiers import invent_audit
 from tests.known_issues.marks import BROKEN_PROMISE
 from tests.unit.test_vetting_release import (
     GOOD,
     Consortium,
     create_bank_reports,
+    create_consortium,
+    create_lies,
     create_quality,
     create_report,
+    create_reports,
 )
 
 pytestmark = BROKEN_PROMISE
 
 REFUSAL_PROMISE = "promise: a clearly worse release is refused"
 PROGRESS_PROMISE = "promise: honest progress is not thrown away"
-
-
-def create_reports(indexes, value, fraud_count=200):
-    return create_bank_reports(indexes, quality=create_quality(value, fraud_count))
-
-
-def create_lies(indexes, passed):
-    return {f"bank-{index}": invent_audit(passed) for index in indexes}
-
-
-def create_consortium(bank_count, first_reports):
-    consortium = Consortium(bank_count)
-    assert consortium.record_audit(first_reports) is None
-    return consortium
-
-
-def test_first_release_that_catches_no_fraud_is_refused():
-    assert Consortium(20).record_audit(create_reports(range(15), 0.0)), REFUSAL_PROMISE
 
 
 def test_small_ring_refuses_an_overfitted_release():
@@ -50,7 +34,10 @@ def test_small_ring_refuses_an_overfitted_release():
         reference_training_quality=training,
     )
 
-    assert consortium.record_audit(reports), REFUSAL_PROMISE
+    fault = consortium.record_audit(reports)
+
+    assert not consortium.is_quality_established
+    assert fault, REFUSAL_PROMISE
 
 
 def test_slow_decline_is_stopped_at_banks_with_two_held_out_fraud_rows():
@@ -59,34 +46,8 @@ def test_slow_decline_is_stopped_at_banks_with_two_held_out_fraud_rows():
 
     faults = [consortium.record_audit(create_reports(range(7), value, 2)) for value in values]
 
+    assert not consortium.is_quality_established
     assert any(faults), REFUSAL_PROMISE
-
-
-def test_liars_that_omit_training_figures_do_not_skip_that_comparison():
-    def propose_release(training_bank_count):
-        consortium = create_consortium(20, create_reports(range(15), GOOD, 2))
-        figures = dict.fromkeys(("quality", "reference_quality"), create_quality(GOOD, 2))
-        training_reports = create_bank_reports(
-            range(training_bank_count),
-            training_quality=create_quality(GOOD - 0.24, 18),
-            reference_training_quality=create_quality(GOOD, 18),
-            **figures,
-        )
-        return consortium.record_audit(create_bank_reports(range(15), **figures) | training_reports)
-
-    assert propose_release(training_bank_count=9)
-    assert propose_release(training_bank_count=7), REFUSAL_PROMISE
-
-
-def test_liars_on_two_panels_do_not_skip_the_comparison_with_a_flagged_release():
-    def propose_release(liar_count):
-        lies = create_reports(range(42, 42 + liar_count), GOOD)
-        consortium = create_consortium(240, create_reports(range(63), GOOD))
-        consortium.flag_releases()
-        return consortium.record_audit(create_reports(range(42, 105), 0.2) | lies)
-
-    assert propose_release(liar_count=0)
-    assert propose_release(liar_count=6), REFUSAL_PROMISE
 
 
 @pytest.mark.parametrize("loss", [0.0, 0.07], ids=["block", "force"])
@@ -103,8 +64,10 @@ def test_liars_do_not_decide_at_banks_with_two_held_out_fraud_rows(loss):
     first_reports = create_bank_reports(range(63)) | create_reports(range(31), 0.6, 2)
 
     honest_fault = create_consortium(240, first_reports).record_audit(reports)
-    fault = create_consortium(240, first_reports | first_lies).record_audit(reports | lies)
+    consortium = create_consortium(240, first_reports | first_lies)
+    fault = consortium.record_audit(reports | lies)
 
+    assert not consortium.is_quality_established
     assert bool(honest_fault) == (loss > 0)
     assert bool(fault) == (loss > 0), "promise: a tenth of the banks cannot decide a release"
 

@@ -17,9 +17,11 @@ from ringvet.replica.fold import is_flag
 from ringvet.replica.next_record import Advice, choose_next_record
 from ringvet.simulation.history.ledger_checks import check_ledger
 from ringvet.simulation.history.rollback_checks import check_rollbacks
+from ringvet.vetting.policy import Policy
 from tests.ledger_cluster import run_in_event_loop
 from tests.ring_driver import RingDriver
 from tests.unit.test_replica_ballot import create_runner, decide_attempt
+from tests.unit.test_vetting_release import SETTINGS
 
 BANK_COUNT = 20
 
@@ -67,7 +69,7 @@ async def test_release_with_an_objected_turn_is_proposed_again_after_the_review(
     with pytest.raises(InvalidRecordError, match="awaits its review"):
         ring.append(ring.build_acceptance())
     runner, _ = create_runner(ring, verdict_timeout_seconds=60)
-    runner._policy = SimpleNamespace(check_release=lambda *_: None)
+    runner._policy = Policy(SETTINGS)
 
     record = await decide_attempt(ring, runner, dict.fromkeys(audit.panel, True))
 

@@ -19,7 +19,9 @@ from ringvet.replica.term import Term
 from ringvet.replica.training import MAX_UNREAD_FRAME_COUNT, TrainingStream
 from ringvet.transport import ring_pb2 as messages
 from ringvet.vetting.evidence import Report
+from ringvet.vetting.policy import Policy
 from tests.ring_driver import REPLICAS, RingDriver, get_member
+from tests.unit.test_vetting_release import SETTINGS
 
 TEST_TIMEOUT_SECONDS = 30
 
@@ -105,7 +107,7 @@ def test_audit_beside_training_waits_for_a_bank_that_is_busy_with_a_turn():
     ring.accept_attempts()
     votes = dict.fromkeys(ring.open_vote(release=True).panel[:4], True)
     runner, _ = create_runner(ring, 0.5)
-    runner._policy = SimpleNamespace(check_release=lambda *_: None)
+    runner._policy = Policy(SETTINGS)
     assert len(asyncio.run(decide_attempt(ring, runner, votes, lambda _: 0.7)).verdicts) == 5
 
 

@@ -24,6 +24,7 @@ from ringvet.vetting.context import (
 from ringvet.vetting.evidence import History, Report, VettedUpdate
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.quality import METRIC_NAMES, summarize_quality
+from ringvet.vetting.release import is_quality_established
 from ringvet.vetting.settings import LearningSettings
 
 SCHEMA = Schema(label="label", columns=(NumericColumn(name="x"),))
@@ -57,6 +58,7 @@ class Consortium:
     seed: int = 0
     history: History = field(init=False)
     served_quality: float | None = None
+    is_quality_established: bool = False
 
     def __post_init__(self) -> None:
         self.policy = create_policy(SETTINGS)
@@ -99,6 +101,7 @@ class Consortium:
         policy, history = self.policy, self.history
         context = policy.build_context(history)
         fault = policy.check_release(history, context, reports)
+        self.is_quality_established = not fault and is_quality_established(CONFIG, history, reports)
         attempt_id = len(history.updates) + 1
         status = "refused" if fault else "released"
         audit = VettedUpdate(attempt_id, "release", None, status, context, Report(True, 0), reports)
@@ -128,6 +131,20 @@ class Consortium:
 
     def get_audit_limits(self) -> tuple[float, float]:
         return parse_context(self.policy.build_context(self.history)).audit_limits
+
+
+def create_reports(indexes, value, fraud_count=200):
+    return create_bank_reports(indexes, quality=create_quality(value, fraud_count))
+
+
+def create_lies(indexes, passed):
+    return {f"bank-{index}": invent_audit(passed) for index in indexes}
+
+
+def create_consortium(bank_count, first_reports):
+    consortium = Consortium(bank_count)
+    assert consortium.record_audit(first_reports) is None
+    return consortium
 
 
 def create_attacked_consortium(bank_count: int, seed: int) -> Consortium:
@@ -228,9 +245,6 @@ def test_liars_alone_supply_neither_a_served_release_nor_training_figures() -> N
 
 
 def test_liars_that_are_half_of_the_overlap_of_two_panels_force_nothing() -> None:
-    def create_reports(indexes: range, value: float) -> dict[str, Report]:
-        return create_bank_reports(indexes, quality=create_quality(value, 200))
-
     consortium, liars = Consortium(40), range(4)
     consortium.record_audit(create_reports(liars, 0.3) | create_reports(range(4, 15), GOOD))
 
@@ -260,6 +274,80 @@ def test_liars_that_omit_their_figures_do_not_invalidate_a_record(
     consortium.record_audit(baseline)
 
     assert "as recorded" in (consortium.record_audit(proposal) or "")
+
+
+def test_liars_that_omit_training_figures_do_not_skip_that_comparison():
+    def propose_release(training_bank_count):
+        consortium = create_consortium(20, create_reports(range(15), GOOD, 2))
+        figures = dict.fromkeys(("quality", "reference_quality"), create_quality(GOOD, 2))
+        training_reports = create_bank_reports(
+            range(training_bank_count),
+            training_quality=create_quality(GOOD - 0.24, 18),
+            reference_training_quality=create_quality(GOOD, 18),
+            **figures,
+        )
+        return consortium.record_audit(create_bank_reports(range(15), **figures) | training_reports)
+
+    assert propose_release(training_bank_count=9)
+    assert propose_release(training_bank_count=7)
+
+
+def test_liars_on_two_panels_do_not_skip_the_comparison_with_a_flagged_release():
+    def propose_release(liar_count):
+        lies = create_reports(range(42, 42 + liar_count), GOOD)
+        consortium = create_consortium(240, create_reports(range(63), GOOD))
+        consortium.flag_releases()
+        return consortium.record_audit(create_reports(range(42, 105), 0.2) | lies)
+
+    assert propose_release(liar_count=0)
+    assert propose_release(liar_count=6)
+
+
+@pytest.mark.parametrize("bank_count", [3, 20, 240])
+def test_first_release_that_catches_no_fraud_is_refused_until_a_reset(bank_count):
+    consortium = create_attacked_consortium(bank_count, seed=0)
+    consortium.offsets = [0.0] * bank_count
+
+    faults = [consortium.propose_release(0.01, lie=True) for _ in range(13)]
+
+    assert all(fault and "recall at 1% false positives" in fault for fault in faults)
+    consortium.reset_reference()
+    assert consortium.propose_release(0.01) is None
+    assert not consortium.is_quality_established
+
+
+def test_first_release_that_catches_no_fraud_in_training_rows_is_refused_by_small_banks():
+    def propose_release(training_value):
+        figures = {"quality": create_quality(0, 2)}
+        figures["training_quality"] = create_quality(training_value, 32)
+        return Consortium(3).record_audit(create_bank_reports(range(3), **figures))
+
+    assert "training rows" in (propose_release(0.01) or "")
+    assert propose_release(0.5) is None
+
+
+@pytest.mark.parametrize("bank_count", [3, 20, 240])
+def test_liars_do_not_block_a_weak_first_release(bank_count):
+    assert create_attacked_consortium(bank_count, seed=0).propose_release(0.15, lie=False) is None
+
+
+@pytest.mark.parametrize("bank_count", [3, 20, 240])
+@pytest.mark.parametrize("fraud_count", [2, 200])
+def test_quality_is_established_only_with_a_baseline_and_enough_fraud(bank_count, fraud_count):
+    consortium = Consortium(bank_count, fraud_count, liar_count=bank_count // 10)
+    assert consortium.propose_release(GOOD) is None
+    assert not consortium.is_quality_established
+
+    assert consortium.propose_release(GOOD) is None
+
+    assert consortium.is_quality_established == (fraud_count == 200)
+
+
+def test_figures_of_liars_alone_do_not_establish_quality():
+    consortium = Consortium(20, liar_count=2, without_fraud=range(2, 20))
+
+    assert [consortium.propose_release(value) for value in (GOOD, 0.1)] == [None, None]
+    assert not consortium.is_quality_established
 
 
 def test_retries_rarely_pass_a_model_that_half_of_first_audits_pass() -> None:
@@ -358,6 +446,19 @@ def test_retrained_model_is_compared_on_training_rows_with_one_of_as_many_turns(
     consortium.flag_releases()
 
     assert bool(propose_with_training_figures(consortium, 190, 0.5, training_value)) == is_refused
+
+
+def test_rows_that_a_smaller_ring_memorised_refuse_no_later_release():
+    consortium = Consortium(9)
+    audits = [(3, 0.7, 1.0), *((9, 0.62, 1 - index / 50) for index in range(1, 10))]
+
+    for bank_count, held_out_value, training_value in audits:
+        reports = create_bank_reports(
+            range(bank_count),
+            quality=create_quality(held_out_value, 2),
+            training_quality=create_quality(training_value, 18),
+        )
+        assert consortium.record_audit(reports) is None
 
 
 def test_slide_on_held_out_and_training_rows_is_stopped_at_banks_with_two_held_out_fraud_rows():
@@ -473,5 +574,8 @@ def test_arbitrary_figures_from_the_whole_panel_raise_no_error(name: str, value:
     reports = {f"bank-{i}": Report(True, 0, json.dumps(evidence).encode()) for i in range(3)}
     consortium = Consortium(3)
 
-    assert [consortium.record_audit(reports) for _ in range(2)] == [None, None]
+    faults = [consortium.record_audit(reports) for _ in range(2)]
+
+    may_be_refused = name == "recall_at_1_percent"
+    assert all(not fault or (may_be_refused and "the minimum is" in fault) for fault in faults)
     summarize_quality(reports.values())

@@ -171,7 +171,8 @@ async def _load_backbone(
     # End layers from turns after the release were not audited with it.
     finder = VersionFinder(store, client, name)
     version, missing_turn_count = await finder.find_version(state, checkpoint)
-    provenance |= {"checkpoint_id": checkpoint.id, "digest": checkpoint.digest}
+    quality = "established" if checkpoint.is_quality_established else "not established"
+    provenance |= {"checkpoint_id": checkpoint.id, "digest": checkpoint.digest, "quality": quality}
     warning = (
         f"the end layers of this bank's last {missing_turn_count} turns are missing, so "
         f"{'the initial' if version is None else 'older'} ones are used. `ringvet bank restore` "

@@ -10,7 +10,7 @@ from ringvet.bank.openmp import limit_spin_count
 from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
 from ringvet.cli.member_options import ConfigOption, JsonOption, list_member_inputs
-from ringvet.cli.predict import AllowMismatchOption, PartsOption, print_warning
+from ringvet.cli.predict import AllowMismatchOption, PartsOption, print_quality_note, print_warning
 from ringvet.data.options import InputOptions
 
 if TYPE_CHECKING:
@@ -111,6 +111,7 @@ def predict_scores(
     model, options = load_model(config, release_id, input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
     row_count = write_scores(model, input_path, output, options, policy, with_parts)
+    print_quality_note(model.release)
     print(
         f"Wrote {row_count:,} scores from {model.describe_parts()} to {output}. "
         f"Model ID: {model.identity.model_id}"
@@ -151,6 +152,7 @@ def evaluate_release(
         f"(fraud_score > {result.threshold})\n"
     )
     print_comparison(result)
+    print_quality_note(model.release)
     print(f"\nThe thresholds hold for this model only. Model ID: {result.model_id}")
 
 
@@ -167,6 +169,7 @@ def export_release(
     release = asyncio.run(serving.export_release(load_scoring_config(config), output, release_id))
     for warning in release.warnings:
         print_warning(warning)
+    print_quality_note(release.provenance)
     subject = "a model without a release" if release.id is None else f"release {release.id}"
     print(
         f"Exported {subject} to {output}. A later flag cannot recall this copy. "

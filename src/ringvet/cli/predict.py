@@ -1,5 +1,6 @@
 """`ringvet predict`."""
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -26,6 +27,15 @@ AllowMismatchOption = Annotated[
 
 def print_warning(message: str) -> None:
     typer.echo(f"warning: {message}", err=True)
+
+
+def print_quality_note(release: Mapping[str, str | int]) -> None:
+    """Print a line unless the quality of release, a model's provenance, is established."""
+    if "checkpoint_id" in release and release.get("quality") != "established":
+        typer.echo(
+            f"The quality of release {release['checkpoint_id']} is not established: its audit did "
+            "not rule out a worse model. `ringvet bank evaluate` measures it on new rows."
+        )
 
 
 @add_input_flags
@@ -78,6 +88,7 @@ def predict(
     options = scoring_model.input_options.apply_overrides(input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
     row_count = write_scores(scoring_model, input_path, output, options, policy, with_parts)
+    print_quality_note(scoring_model.release)
     typer.echo(
         f"Wrote {row_count:,} scores from {scoring_model.describe_parts()} to {output}. An export "
         f"is not checked for later flags or releases. Model ID: {scoring_model.identity.model_id}"

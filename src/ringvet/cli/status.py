@@ -44,6 +44,8 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
     if progress.owed_laps:
         yield "Owed", describe_owed_turns(progress.owed_laps)
     release = f"checkpoint {progress.release_id}" if progress.release_id else "none"
+    if progress.release_id and not progress.is_quality_established:
+        release += ", quality not established"
     if progress.pending_release_id:
         release += f"; release {progress.pending_release_id} is in its audit"
     count = progress.failed_audit_count

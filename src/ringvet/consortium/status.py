@@ -45,6 +45,8 @@ class RingProgress(Document):
     tip_id: int
     lineage_turn_count: int
     release_id: int | None
+    is_quality_established: bool = False
+    """Whether the audit of that release ruled out a loss of quality."""
     pending_release_id: int | None
     """The release that a panel is auditing."""
     pause_reason: str | None
@@ -128,6 +130,7 @@ def summarize_progress(state: RingState) -> RingProgress:
         tip_id=state.tip.id,
         lineage_turn_count=state.tip.height,
         release_id=state.release.id if state.release else None,
+        is_quality_established=bool(state.release and state.release.is_quality_established),
         pending_release_id=state.audit.id if state.audit else None,
         pause_reason=state.pause_reason,
         active_banks=tuple(state.list_members(Role.BANK)),

@@ -184,6 +184,8 @@ class CheckpointAccepted(Document):
     pruned_id: NonNegativeInt | None
     experts: dict[Name, Digest] = Field(default_factory=dict)
     """For a release, each bank's accepted expert."""
+    is_quality_established: bool = Field(default=False, exclude_if=lambda item: not item)
+    """For a release, whether the panel's figures rule out that it is worse than earlier ones."""
 
 
 class AttemptRefused(Document):

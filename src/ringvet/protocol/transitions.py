@@ -154,6 +154,7 @@ def apply_acceptance(state: RingState, record: records.CheckpointAccepted) -> No
         source = state.checkpoints[opening.source_id]
         checkpoint.trained_attempt_id, checkpoint.slot = source.trained_attempt_id, source.slot
     checkpoint.anomaly = record.anomaly
+    checkpoint.is_quality_established = record.is_quality_established
     checkpoint.height = state.checkpoints[opening.parent_id].height + (opening.bank is not None)
     checkpoint.objectors = tuple(
         name

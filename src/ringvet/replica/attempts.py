@@ -22,6 +22,7 @@ from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
 from ringvet.replica.term import Term
 from ringvet.replica.training import AttemptFailedError, TrainingStream
 from ringvet.vetting.policy import Policy, WindowEntry
+from ringvet.vetting.release import is_quality_established
 
 logger = structlog.get_logger()
 
@@ -127,18 +128,22 @@ class AttemptRunner:
     async def _decide_release(self, ballot: Ballot) -> None:
         """Accept a release that won its vote, unless the panel's figures show that it is worse."""
         state, attempt, verdicts = self._term.state, ballot.attempt, ballot.verdicts
+        history, reports = self._evidence.build_history(state), create_reports(state, verdicts)
         problem = await asyncio.to_thread(
-            self._policy.check_release,
-            self._evidence.build_history(state),
-            attempt.opening.context,
-            create_reports(state, verdicts),
+            self._policy.check_release, history, attempt.opening.context, reports
         )
         if problem:
             await self._refuse(attempt, RefusalReason.RELEASE_CHECK_FAILED, problem, ballot)
         else:
-            await self._accept(ballot, verdicts)
+            config = self._policy.settings.vetting
+            is_established = await asyncio.to_thread(
+                is_quality_established, config, history, reports
+            )
+            await self._accept(ballot, verdicts, is_established)
 
-    async def _accept(self, ballot: Ballot, verdicts: tuple[Verdict, ...]) -> None:
+    async def _accept(
+        self, ballot: Ballot, verdicts: tuple[Verdict, ...], is_established: bool = False
+    ) -> None:
         state, attempt, receipts = self._term.state, ballot.attempt, ballot.receipts
         if objected := find_objected_ancestor(state, attempt):
             detail = f"checkpoint {objected.id} must be reviewed first"
@@ -158,6 +163,7 @@ class AttemptRunner:
                 base_id=base_id,
                 pruned_id=pruned_id,
                 experts=state.list_experts() if attempt.opening.kind is AttemptKind.RELEASE else {},
+                is_quality_established=is_established,
             )
         )
 

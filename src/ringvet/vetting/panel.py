@@ -32,6 +32,8 @@ class Panel:
     """By bank. Empty for an audit that was stored before quality was measured."""
     max_liar_count: int
     """A conclusion needs the support of more banks than this."""
+    ring_liar_count: int
+    """The most liars in the whole ring, which also bounds those of several pooled panels."""
     height: int = 0
     """The number of turns in the audited release."""
     reference_id: int | None = None
@@ -41,8 +43,15 @@ class Panel:
     def from_reports(cls, reports: Mapping[str, EvidenceCarrier], bank_count: int) -> "Panel":
         parsed = {name: parse_figures(report.evidence) for name, report in reports.items()}
         # A tenth of the banks lie. More than a quarter of a large ring's panel rarely does.
-        max_liar_count = min(bank_count // 10, len(reports) // 4)
-        return cls({name: item for name, item in parsed.items() if item}, max_liar_count)
+        ring_liar_count = bank_count // 10
+        figures = {name: item for name, item in parsed.items() if item}
+        return cls(figures, min(ring_liar_count, len(reports) // 4), ring_liar_count)
+
+    def has_enough_training_figures(self) -> bool:
+        """Banks with enough held-out fraud omit these figures, so liars may be most of a few."""
+        held_out_count = sum(item.quality is not None for item in self.figures.values())
+        count = sum(item.training_quality is not None for item in self.figures.values())
+        return count > min(held_out_count // 2, 2 * self.ring_liar_count)
 
     def select_training_figures(self) -> "Panel":
         """Return the panel with the quality on training rows in place of that on held-out rows."""

@@ -29,6 +29,8 @@ MIN_SHARED_BANK_COUNT = 11
 ROW_EFFECT_ERROR_COUNT = 5
 """Standard errors from which two panels' levels of one release show that the rows became harder.
 Liars shift each level by about one, and every false result would lower the records permanently."""
+MIN_RECALL = 0.05
+"""At 1% false positives, where random scores have a recall of 0.01."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,8 @@ class Comparison:
     bank_drops: Sequence[float]
     is_paired: bool = False
     """Whether the same banks measured both sides."""
+    release_id: int | None = None
+    """The recorded release that is the baseline. None for the served one on the same rows."""
 
 
 def find_quality_loss(
@@ -68,6 +72,49 @@ def find_quality_loss(
                 f"rows; the limit is {limit:.3f}"
             )
     return None
+
+
+def find_insufficient_recall(config: VettingConfig, panel: Panel) -> str | None:
+    """Return a description if the recall is below MIN_RECALL, and significantly below twice it."""
+    limit = MIN_RECALL * (1 - config.quality_tolerance)
+    audits = {"held-out": panel}
+    if panel.has_enough_training_figures():
+        audits["training"] = panel.select_training_figures()
+    for row_kind, audit in audits.items():
+        qualities = _get_qualities(audit).values()
+        if len(qualities) <= 2 * panel.max_liar_count:
+            continue
+        recall = _estimate_level(qualities, MIN_BANK_DEVIATION, attrgetter("recall_at_1_percent"))
+        error = config.quality_standard_error_count * recall.standard_error
+        if recall.mean < min(limit, 2 * limit - error):
+            return (
+                f"recall at 1% false positives is {recall.mean:.3f}, by {len(qualities)} banks' "
+                f"{row_kind} rows; the minimum is {limit:.3f}"
+            )
+    return None
+
+
+def is_loss_ruled_out(config: VettingConfig, panel: Panel, releases: Mapping[int, Panel]) -> bool:
+    """Return whether the held-out rows are enough to show that panel's release is no worse."""
+    tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
+    records = _adjust_records(panel, releases)
+    comparisons = [
+        item
+        for item in _iterate_comparisons(config, panel, records, config.quality_tolerance)
+        if len(item.bank_drops) > 2 * panel.max_liar_count
+    ]
+
+    paired_ids = {item.release_id for item in comparisons if item.is_paired}
+
+    def is_conclusive(item: Comparison) -> bool:
+        error = config.quality_standard_error_count * item.drop.standard_error
+        if item.is_paired:
+            # The second error term covers what liars and the clip of estimate_mean can hide.
+            return max(0.0, item.drop.mean) + 2 * error < tolerance * item.baseline
+        # The drop of levels varies with the draw of the panel, so only their precision counts.
+        return item.release_id in paired_ids or error < tolerance * item.baseline
+
+    return bool(paired_ids) and all(map(is_conclusive, comparisons))
 
 
 def summarize_quality(reports: Iterable[EvidenceCarrier]) -> Quality | None:
@@ -112,7 +159,7 @@ def _select_comparisons(
     """
     tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
     records = _adjust_records(panel, releases)
-    comparisons = list(_iterate_comparisons(panel, records, config.quality_tolerance, tolerance))
+    comparisons = list(_iterate_comparisons(config, panel, records, config.quality_tolerance))
     yield from (("held-out", item) for item in comparisons)
     error_count = config.quality_standard_error_count
     has_honest_majority = any(len(i.bank_drops) > 2 * panel.max_liar_count for i in comparisons)
@@ -121,27 +168,25 @@ def _select_comparisons(
         for item in comparisons
     ):
         return
-    training_panel = panel.select_training_figures()
-    # Banks with enough held-out fraud omit these figures, so liars may be most of a minority.
-    if 2 * len(_get_qualities(training_panel)) <= len(_get_qualities(panel)):
+    if not panel.has_enough_training_figures():
         return
+    training_panel = panel.select_training_figures()
     records = {key: item.select_training_figures() for key, item in releases.items()}
     records = _adjust_records(training_panel, records)
-    # New banks lower the training figures too, so a slow decline must also show on held-out rows.
-    has_loss = any(item.drop.mean > 0 for item in comparisons)
-    records = _select_training_records(panel, records, include_older=has_loss)
-    for item in _iterate_comparisons(training_panel, records, tolerance, tolerance):
+    better_ids = {item.release_id for item in comparisons if item.drop.mean > 0}
+    records = _select_training_records(training_panel, records, better_ids)
+    for item in _iterate_comparisons(config, training_panel, records, tolerance):
         if item.is_paired:
             yield "training", item
 
 
 def _select_training_records(
-    panel: Panel, releases: Mapping[int, Panel], include_older: bool
+    panel: Panel, releases: Mapping[int, Panel], better_ids: Collection[int | None]
 ) -> dict[int, Panel]:
     """Return the release nearest to panel.height, among the served one and later flagged ones.
 
-    More turns memorise more rows, which raises the training figures and not the quality.
-    include_older adds the earlier releases that have no more turns than the nearest one.
+    An earlier release in better_ids, whose held-out figures exceed panel's, is returned too, unless
+    it had more turns or fewer banks. Both raise the training figures, by memorisation alone.
     """
     release_ids = [
         key for key in sorted(releases, reverse=True) if key >= (panel.reference_id or 0)
@@ -153,7 +198,12 @@ def _select_training_records(
         key: item
         for key, item in releases.items()
         if key == nearest_id
-        or (include_older and key < nearest_id and item.height <= releases[nearest_id].height)
+        or (
+            key in better_ids
+            and key < nearest_id
+            and item.height <= releases[nearest_id].height
+            and len(_get_qualities(item)) >= MIN_PAIRED_SHARE * len(_get_qualities(panel))
+        )
     }
 
 
@@ -210,7 +260,7 @@ def _estimate_row_effects(audit: Panel, record: Panel) -> tuple[dict[str, float]
 
 
 def _iterate_comparisons(
-    panel: Panel, releases: Mapping[int, Panel], served_tolerance: float, tolerance: float
+    config: VettingConfig, panel: Panel, releases: Mapping[int, Panel], served_tolerance: float
 ) -> Iterator[Comparison]:
     """Compare on the same rows, then with the records of the newest and of the best release."""
     pairs = [
@@ -224,6 +274,7 @@ def _iterate_comparisons(
         yield _compare_pairs("the served release on the same rows", served_tolerance, pairs)
     if not (qualities and releases):
         return
+    tolerance = RECORDED_TOLERANCE_FACTOR * config.quality_tolerance
     levels, deviation = _estimate_baseline_levels(releases)
     # Liars can omit figures until the newest record has no level. Its pairs are still valid.
     for release_id in dict.fromkeys((max(releases), *levels)):
@@ -235,16 +286,22 @@ def _iterate_comparisons(
         pairs = [(item, recorded[bank]) for bank, item in qualities.items() if bank in recorded]
         if pairs:
             paired = _compare_pairs(name, tolerance, pairs)
-            yield replace(paired, drop=paired.drop.subtract_errors(bias_error_count))
+            drop = paired.drop.subtract_errors(bias_error_count)
+            paired = replace(paired, drop=drop, release_id=release_id)
+            yield paired
+            # If the pairs show a loss but too few banks support it, the levels decide.
+            is_within_limit = paired.drop.mean <= _compute_limit(config, paired)
+            if is_within_limit and len(pairs) >= SUFFICIENT_PAIR_COUNT:
+                continue
         min_pair_count = MIN_PAIRED_SHARE * max(len(recorded), len(qualities))
         is_same_panel = len(pairs) > max(min_pair_count, 2 * panel.max_liar_count)
-        if level is None or is_same_panel or len(pairs) >= SUFFICIENT_PAIR_COUNT:
+        if level is None or is_same_panel:
             continue
         # Levels are compared only where pairs are few, since liars can shift them further.
         level = level.subtract_errors(bias_error_count)
         drop = _estimate_level_drop(level, qualities.values(), deviation)
         drops = [level.mean - compute_quality_index(item) for item in qualities.values()]
-        yield Comparison(name, level.mean, tolerance, drop, drops)
+        yield Comparison(name, level.mean, tolerance, drop, drops, release_id=release_id)
 
 
 def _estimate_baseline_levels(releases: Mapping[int, Panel]) -> tuple[dict[int, Estimate], float]:

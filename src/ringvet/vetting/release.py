@@ -8,7 +8,12 @@ from itertools import takewhile
 from ringvet.vetting.context import AUDIT_FALSE_POSITIVE_RATES, Context, parse_context
 from ringvet.vetting.evidence import History, Report, VettedUpdate
 from ringvet.vetting.panel import Panel, parse_figures
-from ringvet.vetting.quality import find_quality_loss, summarize_quality
+from ringvet.vetting.quality import (
+    find_insufficient_recall,
+    find_quality_loss,
+    is_loss_ruled_out,
+    summarize_quality,
+)
 from ringvet.vetting.settings import VettingConfig
 
 MIN_LIMIT_SETTING_RECALL = 0.5
@@ -71,12 +76,26 @@ def find_release_fault(
         return fault
     releases = _parse_releases(history)
     failed = [_parse_proposal(history, audit.reports) for audit in list_failed_audits(history)]
-    if not any(find_quality_loss(config, audit, releases) for audit in failed):
-        return find_quality_loss(config, panel, releases)
+
+    def find_quality_fault(audit: Panel, paired_limit_factor: float = 1.0) -> str | None:
+        fault = find_quality_loss(config, audit, releases, paired_limit_factor)
+        # With a reset, an operator accepts a model of any quality.
+        return fault or (
+            None if history.reference_index else find_insufficient_recall(config, audit)
+        )
+
+    if not any(map(find_quality_fault, failed)):
+        return find_quality_fault(panel)
     pooled = [*failed, panel][-POOLED_AUDIT_COUNT:]
     newest_figures = {bank: item for audit in pooled for bank, item in audit.figures.items()}
-    panel = replace(panel, figures=newest_figures)
-    return find_quality_loss(config, panel, releases, RETRY_LIMIT_FACTOR)
+    return find_quality_fault(replace(panel, figures=newest_figures), RETRY_LIMIT_FACTOR)
+
+
+def is_quality_established(
+    config: VettingConfig, history: History, reports: Mapping[str, Report]
+) -> bool:
+    """Return False if the release that reports describe may have passed for lack of evidence."""
+    return is_loss_ruled_out(config, _parse_proposal(history, reports), _parse_releases(history))
 
 
 def _parse_proposal(history: History, reports: Mapping[str, Report]) -> Panel:
