@@ -132,6 +132,9 @@ def test_without_etcd_one_replica_runs_and_more_laps_extend_the_run(directory):
         assert "etcd not found" in run_command(*arguments, cwd=directory, env=env)
         report = read_json(directory / "one/report.json")
         assert report["replica_count"] == 1
+        if lap_count == 1:  # A first release has no baseline.
+            assert report["is_quality_established"] is False
+            assert "is not established" in (directory / "one/report.html").read_text()
         assert sum(turn["in_final_model"] for turn in report["turns"]) == 4 * lap_count
 
 

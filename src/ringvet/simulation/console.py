@@ -122,6 +122,8 @@ def print_run_summary(directory: Path, report: RunReport) -> None:
     )
     if report.release_quality:
         console.print(f"Release, on held-out rows: {describe_quality(report.release_quality)}")
+    if not report.is_quality_established:
+        console.print("Quality not established: the audit had no earlier release or too few rows")
     if any(turn.score for turn in report.turns):
         console.print(f"Highest mean scores (1 refuses a turn): {describe_scores(report.turns)}")
     console.print(

@@ -39,6 +39,7 @@ class RunReport(Document):
     lap_count: int | None
     release_id: int
     release_quality: Quality | None
+    is_quality_established: bool = False
     elapsed_seconds: float
     rows_per_second: float
     handoff_seconds_p50: float | None
@@ -88,6 +89,7 @@ def create_report(
         lap_count=state.lap_count,
         release_id=state.release.id,
         release_quality=summarize_quality(summary.attempts[state.release.id].audits),
+        is_quality_established=state.release.is_quality_established,
         elapsed_seconds=elapsed_seconds,
         rows_per_second=sum(t.row_count for t in turns if t.id in kept_ids) / elapsed_seconds,
         handoff_seconds_p50=handoff.p50_seconds if handoff else None,
