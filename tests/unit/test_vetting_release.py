@@ -448,6 +448,16 @@ def test_retrained_model_is_compared_on_training_rows_with_one_of_as_many_turns(
     assert bool(propose_with_training_figures(consortium, 190, 0.5, training_value)) == is_refused
 
 
+def test_removed_bank_does_not_make_an_earlier_release_the_baseline_on_training_rows():
+    consortium = Consortium(3)
+    for turn_count, value in [(20, 0.6), (30, 0.7)]:
+        assert propose_with_training_figures(consortium, turn_count, 0.5, value) is None
+    consortium.flag_releases()
+    consortium.bank_count = 2
+
+    assert "training rows" in (propose_with_training_figures(consortium, 20, 0.5, 0.6) or "")
+
+
 def test_rows_that_a_smaller_ring_memorised_refuse_no_later_release():
     consortium = Consortium(9)
     audits = [(3, 0.7, 1.0), *((9, 0.62, 1 - index / 50) for index in range(1, 10))]

@@ -183,7 +183,7 @@ def _select_comparisons(
 def _select_training_records(
     panel: Panel, releases: Mapping[int, Panel], better_ids: Collection[int | None]
 ) -> dict[int, Panel]:
-    """Return the release nearest to panel.height, among the served one and later flagged ones.
+    """Of the served release and later flagged ones, return the nearest in turns per panel bank.
 
     An earlier release in better_ids, whose held-out figures exceed panel's, is returned too, unless
     it had more turns or fewer banks. Both raise the training figures, by memorisation alone.
@@ -193,7 +193,14 @@ def _select_training_records(
     ]
     if not release_ids:
         return {}
-    nearest_id = min(release_ids, key=lambda key: abs(releases[key].height - panel.height))
+
+    def count_turns_per_bank(audit: Panel) -> float:
+        return audit.height / max(1, len(_get_qualities(audit)))
+
+    turn_count = count_turns_per_bank(panel)
+    nearest_id = min(
+        release_ids, key=lambda key: abs(count_turns_per_bank(releases[key]) - turn_count)
+    )
     return {
         key: item
         for key, item in releases.items()
