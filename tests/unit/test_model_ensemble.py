@@ -179,6 +179,18 @@ def test_backbone_catches_a_pattern_that_no_other_part_knows(expert, rate):
     assert (scores[:100] > compute_threshold(scores[100:], rate)).all()
 
 
+def test_unconfident_consensus_that_catches_the_banks_own_fraud_gives_no_ceiling():
+    ensemble = fit_experts([create_linear_expert(0, 0.5)] * 10)
+
+    assert ensemble.calibration.ceiling_curves == {}
+
+
+def test_confident_consensus_that_misses_the_banks_own_fraud_gives_no_ceiling():
+    ensemble = fit_experts([create_linear_expert(1, 5.0, bias=-12.0)] * 10)
+
+    assert ensemble.calibration.ceiling_curves == {}
+
+
 def test_score_rises_with_each_part_under_the_ceiling():
     ensemble = fit_experts([HONEST_EXPERT] * 10)
     grid = torch.cartesian_prod(torch.linspace(-4, 4, 100), torch.linspace(-20, 60, 100))

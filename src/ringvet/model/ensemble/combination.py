@@ -30,8 +30,10 @@ _CEILING_SPAN, _CEILING_RISE = 100.0, 0.2
 _CONSENSUS_RECALLS, _BACKBONE_MARGINS = (0.7, 0.9), (5.0, 3.0)
 """How far the backbone's surprisal may exceed a trusted signal's, by the consensus's recall."""
 _RECALL_FALSE_POSITIVE_RATE = 0.01
+_MIN_IMPLIED_RECALL = 0.85
+"""A bank's own fraud rows overrate a weak consensus that happens to know that bank's patterns."""
 _PRIOR_FRAUD_COUNT = 50
-"""The weight, in fraud rows, of the recall that the consensus's likelihood ratios imply."""
+"""The weight of the implied recall, in fraud rows. It decides for a bank without any."""
 
 
 def create_rate_tables(config: EnsembleConfig) -> dict[Signal, RateTable]:
@@ -71,8 +73,8 @@ def fit_ceiling_curves(
     """
     if "consensus" not in signals or is_fraud.all():
         return {}
-    recall = _estimate_recall(signals["consensus"][~is_fraud], signals["consensus"][is_fraud])
-    if recall < _CONSENSUS_RECALLS[0]:
+    implied_recall, recall = _estimate_recalls(signals["consensus"], is_fraud)
+    if implied_recall < _MIN_IMPLIED_RECALL or recall < _CONSENSUS_RECALLS[0]:
         return {}
     margin = np.interp(recall, _CONSENSUS_RECALLS, _BACKBONE_MARGINS)
     offsets: dict[Signal, float] = {"consensus": margin, "local": margin + np.log(LOCAL_SHARE)}
@@ -87,12 +89,13 @@ def fit_ceiling_curves(
     return curves
 
 
-def _estimate_recall(legitimate_logits: Values, fraud_logits: Values) -> float:
-    """Legitimate rows weighted by their likelihood ratios stand in for missing fraud_logits."""
+def _estimate_recalls(logits: Values, is_fraud: NDArray[np.bool_]) -> tuple[float, float]:
+    """Return the recall that logits imply as likelihood ratios, and their recall of is_fraud."""
+    legitimate_logits = logits[~is_fraud]
     threshold = np.quantile(legitimate_logits, 1 - _RECALL_FALSE_POSITIVE_RATE)
-    prior = np.average(legitimate_logits > threshold, weights=np.exp(legitimate_logits))
-    caught_count = (fraud_logits > threshold).sum() + _PRIOR_FRAUD_COUNT * prior
-    return float(caught_count / (len(fraud_logits) + _PRIOR_FRAUD_COUNT))
+    implied = float(np.average(legitimate_logits > threshold, weights=np.exp(legitimate_logits)))
+    caught_count = (logits[is_fraud] > threshold).sum() + _PRIOR_FRAUD_COUNT * implied
+    return implied, float(caught_count / (is_fraud.sum() + _PRIOR_FRAUD_COUNT))
 
 
 def combine_signals(
