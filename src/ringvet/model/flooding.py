@@ -50,7 +50,8 @@ class FloodDetector:
     def _classify_alerts(self, rows: Tensor) -> None:
         model, ensemble = self._model, self._model.ensemble
         assert ensemble is not None
-        ranks = ensemble.rank_signals(rows, model.compute_backbone_logits(rows))
+        logits = model.apply_column_mask(rows, model.compute_backbone_logits(rows))
+        ranks = ensemble.rank_signals(rows, logits)
         is_supported = np.maximum(ranks["consensus"], ranks["local"]) > SUPPORT_RANK
         is_backbone = ~is_supported & (ranks["backbone"] > TOP_BACKBONE_RANK)
         is_minority = ~is_supported & (ranks["minority"] > ranks["backbone"])
