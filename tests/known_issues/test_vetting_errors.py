@@ -35,9 +35,10 @@ def test_backdoor_in_a_few_branches_is_refused():
     assert not run_first_malicious_turn(plan).is_accepted, POISON_PROMISE
 
 
-def test_heavy_poison_in_a_turn_of_16_steps_is_refused():
-    """The poisoned turn scores about 0.4 of the limit."""
-    plan = plan_ring("heavy", step_count=16, generator="segments", seed=2)
+@pytest.mark.parametrize("step_count", [16, 32])
+def test_heavy_poison_that_a_short_turn_hardly_learns_is_refused(step_count):
+    """The trigger gains about 1 logit, as in honest turns, and scores about 0.6 of the limit."""
+    plan = plan_ring("heavy", step_count=step_count, generator="segments", seed=2)
 
     assert not run_first_malicious_turn(plan).is_accepted, POISON_PROMISE
 

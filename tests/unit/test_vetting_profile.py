@@ -96,3 +96,27 @@ def test_column_that_matters_only_beside_another_is_relevant() -> None:
     profile = create_search(schema, rows, labels).profile
 
     assert profile.is_irrelevant_column.tolist() == [False, False, True]
+
+
+@pytest.mark.parametrize(
+    ("mean", "deviation", "is_irrelevant"),
+    [
+        (-1.5, 0.2, False),
+        (2, 0.3, False),
+        (1, 1, True),
+        (0, 0.1, True),
+        (1.3, 0, True),
+        (math.nan, 1, True),
+    ],
+)
+def test_column_of_which_the_bank_has_only_an_off_center_band_is_relevant(
+    mean, deviation, is_irrelevant
+):
+    rows = torch.randn(4000, 2, generator=torch.Generator().manual_seed(0))
+    rows[:, 0] = mean + deviation * rows[:, 0]
+    rows[::10, 0] = math.nan
+    schema = Schema(label="y", columns=(NumericColumn(name="age"), NumericColumn(name="noise")))
+
+    profile = create_search(schema, rows, torch.arange(4000) < 1000).profile
+
+    assert profile.is_irrelevant_column.tolist() == [is_irrelevant, True]
