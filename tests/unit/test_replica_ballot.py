@@ -216,6 +216,13 @@ def test_split_vote_does_not_wait_for_a_bank_without_rows():
     assert decision.reason == "vote_undecided"
 
 
+def test_two_silent_banks_do_not_keep_a_split_vote_open():
+    ring = RingDriver(9)
+    votes = {bank: index < 3 for index, bank in enumerate(ring.open_vote().verifiers[:6])}
+    decision = asyncio.run(decide_attempt(ring, create_runner(ring, 0.5)[0], votes))
+    assert decision.reason == "vote_undecided"
+
+
 @pytest.mark.parametrize(("bank_count", "returned_count"), [(9, 1), (10, 2)])
 def test_returned_bank_takes_the_seat_of_a_dead_one(bank_count, returned_count):
     ring = RingDriver(bank_count)

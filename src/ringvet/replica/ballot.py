@@ -150,6 +150,8 @@ class Ballot:
 
     def _list_returned_banks(self, non_voting_banks: set[str]) -> list[str]:
         """Return an unseated bank that can vote for each seat that passed-over banks would fill."""
+        if is_vote_split(self._term.state, self.attempt, self.verdicts):
+            return []  # Silent banks would exchange a seat for ever, and the vote never time out.
         eligible = set(list_eligible_verifiers(self._term.state, self.attempt.opening.bank))
         seats = self.attempt.panel or self.attempt.committee
         vacancy_count = max(0, len(seats) - len(eligible - self._passed_over))
