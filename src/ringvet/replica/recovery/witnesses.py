@@ -3,9 +3,10 @@
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ringvet.protocol.identity import (
+    Identity,
     InvalidCertificateError,
     Role,
     parse_certificate,
@@ -27,6 +28,8 @@ class Sighting:
     entry_index: int
     entry_hash: str
     bank: str
+    signer: Identity | None = field(default=None, compare=False)
+    """The certificate that came with the entry, if the replica did not know its key."""
 
 
 @dataclass(frozen=True)
@@ -61,24 +64,38 @@ class Witnesses:
             item.name: item.public_key for item in identities if item.role is Role.REPLICA
         }
         keys = {known_keys.get(entry.signer), peer_keys.get(entry.signer)}
-        with suppress(InvalidCertificateError):
-            signer = verify_certificate(signer_pem, self._root_pem)
-            is_named = (signer.role, signer.name) == (Role.REPLICA, entry.signer)
-            # A key that this disk knows to be replaced may be stolen.
-            if is_named and state and state.is_renewal(signer):
-                keys.add(signer.public_key)
-        if any(map(entry.is_signed_by, filter(None, keys))):
-            sighting = Sighting(entry.epoch, entry.index, entry.compute_hash(), bank)
-            self._unconfirmed[bank] = max(sighting, self._unconfirmed.get(bank, sighting))
+        is_key_known = any(map(entry.is_signed_by, filter(None, keys)))
+        signer = None if is_key_known else self._verify_signer(entry, signer_pem)
+        if is_key_known or signer:
+            sighting = Sighting(entry.epoch, entry.index, entry.compute_hash(), bank, signer)
+            self._unconfirmed[bank] = max(sighting, self._get_sightings().get(bank, sighting))
         elif entry.index >= (state.length if state else 0):
             return  # The signer's key may have been rotated in an entry that this disk lacks.
         self._reporters.add(bank)
 
+    def _verify_signer(self, entry: LedgerEntry, signer_pem: str) -> Identity | None:
+        with suppress(InvalidCertificateError):
+            signer = verify_certificate(signer_pem, self._root_pem)
+            is_named = (signer.role, signer.name) == (Role.REPLICA, entry.signer)
+            if is_named and entry.is_signed_by(signer.public_key):
+                return signer
+        return None
+
+    def _get_sightings(self) -> dict[str, Sighting]:
+        """Omit keys that the fold, which may still be loading, has replaced. They may be stolen."""
+        state = self._get_state()
+        return {
+            bank: item
+            for bank, item in self._unconfirmed.items()
+            if not (state and item.signer)
+            or state.is_member(item.signer)
+            or state.is_renewal(item.signer)
+        }
+
     def get_newest(self, epoch: int) -> Sighting | None:
         """Return the newest entry not yet found in the local log, unless an operator gave it up."""
-        return max(
-            (item for item in self._unconfirmed.values() if item.epoch >= epoch), default=None
-        )
+        sightings = self._get_sightings().values()
+        return max((item for item in sightings if item.epoch >= epoch), default=None)
 
     def summarize(self, epoch: int) -> WitnessSummary:
         state = self._get_state()
@@ -93,7 +110,7 @@ class Witnesses:
 
     async def find_conflict(self, log: EntryLog, epoch: int) -> Sighting | None:
         """Forget the entries that log holds, and return one that log contradicts."""
-        for bank, sighting in list(self._unconfirmed.items()):
+        for bank, sighting in self._get_sightings().items():
             if sighting.epoch >= epoch and sighting.entry_index < log.length:
                 (data,) = await log.read(sighting.entry_index, 1)
                 if LedgerEntry.from_bytes(data).compute_hash() != sighting.entry_hash:
