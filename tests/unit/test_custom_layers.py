@@ -6,9 +6,14 @@ import pytest
 import torch
 from torch import nn
 
+from ringvet.data.schema import NumericColumn, Schema
+from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.end_layers import EndLayers
+from ringvet.model.export import export_model, load_model
 from ringvet.model.factory import TRUSTED_FACTORY_VARIABLE, ModelFactory, ModelFactoryError
 from ringvet.model.layer_checks import check_custom_layers
+from ringvet.model.weights import create_initial_weights
 from ringvet.simulation.attacks.in_process_run import create_planned_ring
 from tests.known_issues.rings import plan_ring
 
@@ -74,6 +79,19 @@ def train_first_turn(config):
 def test_layers_train_and_then_vet_in_eval_mode(monkeypatch, factory):
     end_layers = train_first_turn(create_config(monkeypatch, factory))
     assert not any(module.training for module in end_layers.modules())
+
+
+@pytest.mark.parametrize("factory", [InPlaceTailFactory, TiedHeadFactory, DropoutHeadFactory])
+def test_export_has_the_logits_of_the_layers(tmp_path, monkeypatch, factory):
+    config = create_config(monkeypatch, factory)
+    schema = Schema(label="y", columns=(NumericColumn(name="amount"),))
+    end_layers = EndLayers(config, schema.level_counts, b"seed").eval()
+    weights, rows = create_initial_weights(config, 0), torch.linspace(-2, 2, 5)[:, None]
+
+    export_model(tmp_path, config, schema, weights, end_layers, {})
+
+    expected = end_layers(load_scoring_backbone(config, weights), rows)
+    torch.testing.assert_close(load_model(tmp_path).compute_logits(rows), expected)
 
 
 def test_turn_runs_in_training_mode(monkeypatch):

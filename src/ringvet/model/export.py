@@ -138,7 +138,7 @@ def export_model(
     if local_model is not None:
         tensors[_LOCAL_MODEL_KEY] = view_buffer(bytearray(local_model), torch.uint8)
     if weights is not None and end_layers is not None:
-        tensors |= {_BACKBONE_KEY: weights, **end_layers.state_dict()}
+        tensors |= {_BACKBONE_KEY: weights, **safetensors.torch.load(end_layers.to_bytes())}
     text = manifest.model_dump_json()
     metadata = {
         _MANIFEST_KEY: text,
