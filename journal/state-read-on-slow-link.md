@@ -9,7 +9,8 @@ turns do not. It was shown with the real client and a stub server, not with the 
 **Cause.** Each try of `GetState` had a deadline of 3 s, whatever the size of the reply.
 
 **Fix.** The reply must begin within 3 s and end within 120 s. The same holds for a page of the ledger, which had the same flaw. Both use
-the bulk connection, so that heartbeats do not queue behind them. The server and the protocol are unchanged.
+the bulk connection, so that heartbeats do not queue behind them. The server and the protocol are unchanged. A replica whose reply took
+over 3 s is asked last for 30 s. Without that, an independent test measured 77 to 97 s for `ledger export` beside one slow follower, against 7 s before.
 
 | Option not taken | Why |
 |---|---|

@@ -56,6 +56,8 @@ async def connect_over_slow_link(servicer):
 async def test_large_state_is_read_over_a_slow_link():
     async with connect_over_slow_link(servicer := PaddedServicer()) as client:
         assert (await client.get_state()).head_hash == servicer.ring.state.head_hash
+        client.replica_names = ["replica-0", "replica-1"]
+        assert client._order_replicas("replica-0") == ["replica-1", "replica-0"]
 
 
 @run_in_event_loop

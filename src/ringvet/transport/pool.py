@@ -94,6 +94,7 @@ class ReplicaPool:
             channel = self._get_channel(replica, bulk=True)
             method = channel.unary_stream(f"/{PROTOCOL_PACKAGE}.Ring/{method_name}")
             call = method(request.SerializeToString(), timeout=LOAD_TIMEOUT_SECONDS)
+            start_time = time.monotonic()
             try:
                 async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
                     await call.initial_metadata()
@@ -103,6 +104,8 @@ class ReplicaPool:
                 raise grpc.aio.AioRpcError(code, metadata, metadata, "Deadline Exceeded") from error
             finally:
                 call.cancel()
+                if time.monotonic() - start_time > CALL_TIMEOUT_SECONDS:
+                    self._demote(replica)  # The slow link may be this replica's.
 
         return await self._try_replicas(read_reply, timeout_seconds)
 
