@@ -1,6 +1,7 @@
 """TLS, roles, lock-out, limits and their diagnosis, on a real server with real kits."""
 
 import asyncio
+import shutil
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
@@ -201,6 +202,11 @@ def test_doctor_names_the_column_that_the_file_lacks(tmp_path, replica, bank):
     assert [finding.cause for finding in failures] == ["schema_mismatch", "unreachable"]
     assert column in failures[0].message
     (finding,) = diagnose_member(config.model_copy(update={"kit_directory": replica.directory}))
+    assert finding.cause == "kit_invalid"
+
+    kit_directory = shutil.copytree(bank.directory, tmp_path / "damaged-kit")
+    (kit_directory / "settings.json").write_text("{")
+    *_, finding = diagnose_member(config.model_copy(update={"kit_directory": kit_directory}))
     assert finding.cause == "kit_invalid"
 
 

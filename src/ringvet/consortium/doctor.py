@@ -31,6 +31,11 @@ def diagnose_member(config: ClientConfig) -> Iterator[Finding]:
     if isinstance(config, NodeConfig):
         yield check_state_directory(config.state_directory)
         yield _run_check("device", "device_unavailable", lambda: _describe_device(config.device))
+        try:
+            load_settings(config.kit_directory)
+        except (RingvetError, OSError) as error:
+            yield Finding.fail("settings", "kit_invalid", str(error))
+            return
     if isinstance(config, ReplicaConfig):
         yield _run_check("charter", "kit_invalid", lambda: _describe_charter(config))
         if len(config.replicas) > 1:
