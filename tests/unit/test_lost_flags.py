@@ -9,7 +9,7 @@ import pytest
 from ringvet.consortium import acknowledged_commands
 from ringvet.errors import RingvetError
 from ringvet.protocol.command_effects import plan_command
-from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, SetLapCount, SetMemberStatus
 from ringvet.protocol.records import AttemptKind, LedgerRecovered, RefusalReason
 from ringvet.protocol.validation import InvalidRecordError
 from tests.ledger_cluster import run_in_event_loop
@@ -129,3 +129,31 @@ async def test_flag_of_a_turn_that_is_open_again_is_listed_unless_it_is_refused(
     )
 
     assert await operator.list_lost_ids() == [turn_id] * is_accepted
+
+
+@pytest.mark.parametrize(
+    ("lost_action", "later_action", "is_listed"),
+    [
+        (SetMemberStatus(name="bank-00", status="active"), FlagBanks(names=("bank-00",)), False),
+        (SetMemberStatus(name="bank-00", status="active"), FlagBanks(names=("bank-01",)), True),
+        (SetMemberStatus(name="bank-00", status="removed"), FlagBanks(names=("bank-00",)), True),
+        (SetLapCount(lap_count=3), SetLapCount(lap_count=5), False),
+    ],
+)
+@run_in_event_loop
+async def test_lost_command_is_listed_unless_it_would_undo_a_later_one(
+    tmp_path, lost_action, later_action, is_listed
+):
+    operator = Operator(tmp_path)
+    operator.create_backup()
+    build_command = operator.ring.build_command  # The backup would reuse a command id.
+    for action in (lost_action, later_action):
+        ring = operator.ring
+        ring.append(build_command(action))
+        await acknowledged_commands.store_entry(operator.config, create_client(ring), action)
+        if action is lost_action:
+            operator.recover_backup()
+
+    commands = acknowledged_commands.load_commands(operator.config)
+    actions = await acknowledged_commands.list_undone_actions(None, commands, ring.state)
+    assert actions == ((lost_action,) if is_listed else ())

@@ -7,7 +7,19 @@ from pathlib import Path
 
 from ringvet.consortium.config import ClientConfig
 from ringvet.errors import RingvetError
-from ringvet.protocol.commands import Action, AdmitMember, Command, FlagCheckpoint, RotateKey
+from ringvet.protocol.commands import (
+    Action,
+    AdmitMember,
+    Command,
+    FlagBanks,
+    FlagCheckpoint,
+    PauseRing,
+    ResetReference,
+    ResumeRing,
+    RotateKey,
+    SetLapCount,
+    SetMemberStatus,
+)
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import AttemptKind, AttemptOpened, CandidateSealed, CommandApplied
@@ -143,6 +155,22 @@ async def refuse_reused_id(config: ClientConfig, client: RingClient, action: Act
                 )
 
 
+def _is_superseded(action: Action, later_action: Action) -> bool:
+    """Return whether later_action sets all that action does, so that a repetition would undo it."""
+    match action, later_action:
+        case SetMemberStatus(status="removed"), _:
+            return False
+        case SetMemberStatus(name=name), SetMemberStatus(name=later_name):
+            return name == later_name
+        case SetMemberStatus(name=name), FlagBanks(names=names):
+            return name in names
+        case PauseRing() | ResumeRing(), PauseRing() | ResumeRing() | ResetReference():
+            return True
+        case SetLapCount(), SetLapCount():
+            return True
+    return False
+
+
 async def list_undone_actions(
     client: RingClient, commands: Sequence[StoredCommand], state: RingState
 ) -> tuple[Action, ...]:
@@ -152,11 +180,11 @@ async def list_undone_actions(
     needed_actions: list[Action] = []
     for command in commands:
         record = command.entry.record
-        if (
-            not isinstance(record, CommandApplied)
-            or command.entry.run_id != state.run_id
-            or record.command.command_id in state.command_ids
-        ):
+        if not isinstance(record, CommandApplied) or command.entry.run_id != state.run_id:
+            continue
+        if record.command.command_id in state.command_ids:
+            applied = record.command.action
+            needed_actions = [item for item in needed_actions if not _is_superseded(item, applied)]
             continue
         candidates = [record.command.action]
         if isinstance(flag := record.command.action, FlagCheckpoint):
