@@ -11,10 +11,15 @@ from typer.testing import CliRunner
 from ringvet.cli.main import app
 from ringvet.data.schema import load_schema, save_schema
 from ringvet.logs import read_log_events
-from ringvet.protocol.commands import FlagBanks
+from ringvet.protocol.commands import FlagBanks, SetLapCount
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.planning import find_bank_files, load_stored_options, plan_simulation
+from ringvet.simulation.planning import (
+    find_bank_files,
+    load_stored_options,
+    override_spec,
+    plan_simulation,
+)
 from ringvet.simulation.run import RunError, RunMonitor, run_simulation
 from ringvet.simulation.run_directory import lock_addresses
 from ringvet.transport.client import RingClient
@@ -226,3 +231,61 @@ def test_extension_that_is_killed_once_acknowledged_keeps_its_lap_count(copy, mo
         run_simulation(copy / "run", plan_run(copy, lap_count=3))
 
     assert "different lap_count (3, not 2)" in simulate(copy, "--laps", "2", expected_exit_code=1)
+
+
+def test_resume_keeps_a_lap_count_that_an_operator_lowered(copy):
+    simulate(copy, "--laps", "2")
+    run_simulation(copy / "run", plan_run(copy), actions=[SetLapCount(lap_count=1)])
+
+    assert load_stored_options(copy / "run")["lap_count"] == 1
+
+
+def test_resume_of_a_run_without_a_lap_limit_retrains_every_lap(copy):
+    def interrupt_in_lap_3(summary):
+        if (slot := summary.state.tip.slot) and slot.lap >= 3:
+            raise KeyboardInterrupt
+
+    spec = plan_run(copy)
+    unlimited_spec = replace(spec, rules=spec.rules.model_copy(update={"lap_count": None}))
+    with pytest.raises(RunError, match="interrupted"):
+        actions = [SetLapCount(lap_count=None)]
+        run_simulation(copy / "run", unlimited_spec, interrupt_in_lap_3, actions=actions)
+
+    def interrupt_at_limit(summary):
+        if summary.state.highest_lap >= 3 and summary.state.lap_count:
+            raise KeyboardInterrupt
+
+    with pytest.raises(RunError, match="interrupted"):
+        run_simulation(copy / "run", spec, interrupt_at_limit)
+    assert load_stored_options(copy / "run")["lap_count"] >= 3
+
+
+def test_flag_deletes_the_withdrawn_exports_before_the_command_ends(copy):
+    with LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        asyncio.run(RunMonitor(cluster, None, [FlagBanks(names=("b",))]).wait_for_completion())
+
+    assert [*copy.glob("run/report.*"), *copy.glob("run/banks/*/model")] == []
+    assert b"flag_banks" in (copy / "run/ledger.jsonl").read_bytes()
+
+
+def test_edited_copy_of_the_settings_is_refused(copy):
+    path = copy / "run/settings.toml"
+    path.touch()
+    override_spec(copy / "run", plan_run(copy), path)
+    path.write_text(path.read_text() + "[ensemble]\nepsilon = 1.0\n")
+
+    with pytest.raises(RunError, match="other settings"):
+        override_spec(copy / "run", plan_run(copy), path)
+
+
+def test_run_that_needs_an_operator_prints_the_cause(copy, monkeypatch):
+    def interrupt(value, **options):
+        print(value, **options)
+        if "is awaiting a restored backup" in str(value):
+            raise KeyboardInterrupt
+
+    shutil.rmtree(copy / "run/replicas/replica-0/state")
+    monkeypatch.setattr("ringvet.simulation.run.STALL_WARNING_SECONDS", 0)
+    monkeypatch.setattr("ringvet.simulation.run.print", interrupt, raising=False)
+    with pytest.raises(RunError, match="interrupted"):
+        run_simulation(copy / "run", plan_run(copy))

@@ -157,10 +157,10 @@ def simulate(
             report = simulate_with_faults(output, spec, plan, on_progress)
     # A running bank loads a replaced file, so the files are described after the run.
     active_files = {name: path for name, path in files.items() if name not in report.inactive_banks}
-    given_data = bank_files.describe_data(active_files, spec.rules.lap_count or 0)
+    given_data = bank_files.describe_data(active_files, report.lap_count or 0)
     trained_data = bank_files.record_trained_data(output, given_data, report.turns)
     for name in bank_files.list_untrained_banks(given_data, trained_data):
-        print_warnings([UNTRAINED_WARNING.format(path=files[name], laps=spec.rules.lap_count)])
+        print_warnings([UNTRAINED_WARNING.format(path=files[name], laps=report.lap_count)])
     print_run_summary(output, report)
     if faults is not None:
         typer.echo(f"The history breaks no promise. The faults are in {output / 'faults.json'}.")

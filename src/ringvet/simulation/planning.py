@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 from itertools import repeat
 from pathlib import Path
@@ -17,10 +18,13 @@ from ringvet.data.validation import FileReport, merge_warnings, validate_file
 from ringvet.model.config import LARGE_PRESETS, MODEL_PRESETS, choose_model_config, find_preset_name
 from ringvet.model.schedule import choose_training_config
 from ringvet.model.threads import count_usable_cores
+from ringvet.protocol.commands import Command, SetLapCount
 from ringvet.protocol.identity import Role, parse_certificate
-from ringvet.protocol.records import Charter
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.records import Charter, CommandApplied
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.timeouts import Timeouts
+from ringvet.protocol.validation import InvalidRecordError
 from ringvet.simulation.bank_files import count_trained_laps, scan_data_directory
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.run import RunError
@@ -139,13 +143,41 @@ def override_spec(
     """
     copy_path, content = directory / "settings.toml", settings_path.read_bytes()
     settings, rules = override_settings(spec.settings, spec.rules, settings_path)
-    if not (directory / CHARTER_FILE).exists() and not copy_path.exists():
+    has_charter = (directory / CHARTER_FILE).exists()
+    if not has_charter and not copy_path.exists():
         write_atomically(copy_path, content)
-    elif not copy_path.exists() or copy_path.read_bytes() != content:
+    elif (
+        not copy_path.exists()
+        or copy_path.read_bytes() != content
+        or (
+            has_charter
+            and copy_path.samefile(settings_path)
+            and _contradicts_charter(directory, settings_path)
+        )
+    ):
         raise RunError(f"{directory} holds a run with other settings. Choose another --output.")
     if lap_count is not None:
         rules = rules.model_copy(update={"lap_count": lap_count})
     return replace(spec, settings=settings, rules=rules)
+
+
+def _list_commanded_lap_counts(ledger_path: Path) -> list[int]:
+    """Return each limit that a command has set. The run rewrites a damaged file."""
+    lap_counts = []
+    for line in ledger_path.read_bytes().splitlines() if ledger_path.exists() else ():
+        with suppress(InvalidRecordError):
+            match b'"set_lap_count"' in line and LedgerEntry.from_bytes(line).record:
+                case CommandApplied(command=Command(action=SetLapCount(lap_count=int(count)))):
+                    lap_counts.append(count)
+    return lap_counts
+
+
+def _contradicts_charter(directory: Path, settings_path: Path) -> bool:
+    charter = load_document(Charter, directory / CHARTER_FILE)
+    stored = LearningSettings.model_validate_json(charter.settings)
+    settings, rules = override_settings(stored, charter.rules, settings_path)
+    rules = rules.model_copy(update={"lap_count": charter.rules.lap_count})
+    return (settings.to_bytes(), rules.to_bytes()) != (stored.to_bytes(), charter.rules.to_bytes())
 
 
 def load_stored_options(directory: Path) -> dict[str, Any]:
@@ -157,6 +189,8 @@ def load_stored_options(directory: Path) -> dict[str, Any]:
     identities = list(map(parse_certificate, charter.certificates))
     preset = find_preset_name(settings.model, settings.data_schema.level_counts)
     lap_counts = [charter.rules.lap_count or 0, count_trained_laps(directory)]
+    if commanded_counts := _list_commanded_lap_counts(directory / "ledger.jsonl"):
+        lap_counts = commanded_counts[-1:]
     if (path := directory / EXTENSION_FILE).exists():
         lap_counts.append(load_document(RunExtension, path).lap_count)
     return ({"model": preset} if preset in MODEL_PRESETS else {}) | {

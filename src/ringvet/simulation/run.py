@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import re
 import shutil
+import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
@@ -27,7 +28,7 @@ from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.commands import Action, FlagBanks, ResumeRing, SetLapCount
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import RingPaused
+from ringvet.protocol.records import CommandApplied, RingPaused
 from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
@@ -49,6 +50,7 @@ from ringvet.transport.client import ClusterUnavailableError, RingClient
 POLL_INTERVAL_SECONDS = 0.5
 """Each poll interrupts the leader's training steps for several milliseconds."""
 STALL_CHECK_INTERVAL_SECONDS = 3.0
+STALL_WARNING_SECONDS = 30.0
 MAX_CONCURRENT_EXPORT_COUNT = 8
 
 ProgressCallback = Callable[[LedgerSummary], None]
@@ -90,6 +92,7 @@ class RunMonitor:
         self._entries: list[LedgerEntry] = []
         self._actions = list(actions)
         self._has_set_lap_count = False
+        self._last_warning = ""
         self._progress_time = self._stall_check_time = time.monotonic()
 
     async def wait_for_completion(self) -> RingState:
@@ -103,9 +106,12 @@ class RunMonitor:
                 except ClusterUnavailableError:  # The cluster is starting, or electing a leader.
                     if not self._entries:
                         await startup_check.raise_failure(client)
+                if time.monotonic() - self._progress_time >= STALL_WARNING_SECONDS:
+                    await self._warn_if_unavailable(client)
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _poll(self, client: RingClient) -> bool:
+        previous_count = len(self._entries)
         while entries := await client.read_entries(len(self._entries), timeout_seconds=0):
             for entry in entries:
                 self.summary.add_entry(entry)
@@ -116,16 +122,23 @@ class RunMonitor:
         state, lap_count = self.summary.state, self._cluster.spec.rules.lap_count
         if state is None:
             return False
+        new_entries = self._entries[previous_count:]
+        has_command = any(isinstance(entry.record, CommandApplied) for entry in new_entries)
+        if has_command or state.last_flag_index >= previous_count:
+            self.store_outputs()  # A signal may end the run without another call.
         if self._actions:
             await client.submit_command(action := self._actions[0])
             is_resumed = isinstance(action, FlagBanks) and state.pause_reason is not None
             self._actions[:1] = [ResumeRing()] if is_resumed else []
             return False
+        extension_path = self._cluster.directory / EXTENSION_FILE
         if lap_count and (state.lap_count or 0) < lap_count and not self._has_set_lap_count:
-            extension = RunExtension(lap_count=lap_count)
-            write_atomically(self._cluster.directory / EXTENSION_FILE, extension.to_bytes())
+            if state.lap_count is None:  # A run without a limit keeps the laps that it has planned.
+                lap_count = max(lap_count, state.highest_lap)
+            write_atomically(extension_path, RunExtension(lap_count=lap_count).to_bytes())
             await client.submit_command(SetLapCount(lap_count=lap_count))
             return False
+        extension_path.unlink(missing_ok=True)
         self._has_set_lap_count = True
         records = (entry.record for entry in reversed(self._entries))
         if state.pause_reason and RingPaused(reason=state.pause_reason) in records:
@@ -136,6 +149,18 @@ class RunMonitor:
         if time.monotonic() - self._stall_check_time >= STALL_CHECK_INTERVAL_SECONDS:
             await self._raise_if_votes_are_blocked(client)
         return is_run_complete(state)
+
+    async def _warn_if_unavailable(self, client: RingClient) -> None:
+        """The run goes on waiting, since `replica recover` needs its replicas."""
+        statuses = list(filter(None, (await client.get_statuses()).values()))
+        if statuses and not any(item.is_leader and item.is_ready for item in statuses):
+            warning = (
+                f"Warning: {statuses[0].name} is awaiting {statuses[0].activity.awaiting}\n"
+                f"`ringvet status` in {self._cluster.directory / 'operator'} shows every cause."
+            )
+            if warning != self._last_warning:
+                print(warning, file=sys.stderr)
+            self._last_warning = warning
 
     async def _raise_if_votes_are_blocked(self, client: RingClient) -> None:
         """A bank that could not load its file gets startup_timeout_seconds to repeat the load."""
@@ -160,6 +185,10 @@ class RunMonitor:
             ]
             seconds += max(times, default=start) - start
         return seconds
+
+    def store_outputs(self) -> None:
+        self.write_ledger()
+        delete_flagged_models(self._cluster, self.summary)
 
     def write_ledger(self) -> None:
         """Keep the file of an earlier start if this one has read only a prefix of it."""
@@ -280,8 +309,7 @@ def run_simulation(
         except KeyboardInterrupt:
             raise RunError("interrupted. The same command resumes the run.") from None
         finally:
-            monitor.write_ledger()
-            delete_flagged_models(cluster, monitor.summary)
+            monitor.store_outputs()
     elapsed_seconds = monitor.count_active_seconds(start_times)
     report = create_report(cluster, monitor.summary, elapsed_seconds, warnings)
     write_atomically(directory / "report.json", report.model_dump_json(indent=1).encode())

@@ -23,7 +23,7 @@ _RUN_ENTRY_NAMES = (
 
 
 class RunExtension(Document):
-    """The newest higher lap count. It is stored before the ledger has it, so no crash loses it."""
+    """A higher lap count. It is stored until ledger.jsonl has it, so no crash loses it."""
 
     lap_count: int
 
