@@ -88,6 +88,19 @@ def test_run_with_local_turns_keeps_them_when_it_resumes(copy):
     assert "(local, not split)" in simulate(copy, "--turns", "split", expected_exit_code=1)
 
 
+def test_simulated_bank_gets_longer_timeouts_to_run_a_large_backbone(original):
+    bank_files = find_bank_files(original[0] / "banks")
+
+    split, local = (
+        plan_simulation(bank_files, SCHEMA, model="full", turn_kind=turn_kind).timeouts
+        for turn_kind in ("split", "local")
+    )
+
+    assert split == Timeouts()
+    assert local.step_timeout_seconds >= 8 * split.step_timeout_seconds
+    assert local.turn_timeout_seconds >= 8 * split.turn_timeout_seconds
+
+
 def test_interrupted_resume_keeps_the_whole_ledger(copy, monkeypatch):
     expected = (copy / "run/ledger.jsonl").read_bytes()
     read_entries = RingClient.read_entries
