@@ -47,6 +47,13 @@ The backbone's PR-AUC after 2 laps of 32 steps, when the first and third banks s
 | Tripled, with the bounds only | 78.6 | 77.0 | 74.7 |
 | Tripled or scaled up to the bounds, with the clip | 81.1 | 79.5 | 75.9 |
 
+An independent test on real processes optimised a first update that keeps the outputs but enlarges the hidden values. With the bounds only,
+it lowered the backbone's PR-AUC from 84.1 to 67.0 with 5 banks, and from 80.9 to 69.4 with 10. Optimised at the clip's norm it gives 83.6 and
+82.4. These are single runs.
+
+Another independent test recovered a bank's only fraud row from its delta. Split turns give the same delta. No fix was tried, and
+`tests/known_issues/test_privacy_leaks.py` shows it.
+
 ## Poison
 
 | `heavy` poison | Turns refused | Honest turns kept |

@@ -8,6 +8,9 @@ import torch
 from ringvet.bench.privacy_replica import RecordingSession, attack_features, attack_labels
 from ringvet.consortium.kits import load_end_layer_seed
 from ringvet.consortium.local import provision_local_consortium
+from ringvet.data.dataset import Dataset
+from ringvet.model.backbone import Backbone
+from ringvet.model.delta import decode_delta, encode_update
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.privacy import RowNoise
 from ringvet.model.schedule import plan_turn
@@ -75,6 +78,28 @@ def test_routes_do_not_give_the_level_of_a_categorical_column(workload):
 
     assert (levels == levels.mode().values).float().mean() < 0.35  # The best guess without routes.
     assert correct_count / len(levels) < 0.6, DATA_PROMISE
+
+
+def test_delta_does_not_identify_a_banks_only_fraud_row(workload):
+    settings, _ = plan_learning([ROW_COUNT] * 20, workload.schema)
+    model, level_counts, holdout = settings.model, workload.schema.level_counts, workload.holdout
+    plan, base = plan_turn(settings.training, 0, None, ROW_COUNT), create_initial_weights(model, 0)
+    noise = RowNoise(b"secret", settings.training.row_noise, level_counts)
+    other_layers, fraud = EndLayers(model, level_counts, b"seed"), holdout.fraud[:500]
+    directions = torch.nn.functional.normalize(other_layers.head(other_layers.expand_rows(fraud)))
+    identified_count = 0
+    for index in range(5):
+        rows = torch.cat([fraud[index : index + 1], holdout.legitimate[:4000]])
+        dataset = Dataset.from_tensors(rows, torch.arange(len(rows)) == 0)
+        end_layers = EndLayers(model, level_counts, b"seed")
+        session = RecordingSession(model, end_layers, dataset, plan, noise.perturb_rows)
+        train_in_process(session, server := BackboneTrainer(model).start_session(base, plan))
+
+        delta = Backbone(model, decode_delta(encode_update(model, server.get_update())))
+        singular_vectors = torch.linalg.svd(delta.layers[0].weight).Vh[:2]
+        identified_count += int((directions @ singular_vectors.T).norm(dim=1).argmax()) == index
+
+    assert identified_count <= 1, DATA_PROMISE
 
 
 def test_bank_cannot_compute_another_banks_end_layers_from_its_kit(workload, tmp_path):
