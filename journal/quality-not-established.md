@@ -1,0 +1,48 @@
+# Ruined models were released, and nothing said that evidence was lacking
+
+Found by reviews of the release check, and by runs of small rings (K10, K11, K43, K44).
+
+| Cause | Fix | Before | After |
+|---|---|---|---|
+| The first release had no check | A minimum recall, until a reset | 6 of 6 first releases that rank in reverse passed (seeds 101 to 103) | 2 of 6, both at 3 banks of 2,000 rows |
+| Training rows counted only if half of the panel reported them | Twice as many banks as may lie are enough too | Two silent liars passed a loss of 0.24 | Refused |
+| 21 pairs switched the levels off, even if too few to refuse | The levels decide if those pairs show a loss | Six liars passed 0.20 after 0.84 | Refused |
+| A pass for lack of evidence looked like any other | The ledger, status and exports say "not established" | No mark | See below |
+
+Recorded rings of 3 to 6 banks, seeds 101 to 130, pass 33 proposals that lost over 10% of their test PR-AUC. None is
+established. Neither is any good one there: the mark describes the evidence, and does not tell good from bad.
+The check refuses no more of them than before. Those that I read followed the removal of a bank.
+
+The detection benchmark gives the same cells before and after on the four rings of `docs/releases.md`. Equal models that 24 liars
+blocked at all 13 audits, of 200, with synthetic figures and a served / flagged baseline:
+
+| Panel; honest banks with fraud × rows | Before | After |
+|---|---|---|
+| 63; 48 × 20 | 0 / 1 | 0 / 1 |
+| 63; 96 × 20 | 4 / 2 | 4 / 2 |
+| 63; 120 × 2 | 57 / 40 | 58 / 40 |
+| 63; 180 × 2 | 18 / 4 | 19 / 4 |
+| 21; 96 × 20 | 15 / 4 | 14 / 4 |
+| 21; 216 × 200 | 2 / 0 | 2 / 0 |
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A tolerance of 3% on training rows against the served release | With liars, the split Handbook refused 22.5% of 10% losses either way. Reverted |
+| Bounding the liars among training figures by one panel's count | Four pooled panels have more, and they alone refused a good model. The bound is now the ring's |
+| Established at three standard errors | 13 of 61 passed losses of 10% or more were established; at four, 1. Chosen on seed 101, so not a blind result |
+
+## Open
+
+Liars still force or block a release where banks hold out two fraud rows and training rows do not decide (K43). In its test, 31
+honest losses lie 1/80 apart. Six liars who continue that sequence at one end send the same values as six who continue it at the
+other end for a model that is 0.075 worse, so no rule on those losses is right in both cases. A forced release is not established there.
+With panels of 21 from 240 banks, a slow decline was still established 10.5% below the first release in the worst of five runs.
+
+**Cost.** `checkpoint_accepted` and the state have one more field, omitted if false. A ring whose honest recall at 1% is below 0.05
+needs one reset.
+
+**Tests.** `tests/unit/test_vetting_release.py`, from `test_liars_that_omit_training_figures_do_not_skip_that_comparison` to
+`test_figures_of_liars_alone_do_not_establish_quality`; `test_ledger_marks_only_a_release_with_a_baseline_as_established`; and
+`test_each_command_prints_the_same_model_id_and_quality_note`. `tests/known_issues/test_release_check.py` has the open cases.
