@@ -90,7 +90,7 @@ raw recall of that pattern on seeds 100 to 102. That row of the results is there
    hid 42% of fraud. Scoring then clamped to the ranges that vetting uses, which was wrong too (next section).
 4. **A backbone that floods later traffic** has no ceiling. Requiring support from the other parts would
    discard what only pooling learns, and let an evasion of the experts silence the backbone. I did not
-   build it. `predict` reports the flood; calibration on newer rows absorbs it.
+   build it. `predict` reports the flood; calibration on newer rows absorbs it. It has [one now](backbone-flood.md).
 
 ## Values outside the bank's own ranges
 
@@ -158,7 +158,7 @@ Quality and the floor at 200,000 rows held. Three results fell short of what see
 At 6,000 rows a pattern is known to fewer than k experts, so the consensus is nearly useless: `floor_score` keeps
 12% of recall on seed 0. It still gets a third of the alerts at 1%. Its share should follow its measured worth, which,
 unlike the local model's, a bank can judge fairly on its own fraud. A signal over the ranks between 2 and k, with the
-minority's ceiling, might give small banks something at 0.1%. Neither is tried.
+minority's ceiling, might give small banks something at 0.1%. [Neither helped](hidden-backdoors.md).
 
 The real-process runs also found a defect that every in-process run hid: background jobs started a PyTorch thread for
 each core, because their server forks before the bank sets its thread count. On 8 cores, no run had finished after 10 minutes.
