@@ -96,9 +96,11 @@ are from a review of the project's records.
 | Lead: a bank's full disk grows the ledger | Not reproduced | [full-bank-disk-ledger-growth](full-bank-disk-ledger-growth.md) |
 | K6: gaps in the no-loss proof | Not tried | Neither reproduced nor closed: [old-disks](old-disks.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
-| K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. No fix tried. |
-| K9, K30: one unexplained routed rollback; two fault runs of low quality | Not tried | No reproduction, so no test |
-| K10, K11, K43, K44: the release check misses losses, and liars decide it | Open | `test_release_check.py`. No fix tried. |
+| K8: honest banks that differ are refused | Partly fixed | [repair-refuses-honest-banks](repair-refuses-honest-banks.md). A shifted bank still fails the loss check: `test_vetting_errors.py` |
+| K9: one unexplained routed rollback | Not reproduced | In one routed `segments` ring |
+| K30: two fault runs of low quality | Not a bug | The seed draws the data: [low-quality-fault-runs](low-quality-fault-runs.md) |
+| K10, K11, K44: the release check misses losses, and liars skip it | Partly fixed | Refused where the panel has the evidence, else marked: [quality-not-established](quality-not-established.md), `test_release_check.py` |
+| K43: liars decide a release at two held-out fraud rows | Open | `test_release_check.py`, [quality-not-established](quality-not-established.md) |
 | K13: an export scores with flagged parts without a warning | Open | [undetectable-inputs](undetectable-inputs.md). `predict` now names the release: [export-release-not-shown](export-release-not-shown.md) |
 | K14, K15: half-written replacement files, and a few added rows in cents | K15 partly fixed | [appended-cents-pass-for-fraud.md](appended-cents-pass-for-fraud.md), [undetectable-inputs.md](undetectable-inputs.md) |
 | K16, K19: scoring checks miss corrupt input and refuse valid files | Open | [undetectable-inputs.md](undetectable-inputs.md) |
@@ -106,19 +108,23 @@ are from a review of the project's records.
 | K21, K22: provisional labels and new rows lose their privacy budget | Open | [undetectable-inputs.md](undetectable-inputs.md) |
 | K23, K24: unreported fraud weakens the floor; out-of-range fraud with a trigger | K24 partly fixed | [out-of-range-trigger.md](out-of-range-trigger.md), [undetectable-inputs.md](undetectable-inputs.md) |
 | K28: `compute_scores` accepts an unencoded tensor | Fixed | [unencoded-tensor.md](unencoded-tensor.md) |
-| K29: joining lowers a bank's quality | Open | `test_score_limits.py`. No fix tried. |
-| K31, K32, K33: the leader reads labels, features and routes; one end-layer seed | Open | `test_privacy_leaks.py`. No fix tried. |
-| K34, K37, K40, K41: backdoors pass vetting and the audit | Open | `test_vetting_errors.py`, `test_score_limits.py`. No fix tried. |
-| K35, K36, K42: evasive triggers, and flooding backbones and experts | Open | `test_score_limits.py`. No fix tried. |
+| K29: joining lowers a bank's quality | Open | `test_score_limits.py`. Four changes failed: [joining-lowers-quality](joining-lowers-quality.md) |
+| K31, K33: the leader reads labels, features and routes | Open for split turns | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
+| K32: one end-layer seed. New: a delta reveals a bank's only fraud row | Open | `test_privacy_leaks.py`. No fix tried for the second. |
+| New: halved heavy poison passes in the first local turns | Open | `test_crafted_updates.py`, [local-turns](local-turns.md) |
+| K34, K37, K40, K41: backdoors pass vetting and the audit | Open for triggers in informative columns | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
+| K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). None was tried for K42. |
+| K36: a flooding backbone | Open at small banks, and for large floods | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |
 | K38: a trigger hides routed fraud without poison | Not a bug | It overwrites columns that the patterns use. No promise covers that. |
-| K39, K71: heavy poison is accepted, depending on the seed | Open | `test_vetting_errors.py` and `test_vetting_ring.py`, for short turns only. No fix tried. |
+| K39, K71: heavy poison is accepted, depending on the seed | Open for some short turns | `test_vetting_errors.py`, [heavy-poison-passes](heavy-poison-passes.md) |
 | K45, K46: rows spend their budget again | Open | `test_bank_edited_rows.py`, `test_spent_rows.py`, [unrecognised-spent-rows](unrecognised-spent-rows.md) |
 | K47: leaks outside epsilon | Open | `test_privacy_leaks.py`, for the fraud count only. No fix tried. |
 | K48: a member trusts a replaced key | Open | `test_unknown_rotation.py`. Fixed for read-only kits: [read-only-kit-roster](read-only-kit-roster.md) |
 | K49: 7 adjacent colluders in fixed order | Open | `test_vetting_errors.py`. No fix tried. |
 | K50: the accepted copy holds ignored columns | Open | `test_bank_accepted_copy.py`, [accepted-copy-holds-ignored-columns](accepted-copy-holds-ignored-columns.md) |
 | K51: the ring waits although a majority is up | Open | `test_replica_limits.py`. The wait is what makes an old disk safe: [acknowledged-entries](acknowledged-entries.md) |
-| K52, K69, K72: audits against old figures pause an honest ring, so tests relax the release limits | Open | `test_release_check.py`. No fix tried. |
+| K52: audits against old figures pause an honest ring | Open in two cases | `test_release_check.py`, [old-figures-pause-ring](old-figures-pause-ring.md) |
+| K69, K72: tests relax the release limits | Open | [old-figures-pause-ring](old-figures-pause-ring.md) |
 | K53: no progress at a load average of 160 | Fixed in the test | [overloaded-fault-run](overloaded-fault-run.md) |
 | Lead: a paused replica keeps reporting a full disk | Fixed | [disk-full-fault-and-sqlite](disk-full-fault-and-sqlite.md) |
 | K54: every flag cancels the pending release | Not a bug | It is promised, and the flagged turns were in the release. A narrower rule was reverted: [flags-and-pending-releases](flags-and-pending-releases.md) |
@@ -132,7 +138,7 @@ are from a review of the project's records.
 | K62, K68: CUDA, etcd 3.6 and 3.7, and whole attacked laps at 60M are untested | Not tried | No failure is known |
 | K63, K64, K67: the documents misstate the score, rollback quality and the fault runs | Fixed | docs/quality.md, docs/floor.md, docs/rollback.md, README.md |
 | K65: old releases, removed banks and complete rings | Not a bug | Each is documented behaviour; anything more is a feature |
-| K70: an expected failure that could not fail | Fixed | It is strict; see below |
+| K70: an expected failure that could not fail | Fixed | Its case passes without a mark |
 | K73: the checker misses a slow decline | Partly fixed | [checker-operator-procedures](checker-operator-procedures.md). The loss of 0.12, cold starts and pooled skips remain. |
 | K74: the checker skips procedures, and P5 skips downloads | Partly fixed | The same, for backup, restore, forced recovery and downloads; `disk_full` reaches SQLite. Rotation, the privacy budget, lying panels and clock skew remain. |
 | K75: fault runs pass without the CRC check, and hardly reach audits or snapshots | Not fixed | The same. A checked scenario for the CRC was flaky; one directed test guards it. |
@@ -159,10 +165,10 @@ are from a review of the project's records.
 | `ledger-head-confirmation-stops-majority` | Fixed | [isolated-raft-leader](isolated-raft-leader.md) |
 | `ledger-no-takeover-in-ring-of-five` | Fixed | [takeover-in-ring-of-five](takeover-in-ring-of-five.md) |
 | `ledger-leader-cannot-send-deltas` | Fixed for the replica port | [leader-cannot-send-deltas](leader-cannot-send-deltas.md) |
-| `ledger-raft-leader-cannot-send-entries` | Open for etcd's ports or jumbo frames alone | `test_etcd_port_mtu.py`, [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |
+| `ledger-raft-leader-cannot-send-entries` | Fixed | [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md), [mtu-fault-beside-intact-statuses](mtu-fault-beside-intact-statuses.md) |
 | `ledger-sealed-delta-evicted` | Fixed | [unsealed-delta-evicted](unsealed-delta-evicted.md) |
 | Leads: a verdict to a deposed leader; obsolete commands in `status` | Fixed | [leadership-leads](leadership-leads.md) |
-| Lead: a damaged `head/length` spreads through an etcd snapshot | Open after a power loss | `test_etcd_head_damage.py`, [leadership-leads](leadership-leads.md) |
+| Lead: a damaged `head/length` spreads through an etcd snapshot | Fixed if etcd holds the last append; else `replica recover` | [damaged-length-after-power-loss](damaged-length-after-power-loss.md) |
 | New, in reading files and resuming `simulate` | Fixed | [interrupted-extension](interrupted-extension.md), [ambiguous-missing-value](ambiguous-missing-value.md), [literal-field-as-offset](literal-field-as-offset.md), [padded-title](padded-title.md), [serial-dates-as-numbers](serial-dates-as-numbers.md), [second-sentinel-in-scale](second-sentinel-in-scale.md), [stray-quotes-with-extra-separators](stray-quotes-with-extra-separators.md), [released-profile-emptied-column](released-profile-emptied-column.md), [old-copy-reread-for-profile](old-copy-reread-for-profile.md) |
 | New, in a bank's stored files, data admission and privacy budget | Fixed | [bank-split-payments-hide-edits](bank-split-payments-hide-edits.md), [upgrade-export-stale-local-model](upgrade-export-stale-local-model.md), [bank-second-restore-keeps-old-local-model](bank-second-restore-keeps-old-local-model.md), [bank-restore-compares-with-obsolete-file](bank-restore-compares-with-obsolete-file.md), [bank-appended-sentinel](bank-appended-sentinel.md), [bank-added-cents-hidden-by-reexport](bank-added-cents-hidden-by-reexport.md), [paused-command-blocks-scoring](paused-command-blocks-scoring.md) |
 | New: edits of several columns beside split payments, without retained rows; an emptied or recoded column in added rows | Open | `test_bank_edited_rows.py`, `test_bank_added_rows.py` |
@@ -175,12 +181,18 @@ are from a review of the project's records.
 | New: recomputed columns and text placeholders spend a second budget; a short rolling window loses new rows | Open | `test_spent_rows.py`, [bank-four-recomputed-columns-double-spend](bank-four-recomputed-columns-double-spend.md), [bank-text-placeholder-double-spend](bank-text-placeholder-double-spend.md) |
 | New, in the operator's tools | Fixed | [idle-bank-misses-recovery](idle-bank-misses-recovery.md), [later-operator-locked-out](later-operator-locked-out.md), [later-operator-unknown-to-old-disk](later-operator-unknown-to-old-disk.md), [simulate-interrupted-untrained-file](simulate-interrupted-untrained-file.md), [simulate-skips-loading-bank](simulate-skips-loading-bank.md) |
 | Lead: a backup whose ledger is cut within a line restores nothing | Not a bug | By the code, the error names the line, and the rest is restored once it is deleted. |
-| Leads, each seen once: a resume accepts another `--model` after `[model]` settings; `simulate` names no cause for a corrupt single ledger; an operator's own rotation is not stored; a leader at 1 Mbit/s keeps its term; the missing value `999` does not match the category `999.000`; Buddhist-era years are read as written; a suspended bank lacked 3 turns after a rollback of about 40 laps, probably by `max_retraining_laps`; an honest ring with 2-step turns flagged itself | Not tried | |
+| Leads, each seen once: a resume accepts another `--model` after `[model]` settings; an operator's own rotation is not stored; a leader at 1 Mbit/s keeps its term; the missing value `999` does not match the category `999.000`; Buddhist-era years are read as written; a suspended bank lacked 3 turns after a rollback of about 40 laps, probably by `max_retraining_laps`; an honest ring with 2-step turns flagged itself | Not tried | |
 | New, on slow links and with an open turn | Fixed | [admission-during-last-turn](admission-during-last-turn.md), [repeated-bank-flag-misses-open-turn](repeated-bank-flag-misses-open-turn.md), [snapshot-livelock-on-slow-link](snapshot-livelock-on-slow-link.md) |
-| New: a large state cannot be read over a slow link | Open | `test_slow_state_read.py`, [state-read-on-slow-link](state-read-on-slow-link.md). No fix tried. |
-| New: the leader stays, and the ring stalls, if a one-way firewall keeps a majority from calling it and every replica is impaired | Open | `test_one_way_firewall.py`. No fix tried. `status` names the connections: [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md) |
+| New: a large state cannot be read over a slow link | Fixed | [state-read-on-slow-link](state-read-on-slow-link.md) |
+| New, in witnesses, votes and the queue | Fixed | [rotated-signer-hides-old-disk](rotated-signer-hides-old-disk.md), [returned-bank-never-seated](returned-bank-never-seated.md), [interrupted-turn-hides-deferred-turn](interrupted-turn-hides-deferred-turn.md) |
+| New, in custom layers, frames and a bank's jobs | Fixed | [export-reseeds-custom-layers](export-reseeds-custom-layers.md), [vetting-in-training-mode](vetting-in-training-mode.md), [custom-layers-crash-banks](custom-layers-crash-banks.md), [encode-frame-skips-punctuation](encode-frame-skips-punctuation.md), [label-named-like-a-value](label-named-like-a-value.md), [job-loses-its-copy](job-loses-its-copy.md) |
+| New, in `simulate`, `status` and `doctor` | Fixed | [resume-undoes-set-laps](resume-undoes-set-laps.md), [signal-keeps-flagged-exports](signal-keeps-flagged-exports.md), [resume-ignores-edited-settings](resume-ignores-edited-settings.md), [simulate-waits-without-cause](simulate-waits-without-cause.md), [status-advises-superseded-command](status-advises-superseded-command.md), [doctor-passes-damaged-settings](doctor-passes-damaged-settings.md) |
+| New: a small ring drops a missed turn early | Open | `test_deferral_distance.py`, [deferral-in-small-ring](deferral-in-small-ring.md) |
+| Leads, seen once or read in the code: an overloaded replica ignored SIGTERM for 30 s; a resumed bank repeats a refused turn; a failed backup may spoil an earlier one; a deleted `bank.toml` may reset input options; a Parquet INTERVAL column gives a panic message; an uploader may predict the rounding noise; `demo` printed "Event loop is closed" | Not tried | |
+| New: the leader stays if a one-way firewall keeps a majority from calling it | Fixed | [one-way-firewall](one-way-firewall.md) |
+| New: experts stay pending while the leader cannot call a majority | Open | `test_one_way_experts.py`, [one-way-firewall](one-way-firewall.md) |
 | New: an expired operator's rotation exits with 0 and changes nothing | Open | `test_enrolment_outputs.py`, [later-operator-locked-out](later-operator-locked-out.md) |
-| New: a leader that cannot write experts looks healthy | Open | `test_upload_write_error.py`, [write-error-shown-as-healthy](write-error-shown-as-healthy.md) |
+| New: a leader that cannot write experts looks healthy | Fixed | [unwritable-objects](unwritable-objects.md) |
 | New: a sparse morning needs `clock` | Not a bug | It is ambiguous: [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: an afternoon alone without AM or PM | Open | `test_misread_files.py`, [business-hours-lose-pm](business-hours-lose-pm.md) |
 | New: typographic punctuation in a category | Open for schema versions 1 and 2 | `test_misread_files.py`, [typographic-punctuation](typographic-punctuation.md) |
@@ -199,8 +211,7 @@ failed set-up fails the test.
 | A silenced backbone, flooding experts, a flooding backbone, an evasive trigger | 46, 48, 100 and 100% hidden | 20% |
 | Labels, features from known rows, a level from its route | 100, 99.96 and 98% | 50, 50 and 60% |
 
-K70's own case scores 0.95, too near the limit for a strict mark. Its test keeps that ring and assertion, and adds the seed that
-scores 0.45. Splitting generated rows among 6 banks by one column refused no honest turn, on four columns; the highest score was 0.21.
+The vetting scores precede [the strict score](heavy-poison-passes.md). Splitting generated rows among 6 banks by one column refused no honest turn, on four columns; the highest score was 0.21.
 
 The release cases use written-out audit figures, and the floor's cases set the backbone's logits directly. The vetting cases show
 that a poisoned turn is accepted, not how much it hides. Backdoors as strong as the documented ones need rings too long for a test.
