@@ -40,9 +40,9 @@ honest losses lie 1/80 apart. Six liars who continue that sequence at one end se
 other end for a model that is 0.075 worse, so no rule on those losses is right in both cases. A forced release is not established there.
 With panels of 21 from 240 banks, a slow decline was still established 10.5% below the first release in the worst of five runs.
 
-**Cost.** `checkpoint_accepted` and the state have one more field, omitted if false. The first minimum, a recall of 0.05 alone, paused two
-honest rings in an independent test: one with tied scores and a PR-AUC of 0.22, and one whose best possible recall was 0.034. It is now 0.015, beside
-a PR-AUC of 0.05. The figures above are for the first minimum.
+**Cost.** `checkpoint_accepted` and the state have one more field, omitted if false. A ring whose honest recall at 1% and PR-AUC are both below 0.05
+needs one reset. Recall alone paused an honest ring with tied scores and a PR-AUC of 0.22, in an independent test. A minimum of 0.015 was tried too:
+with noise and liars, random scores then passed one of 13 audits at 3, 20 and 240 banks.
 
 **Tests.** `tests/unit/test_vetting_release.py`, from `test_liars_that_omit_training_figures_do_not_skip_that_comparison` to
 `test_figures_of_liars_alone_do_not_establish_quality`; `test_ledger_marks_only_a_release_with_a_baseline_as_established`; and

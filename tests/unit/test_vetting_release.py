@@ -316,9 +316,8 @@ def test_first_release_that_catches_no_fraud_is_refused_until_a_reset(bank_count
     assert not consortium.is_quality_established
 
 
-@pytest.mark.parametrize(("pr_auc", "recall"), [(0.22, 0.0), (0.02, 0.02)])
-def test_first_release_with_tied_scores_or_hard_fraud_is_accepted(pr_auc, recall):
-    quality = create_quality(recall, 200).model_copy(update={"pr_auc": pr_auc})
+def test_first_release_with_tied_scores_is_accepted():
+    quality = create_quality(0, 200).model_copy(update={"pr_auc": 0.22})
     assert Consortium(5).record_audit(create_bank_reports(range(5), quality=quality)) is None
 
 

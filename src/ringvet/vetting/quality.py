@@ -29,10 +29,8 @@ MIN_SHARED_BANK_COUNT = 11
 ROW_EFFECT_ERROR_COUNT = 5
 """Standard errors from which two panels' levels of one release show that the rows became harder.
 Liars shift each level by about one, and every false result would lower the records permanently."""
-USEFUL_QUALITY = 0.1
-"""A release that catches no fraud has a recall significantly below this, and half this PR-AUC."""
-MIN_RECALL = 0.015
-"""At 1% false positives, where random scores have 0.01."""
+MIN_RECALL = 0.05
+"""At 1% false positives, where random scores have a recall of 0.01."""
 
 
 @dataclass(frozen=True)
@@ -77,10 +75,8 @@ def find_quality_loss(
 
 
 def find_insufficient_recall(config: VettingConfig, panel: Panel) -> str | None:
-    """Return a description if the model is hardly better than random scores."""
-    limit, useful_level = (
-        value * (1 - config.quality_tolerance) for value in (MIN_RECALL, USEFUL_QUALITY)
-    )
+    """Return a description if the recall is below MIN_RECALL, and significantly below twice it."""
+    limit = MIN_RECALL * (1 - config.quality_tolerance)
     audits = {"held-out": panel}
     if panel.has_enough_training_figures():
         audits["training"] = panel.select_training_figures()
@@ -92,7 +88,7 @@ def find_insufficient_recall(config: VettingConfig, panel: Panel) -> str | None:
         error = config.quality_standard_error_count * recall.standard_error
         # A good model has no recall at 1% if more of the legitimate rows tie at its highest score.
         pr_auc = _estimate_level(qualities, MIN_BANK_DEVIATION, attrgetter("pr_auc"))
-        if recall.mean < min(limit, useful_level - error) and pr_auc.mean < useful_level / 2:
+        if recall.mean < min(limit, 2 * limit - error) and pr_auc.mean < limit:
             return (
                 f"recall at 1% false positives is {recall.mean:.3f}, by {len(qualities)} banks' "
                 f"{row_kind} rows; the minimum is {limit:.3f}"
