@@ -40,6 +40,9 @@ honest losses lie 1/80 apart. Six liars who continue that sequence at one end se
 other end for a model that is 0.075 worse, so no rule on those losses is right in both cases. A forced release is not established there.
 With panels of 21 from 240 banks, a slow decline was still established 10.5% below the first release in the worst of five runs.
 
+An independent test showed an established release in which one of 5 honest banks fell from 0.40 to 0.01, because `estimate_mean` clips each bank.
+The unclipped mean must now be within the tolerance too (`test_quality_is_not_established_if_a_few_honest_banks_lose_it`). Such a release is still accepted.
+
 **Cost.** `checkpoint_accepted` and the state have one more field, omitted if false. A ring whose honest recall at 1% and PR-AUC are both below 0.05
 needs one reset. Recall alone paused an honest ring with tied scores and a PR-AUC of 0.22, in an independent test. A minimum of 0.015 was tried too:
 with noise and liars, random scores then passed one of 13 audits at 3, 20 and 240 banks.

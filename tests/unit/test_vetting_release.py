@@ -348,6 +348,20 @@ def test_quality_is_established_only_with_a_baseline_and_enough_fraud(bank_count
     assert consortium.is_quality_established == (fraud_count == 200)
 
 
+@pytest.mark.parametrize(("bank_count", "ruined_count"), [(5, 1), (20, 4)])
+def test_quality_is_not_established_if_a_few_honest_banks_lose_it(bank_count, ruined_count):
+    consortium, good = Consortium(bank_count), create_quality(GOOD, 2000)
+    assert consortium.record_audit(create_bank_reports(range(bank_count), quality=good)) is None
+    reports = create_bank_reports(range(bank_count), quality=good, reference_quality=good)
+    assert consortium.record_audit(reports) is None and consortium.is_quality_established
+
+    ruined = create_quality(0.01, 2000)
+    changes = create_bank_reports(range(ruined_count), quality=ruined, reference_quality=good)
+    consortium.record_audit(reports | changes)
+
+    assert not consortium.is_quality_established
+
+
 def test_figures_of_liars_alone_do_not_establish_quality():
     consortium = Consortium(20, liar_count=2, without_fraud=range(2, 20))
 

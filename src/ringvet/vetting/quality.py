@@ -111,8 +111,10 @@ def is_loss_ruled_out(config: VettingConfig, panel: Panel, releases: Mapping[int
     def is_conclusive(item: Comparison) -> bool:
         error = config.quality_standard_error_count * item.drop.standard_error
         if item.is_paired:
-            # The second error term covers what liars and the clip of estimate_mean can hide.
-            return max(0.0, item.drop.mean) + 2 * error < tolerance * item.baseline
+            # estimate_mean clips a few banks' large drops. The second error term covers liars.
+            drops = sorted(item.bank_drops, reverse=True)[panel.max_liar_count :]
+            drop = max(statistics.fmean(drops), max(0.0, item.drop.mean) + 2 * error)
+            return drop < tolerance * item.baseline
         # The drop of levels varies with the draw of the panel, so only their precision counts.
         return item.release_id in paired_ids or error < tolerance * item.baseline
 
