@@ -157,3 +157,18 @@ async def test_lost_command_is_listed_unless_it_would_undo_a_later_one(
     commands = acknowledged_commands.load_commands(operator.config)
     actions = await acknowledged_commands.list_undone_actions(None, commands, ring.state)
     assert actions == ((lost_action,) if is_listed else ())
+
+
+@run_in_event_loop
+async def test_repetition_of_a_lost_command_keeps_a_later_lost_one_listed(tmp_path):
+    operator, first, second = Operator(tmp_path), SetLapCount(lap_count=2), SetLapCount(lap_count=3)
+    operator.create_backup()
+    for action in (first, second, first):
+        ring = operator.ring
+        ring.append(ring.build_command(action))
+        await acknowledged_commands.store_entry(operator.config, create_client(ring), action)
+        if action is second:
+            operator.recover_backup()
+
+    commands = acknowledged_commands.load_commands(operator.config)
+    assert await acknowledged_commands.list_undone_actions(None, commands, ring.state) == (second,)

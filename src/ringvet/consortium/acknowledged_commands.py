@@ -87,6 +87,32 @@ async def _fetch_target_entries(
     return entries
 
 
+def _find_lost_commands(
+    commands: Sequence[StoredCommand], state: RingState
+) -> dict[Action, StoredCommand]:
+    return {
+        record.command.action: command
+        for command in commands
+        if isinstance(record := command.entry.record, CommandApplied)
+        and command.entry.run_id == state.run_id
+        and record.command.command_id not in state.command_ids
+    }
+
+
+async def _delete_superseded_commands(
+    config: ClientConfig, client: RingClient, state: RingState, action: Action
+) -> None:
+    """Delete the lost commands that would undo action, unless action itself repeats a lost one."""
+    commands = load_commands(config)
+    for entry in (command.entry for command in commands):
+        is_same = isinstance(entry.record, CommandApplied) and entry.record.command.action == action
+        if is_same and entry not in await client.read_entries(entry.index, 1):
+            return
+    for lost_action in _find_lost_commands(commands, state):
+        if _is_superseded(lost_action, action):
+            _get_path(config, lost_action).unlink(missing_ok=True)
+
+
 async def store_entry(config: ClientConfig, client: RingClient, action: Action) -> None:
     """Call once the ledger holds action. A failure does not make the command fail."""
     path = _get_path(config, action)
@@ -105,6 +131,7 @@ async def store_entry(config: ClientConfig, client: RingClient, action: Action) 
         if entries := entries[-1:]:
             if isinstance(action, FlagCheckpoint):
                 entries += await _fetch_target_entries(client, state, action.checkpoint_id)
+            await _delete_superseded_commands(config, client, state, action)
             write_atomically(path, b"\n".join(entry.to_bytes() for entry in entries))
     except (RingvetError, OSError) as error:
         print(f"Warning: the command is applied, but {path} lacks it: {error}", file=sys.stderr)
@@ -178,16 +205,9 @@ async def list_undone_actions(
     # Any other command can become necessary again once an earlier one is repeated.
     permanent_types = AdmitMember, RotateKey, FlagCheckpoint
     needed_actions: list[Action] = []
-    for command in commands:
-        record = command.entry.record
-        if not isinstance(record, CommandApplied) or command.entry.run_id != state.run_id:
-            continue
-        if record.command.command_id in state.command_ids:
-            applied = record.command.action
-            needed_actions = [item for item in needed_actions if not _is_superseded(item, applied)]
-            continue
-        candidates = [record.command.action]
-        if isinstance(flag := record.command.action, FlagCheckpoint):
+    for lost_action, command in _find_lost_commands(commands, state).items():
+        candidates = [lost_action]
+        if isinstance(flag := lost_action, FlagCheckpoint):
             target_ids = await _list_target_ids(client, state, command)
             candidates = [flag.model_copy(update={"checkpoint_id": item}) for item in target_ids]
         for action in candidates:
