@@ -7,7 +7,8 @@ Large packets were dropped on etcd's ports only, or only above 4,000 bytes. The 
 
 **Fix.** A status says whether the replica's appends or claims fail. After three heartbeat timeouts of that without a new entry, every
 replica reports it, and the Raft leader tries a write. It pauses its member if the write fails, a read succeeds and the commit index has
-not moved. Statuses are also padded to the machine's largest MTU, since deltas use the replica port.
+not moved. Statuses were also padded to the machine's largest MTU during the measurements below, which was
+[undone](jumbo-padding-on-slow-links.md).
 
 | Option not taken | Why |
 |---|---|
@@ -26,9 +27,9 @@ not moved. Statuses are also padded to the machine's largest MTU, since deltas u
 | Every etcd sync delayed by 0.4 or 0.7 s, or the Raft followers' by 0.5 or 1.5 s | | No pause, transfer or takeover |
 | All replicas and 20 busy loops on one core | | No pause, transfer or takeover |
 
-**Tests.** `tests/integration/test_etcd_port_mtu.py`, `test_raft_leader_replacement.py` and `test_replica_health.py`. The expected failure
+**Tests.** `tests/integration/test_etcd_port_mtu.py` and `test_raft_leader_replacement.py`. The expected failure
 moved the fault to the next Raft leader at once, four times. With the fix it failed at the second fault in the 2 runs that got there,
 because the relay still stalled the first replica's connections, so two of three were faulty. Each of the four faults now gets a new
 cluster, with the same timeout.
 
-**Cost.** One field in the statuses, and 720 kbit/s instead of 120 between replicas with jumbo frames. The MTU is read once, at the start.
+**Cost.** One field in the statuses.

@@ -178,14 +178,14 @@ async def test_outdated_reply_of_a_peer_does_not_protect_a_dead_leader(tmp_path)
                 await cluster.wait_until(campaign.done)
 
 
-async def start_relay(address: str, is_dropping: asyncio.Event, is_upstream: bool):
-    """Once is_dropping is set, stall one direction at its first write of 1,400 bytes or more."""
+async def start_relay(address: str, is_dropping: asyncio.Event, is_upstream: bool, mtu_bytes: int):
+    """Once is_dropping is set, stall one direction at its first write of mtu_bytes or more."""
 
     async def forward(reader, writer, is_faulty):
         is_stalled = False
         with closing(writer), suppress(ConnectionError):
             while data := await reader.read(1 << 16):
-                is_stalled |= is_faulty and is_dropping.is_set() and len(data) >= 1400
+                is_stalled |= is_faulty and is_dropping.is_set() and len(data) >= mtu_bytes
                 if not is_stalled:
                     writer.write(data)
 
@@ -199,13 +199,14 @@ async def start_relay(address: str, is_dropping: asyncio.Event, is_upstream: boo
     return await asyncio.start_server(relay_connection, "127.0.0.1", 0)
 
 
-@run_in_event_loop
-async def test_follower_replaces_leader_whose_large_packets_are_dropped(tmp_path):
-    async with run_ledger_cluster(tmp_path, 3) as cluster, AsyncExitStack() as stack:
+@asynccontextmanager
+async def run_cluster_with_mtu_fault(directory, mtu_bytes):
+    """Yield a cluster and the leadership of a, whose large writes to its peers are dropped."""
+    async with run_ledger_cluster(directory, 3) as cluster, AsyncExitStack() as stack:
         is_dropping = asyncio.Event()
         for source, target in ("ab", "ac", "ba", "ca"):
             address = cluster.configs[target].bind_address
-            relay = await start_relay(address, is_dropping, is_upstream=source == "a")
+            relay = await start_relay(address, is_dropping, source == "a", mtu_bytes)
             stack.callback(relay.close)
             relay_address = f"127.0.0.1:{relay.sockets[0].getsockname()[1]}"
             channel = create_channel(relay_address, cluster.credentials[source], target)
@@ -214,9 +215,13 @@ async def test_follower_replaces_leader_whose_large_packets_are_dropped(tmp_path
             stack.enter_context(patch.object(peer, "channel", channel))
         old_leadership = await cluster.ledgers["a"].acquire_leadership()
         await cluster.get_length("b")
-
         is_dropping.set()
+        yield cluster, old_leadership
 
+
+@run_in_event_loop
+async def test_follower_replaces_leader_whose_large_packets_are_dropped(tmp_path):
+    async with run_cluster_with_mtu_fault(tmp_path, 1400) as (cluster, old_leadership):
         async with run_campaign(cluster, "b") as campaign:
             await cluster.wait_until(campaign.done)
         await old_leadership.wait_until_lost()

@@ -15,12 +15,7 @@ from ringvet.protocol.voting import Outcome
 from ringvet.replica.log import RingLog
 from ringvet.replica.recovery.admission import PeerStatus, Severity
 from ringvet.replica.recovery.health import HealthMonitor
-from ringvet.replica.recovery.peers import (
-    MAX_FAILURE_COUNT,
-    Peers,
-    _encode_padded,
-    _read_largest_mtu,
-)
+from ringvet.replica.recovery.peers import MAX_FAILURE_COUNT, Peers
 from ringvet.replica.sessions import BankSession, SessionRegistry
 from ringvet.simulation.in_process_links import MemoryLeadership
 from tests.ledger_cluster import run_in_event_loop
@@ -241,16 +236,3 @@ def test_audit_counts_for_the_bank_quorum_only_if_turns_wait_for_it(is_last_rele
     assert not can_pass_vote(ring, ring.banks[6:], is_panel=True)
     assert has_bank_quorum(ring, ring.banks[:6]) != is_last_release
     assert has_bank_quorum(ring, ring.banks[:7])
-
-
-@pytest.mark.parametrize(("mtu_bytes", "expected_bytes"), [(1280, 1500), (9000, 9000)])
-def test_status_fills_a_packet_of_the_largest_interface(monkeypatch, mtu_bytes, expected_bytes):
-    sizes = {"lo": 65536, "eth0": mtu_bytes}
-    interfaces = {name: SimpleNamespace(mtu=size, isup=True) for name, size in sizes.items()}
-    monkeypatch.setattr("psutil.net_if_stats", lambda: interfaces)
-
-    _read_largest_mtu.cache_clear()
-    data = _encode_padded(PeerStatus(name="a"))
-    _read_largest_mtu.cache_clear()
-
-    assert len(data) == expected_bytes

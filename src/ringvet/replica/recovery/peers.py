@@ -5,10 +5,8 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
 
 import grpc
-import psutil
 import structlog
 from pydantic import NonNegativeInt, ValidationError
 
@@ -31,22 +29,12 @@ POLL_INTERVAL_SECONDS = 0.2
 # Counting failed calls instead of seconds keeps a pause of this process from accusing its peers.
 # A refused connection fails at once, so a crash is detected sooner than silence.
 MAX_FAILURE_COUNT = 3
-ETHERNET_MTU_BYTES = 1500
-MAX_JUMBO_MTU_BYTES = 9216
-"""Excludes the loopback interface."""
-
-
-@cache
-def _read_largest_mtu() -> int:
-    with suppress(OSError):
-        sizes = [item.mtu for item in psutil.net_if_stats().values() if item.isup]
-        return max([ETHERNET_MTU_BYTES, *(size for size in sizes if size <= MAX_JUMBO_MTU_BYTES)])
-    return ETHERNET_MTU_BYTES
+MIN_MESSAGE_BYTES = 1500
+"""Fills an Ethernet packet, so that a path with too small an MTU fails these calls too."""
 
 
 def _encode_padded(document: Document) -> bytes:
-    """Fill a packet, so that a path with too small an MTU fails these calls too."""
-    return document.to_bytes().ljust(_read_largest_mtu())
+    return document.to_bytes().ljust(MIN_MESSAGE_BYTES)
 
 
 class EntryRange(Document):
