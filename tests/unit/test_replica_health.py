@@ -44,6 +44,7 @@ def test_takeover_needs_a_continuous_difference(
     clock = SimpleNamespace(seconds=0.0)
     peers = SimpleNamespace(
         list_disconnected_names=lambda _: [],
+        count_callers=lambda *_, **__: 2,
         list_latest_statuses=lambda: [
             PeerStatus(
                 name="a",
@@ -70,7 +71,7 @@ def test_disconnection_is_confirmed_without_any_status_but_only_if_continuous():
     peers = SimpleNamespace(
         list_disconnected_names=lambda _: disconnected_names,
         list_latest_statuses=list,
-        count_callers=lambda *_: 0,
+        count_callers=lambda *_, **__: 0,
     )
     monitor = HealthMonitor("b", 3, None, peers, lambda: True, lambda: True, 2)
 
@@ -151,6 +152,9 @@ CALLS_OF_C = "ac ca bc cb"
         ({"blocked_calls": "ab bc ca"}, ""),
         ({"dropped_replies": "ba ca"}, "bc"),
         ({"dropped_replies": "ba"}, ""),
+        ({"blocked_calls": "ba", "unwritable": "c"}, "bc"),
+        ({"blocked_calls": "ba", "unwritable": "b"}, ""),
+        ({"blocked_calls": "ab", "unwritable": "c"}, ""),
     ],
     ids=str,
 )

@@ -51,7 +51,7 @@ class HealthMonitor:
             return Severity.NO_TURNS, disconnection
         if not self._has_bank_quorum():
             return Severity.NO_TURNS, disconnection or "connections from the banks"
-        if reason := self.find_storage_outage():
+        if reason := self.find_storage_outage() or self._find_missing_writable_callers():
             return Severity.NO_TURNS, reason
         if disconnection or not self.can_write_objects():
             return Severity.NO_EXPERTS, disconnection  # Replica.get_status shows a write error.
@@ -63,12 +63,23 @@ class HealthMonitor:
 
     def find_storage_outage(self) -> str | None:
         """Return what is awaited if write errors leave no majority that can sign a receipt."""
-        results = {item.name: item.can_write_objects for item in self._peers.list_latest_statuses()}
-        results[self._name] = self.can_write_objects()
+        results = self._get_write_results()
         names = sorted(name for name, can_write in results.items() if not can_write)
         if names and sum(results.values()) < self._quorum:
             return f"an operator: {format_names(names)} cannot write to objects/"
         return None
+
+    def _find_missing_writable_callers(self) -> str | None:
+        """A receipt for a turn needs a replica that can both write and call the leader."""
+        names = [name for name, can_write in self._get_write_results().items() if not can_write]
+        caller_count = self._peers.count_callers(self._timeout_seconds, excluded_names=names)
+        if self.can_write_objects() + caller_count < self._quorum:
+            return "connections from a majority of replicas that can write to objects/"
+        return None
+
+    def _get_write_results(self) -> dict[str, bool]:
+        results = {item.name: item.can_write_objects for item in self._peers.list_latest_statuses()}
+        return results | {self._name: self.can_write_objects()}
 
     def find_disconnection(self) -> str | None:
         """Return what is awaited unless this replica exchanges statuses with a majority."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -126,10 +126,10 @@ class Peers:
         since = time.monotonic() - timeout_seconds
         return tuple(name for name, peer in self._peers.items() if peer.request_time >= since)
 
-    def count_callers(self, timeout_seconds: float) -> int:
+    def count_callers(self, timeout_seconds: float, excluded_names: Container[str] = ()) -> int:
         """Return how many peers have called within timeout_seconds, and receive the replies."""
-        since = time.monotonic() - timeout_seconds
-        return sum(peer.call_time >= since for peer in self._peers.values())
+        since, peers = time.monotonic() - timeout_seconds, self._peers.items()
+        return sum(peer.call_time >= since for name, peer in peers if name not in excluded_names)
 
     def has_leader_answered(self, timeout_seconds: float) -> bool:
         """Return whether a peer with a term has answered a call made within timeout_seconds."""
