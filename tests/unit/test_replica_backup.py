@@ -180,6 +180,21 @@ def test_restore_archives_a_raft_log_only_if_it_is_of_an_earlier_epoch(
     assert replica.list_stored_entries() == replica.list_ring_entries()
 
 
+def test_failed_backups_keep_the_earlier_one_restorable(replica):
+    expected = create_backup(replica.config, replica.backup)
+    for _ in range(2):
+        get_delta_path(replica.layout.directory, *replica.accept_turns(1)).unlink()
+        with pytest.raises(IncompleteBackupError):
+            create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+
+    assert restore_backup(replica.config, replica.backup / "before-failure") == expected
+
+    replica.store_ring()
+    create_backup(replica.config, replica.backup)
+    assert not (replica.backup / "before-failure").exists()
+
+
 def test_lost_delta_is_named_until_its_checkpoint_is_flagged(replica):
     _, lost_id, *_ = checkpoint_ids = replica.list_ids()
     get_delta_path(replica.layout.directory, lost_id).unlink()

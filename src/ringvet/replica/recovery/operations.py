@@ -3,11 +3,12 @@
 import asyncio
 import fcntl
 import itertools
+import shutil
 import sqlite3
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, Literal
 
@@ -49,6 +50,7 @@ from ringvet.transport.credentials import KitError
 MANIFEST_FILE = "backup.json"
 LEDGER_FILE = "ledger.jsonl"
 LOCK_FILE = "backup.lock"
+EARLIER_BACKUP_DIRECTORY = "before-failure"
 STATE_FILE_PATTERNS = (
     "ledger.sqlite*",
     "objects",
@@ -191,6 +193,16 @@ def _require_extension(ledger_path: Path, output_directory: Path) -> None:
                 )
 
 
+def _keep_earlier_backup(output_directory: Path) -> None:
+    """Keep the backup before the first failed one restorable. It shares objects/."""
+    directory = output_directory / EARLIER_BACKUP_DIRECTORY
+    paths = [output_directory / name for name in (LEDGER_FILE, MANIFEST_FILE)]
+    if all(map(Path.exists, paths)) and not (directory / MANIFEST_FILE).exists():
+        for path in paths:
+            with path.open("rb") as source, open_atomically(directory / path.name) as destination:
+                shutil.copyfileobj(source, destination)
+
+
 async def _fetch_from_peers(config: ReplicaConfig, copy: ObjectCopy) -> None:
     try:
         peers = create_client(config)
@@ -234,6 +246,8 @@ def create_backup(
             copy.copy_objects([ObjectStore(layout.objects_directory)])
             if copy.list_absent_objects() and not stale_reason:
                 asyncio.run(_fetch_from_peers(config, copy))
+            if copy.describe_missing_objects():
+                _keep_earlier_backup(output_directory)
         manifest = _create_manifest(fold, copy)
         write_atomically(output_directory / MANIFEST_FILE, manifest.to_bytes())
     if stale_reason:
@@ -250,6 +264,10 @@ def create_backup(
         warn(
             f"{message} No replica has them, and the tip and the served releases do not need them."
         )
+    for name in (MANIFEST_FILE, LEDGER_FILE):
+        (output_directory / EARLIER_BACKUP_DIRECTORY / name).unlink(missing_ok=True)
+    with suppress(OSError):
+        (output_directory / EARLIER_BACKUP_DIRECTORY).rmdir()
     return manifest
 
 
@@ -305,8 +323,10 @@ def _restore_state(layout: StateLayout, file: BinaryIO, fold: ReplicaFold) -> Ob
         is_behind = shared_count < fold.length
         _fold_entries(fold, select_entries(connection, fold.length))
         copy = ObjectCopy(fold, ObjectStore(layout.objects_directory))
-        archives = layout.directory.glob("archive.replaced-*/objects")
-        directories = [Path(file.name).with_name("objects"), *archives]
+        archives = list(layout.directory.glob("archive.replaced-*/objects"))
+        if (directory := Path(file.name).absolute().parent).name == EARLIER_BACKUP_DIRECTORY:
+            archives = [directory.with_name("objects"), *archives]
+        directories = [directory / "objects", *archives]
         copy.copy_objects([ObjectStore(item) for item in directories if item.is_dir()])
         if is_behind:
             (backup_head,) = deque(_iterate_lines(file), maxlen=1)
