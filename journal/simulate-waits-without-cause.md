@@ -4,7 +4,7 @@
 
 **Cause.** Only a failure of etcd and blocked votes were reported.
 
-**Fix.** After 30 s without an entry or a ready leader, it prints what a replica awaits. It does not exit, because `replica recover` needs the
+**Fix.** After 30 s without an entry or a ready leader that has every delta, it prints what a replica awaits. It does not exit, because `replica recover` needs the
 replicas to run.
 
 **Test.** `test_run_that_needs_an_operator_prints_the_cause`.

@@ -274,10 +274,13 @@ def test_resume_of_a_run_without_a_lap_limit_retrains_every_lap(copy):
 
 
 def test_flag_deletes_the_withdrawn_exports_before_the_command_ends(copy):
+    (user_path := copy / "run/banks/a/model/scores.csv").touch()
+    (link := copy / "run/banks/c/model").symlink_to(link.rename(copy / "linked-model"))
     with LocalCluster(copy / "run", plan_run(copy)) as cluster:
         asyncio.run(RunMonitor(cluster, None, [FlagBanks(names=("b",))]).wait_for_completion())
 
-    assert [*copy.glob("run/report.*"), *copy.glob("run/banks/*/model")] == []
+    assert [*copy.glob("run/report.*"), *copy.glob("run/banks/*/model/*")] == [user_path]
+    assert list(link.iterdir()) == []
     assert b"flag_banks" in (copy / "run/ledger.jsonl").read_bytes()
 
 

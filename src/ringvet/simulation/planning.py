@@ -19,6 +19,7 @@ from ringvet.model.config import LARGE_PRESETS, MODEL_PRESETS, choose_model_conf
 from ringvet.model.schedule import choose_training_config
 from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.commands import Command, SetLapCount
+from ringvet.protocol.document import compute_digest
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import Charter, CommandApplied
@@ -143,18 +144,13 @@ def override_spec(
     """
     copy_path, content = directory / "settings.toml", settings_path.read_bytes()
     settings, rules = override_settings(spec.settings, spec.rules, settings_path)
-    has_charter = (directory / CHARTER_FILE).exists()
-    if not has_charter and not copy_path.exists():
+    if not (directory / CHARTER_FILE).exists() and not copy_path.exists():
         write_atomically(copy_path, content)
-    elif (
-        not copy_path.exists()
-        or copy_path.read_bytes() != content
-        or (
-            has_charter
-            and copy_path.samefile(settings_path)
-            and _contradicts_charter(directory, settings_path)
-        )
-    ):
+    # settings_path may be copy_path itself, after an edit.
+    digest_path, digest = copy_path.with_suffix(".digest"), compute_digest(content).encode()
+    if copy_path.exists() and not (digest_path.exists() and (directory / CHARTER_FILE).exists()):
+        write_atomically(digest_path, compute_digest(copy_path.read_bytes()).encode())
+    if not digest_path.exists() or digest_path.read_bytes() != digest:
         raise RunError(f"{directory} holds a run with other settings. Choose another --output.")
     if lap_count is not None:
         rules = rules.model_copy(update={"lap_count": lap_count})
@@ -170,14 +166,6 @@ def _list_commanded_lap_counts(ledger_path: Path) -> list[int]:
                 case CommandApplied(command=Command(action=SetLapCount(lap_count=int(count)))):
                     lap_counts.append(count)
     return lap_counts
-
-
-def _contradicts_charter(directory: Path, settings_path: Path) -> bool:
-    charter = load_document(Charter, directory / CHARTER_FILE)
-    stored = LearningSettings.model_validate_json(charter.settings)
-    settings, rules = override_settings(stored, charter.rules, settings_path)
-    rules = rules.model_copy(update={"lap_count": charter.rules.lap_count})
-    return (settings.to_bytes(), rules.to_bytes()) != (stored.to_bytes(), charter.rules.to_bytes())
 
 
 def load_stored_options(directory: Path) -> dict[str, Any]:

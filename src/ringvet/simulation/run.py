@@ -3,7 +3,6 @@
 import asyncio
 import fcntl
 import re
-import shutil
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -23,7 +22,7 @@ from ringvet.consortium.status import describe_blocked_vote, fetch_status
 from ringvet.dashboard.page import write_report
 from ringvet.errors import RingvetError
 from ringvet.logs import configure_logging
-from ringvet.model.export import InvalidModelError, load_manifest
+from ringvet.model.export import MODEL_FILE_NAME, InvalidModelError, load_manifest
 from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.commands import Action, FlagBanks, ResumeRing, SetLapCount
 from ringvet.protocol.decisions import is_run_complete
@@ -91,7 +90,7 @@ class RunMonitor:
         self._cluster, self._on_progress = cluster, on_progress
         self._entries: list[LedgerEntry] = []
         self._actions = list(actions)
-        self._has_set_lap_count = False
+        self._has_set_lap_count = self._are_outputs_stale = False
         self._last_warning = ""
         self._progress_time = self._stall_check_time = time.monotonic()
 
@@ -111,21 +110,24 @@ class RunMonitor:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _poll(self, client: RingClient) -> bool:
-        previous_count = len(self._entries)
         while entries := await client.read_entries(len(self._entries), timeout_seconds=0):
             for entry in entries:
                 self.summary.add_entry(entry)
                 self._entries.append(entry)
+                assert self.summary.state is not None
+                is_flag = self.summary.state.last_flag_index == entry.index > 0
+                self._are_outputs_stale |= is_flag or isinstance(entry.record, CommandApplied)
             self._progress_time = self._stall_check_time = time.monotonic()
-            if self._on_progress:
+            if self._on_progress and not self._are_outputs_stale:
                 self._on_progress(self.summary)
         state, lap_count = self.summary.state, self._cluster.spec.rules.lap_count
         if state is None:
             return False
-        new_entries = self._entries[previous_count:]
-        has_command = any(isinstance(entry.record, CommandApplied) for entry in new_entries)
-        if has_command or state.last_flag_index >= previous_count:
-            self.store_outputs()  # A signal may end the run without another call.
+        if self._are_outputs_stale:
+            self.store_outputs()  # Before a flag is shown, since a signal may end the run at once.
+            self._are_outputs_stale = False
+            if self._on_progress:
+                self._on_progress(self.summary)
         if self._actions:
             await client.submit_command(action := self._actions[0])
             is_resumed = isinstance(action, FlagBanks) and state.pause_reason is not None
@@ -153,7 +155,10 @@ class RunMonitor:
     async def _warn_if_unavailable(self, client: RingClient) -> None:
         """The run goes on waiting, since `replica recover` needs its replicas."""
         statuses = list(filter(None, (await client.get_statuses()).values()))
-        if statuses and not any(item.is_leader and item.is_ready for item in statuses):
+        statuses.sort(key=lambda item: not item.is_leader)
+        if statuses and not any(
+            item.is_leader and item.is_ready and not item.lost_checkpoint_ids for item in statuses
+        ):
             warning = (
                 f"Warning: {statuses[0].name} is awaiting {statuses[0].activity.awaiting}\n"
                 f"`ringvet status` in {self._cluster.directory / 'operator'} shows every cause."
@@ -214,7 +219,9 @@ def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None
             if is_flagged or flagged_authors & manifest.expert_digests.keys():
                 for name in ("report.html", "report.json"):
                     (cluster.directory / name).unlink(missing_ok=True)
-                shutil.rmtree(path)
+                (path / MODEL_FILE_NAME).unlink()
+                with suppress(OSError):  # It may be a link, or hold a user's files.
+                    path.rmdir()
 
 
 def initialize_exporter() -> None:
