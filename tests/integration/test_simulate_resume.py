@@ -248,7 +248,7 @@ def test_extension_that_is_killed_once_acknowledged_keeps_its_lap_count(copy, mo
 
 def test_resume_keeps_a_lap_count_that_an_operator_lowered(copy):
     simulate(copy, "--laps", "2")
-    run_simulation(copy / "run", plan_run(copy), actions=[SetLapCount(lap_count=1)])
+    run_simulation(copy / "run", plan_run(copy, lap_count=2), actions=[SetLapCount(lap_count=1)])
 
     assert load_stored_options(copy / "run")["lap_count"] == 1
 

@@ -190,6 +190,7 @@ def test_failed_backups_keep_the_earlier_one_restorable(replica):
 
     assert restore_backup(replica.config, replica.backup / "before-failure") == expected
 
+    get_incomplete_marker_path(replica.layout.ledger_path).unlink()
     replica.store_ring()
     create_backup(replica.config, replica.backup)
     assert not (replica.backup / "before-failure").exists()

@@ -24,7 +24,7 @@ from ringvet.errors import RingvetError
 from ringvet.logs import configure_logging
 from ringvet.model.export import MODEL_FILE_NAME, InvalidModelError, load_manifest
 from ringvet.model.threads import count_usable_cores
-from ringvet.protocol.commands import Action, FlagBanks, ResumeRing, SetLapCount
+from ringvet.protocol.commands import Action, Command, FlagBanks, ResumeRing, SetLapCount
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied, RingPaused
@@ -91,7 +91,7 @@ class RunMonitor:
         self._entries: list[LedgerEntry] = []
         self._actions = list(actions)
         self._has_set_lap_count = self._are_outputs_stale = False
-        self._last_warning = ""
+        self._start_unix_seconds, self._last_warning = time.time(), ""
         self._progress_time = self._stall_check_time = time.monotonic()
 
     async def wait_for_completion(self) -> RingState:
@@ -117,6 +117,9 @@ class RunMonitor:
                 assert self.summary.state is not None
                 is_flag = self.summary.state.last_flag_index == entry.index > 0
                 self._are_outputs_stale |= is_flag or isinstance(entry.record, CommandApplied)
+                match entry.record:
+                    case CommandApplied(command=Command(action=SetLapCount())):
+                        self._has_set_lap_count |= entry.unix_seconds >= self._start_unix_seconds
             self._progress_time = self._stall_check_time = time.monotonic()
             if self._on_progress and not self._are_outputs_stale:
                 self._on_progress(self.summary)
