@@ -20,7 +20,6 @@ from ringvet.bench.plain_ring import create_scorer, train_plain_ring
 from ringvet.bench.workers import create_worker_pool
 from ringvet.data.dataset import open_dataset
 from ringvet.data.schema import load_schema
-from ringvet.model.ensemble.column_mask import fit_column_mask
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.ensemble import fit_ensemble, select_calibration_rows
 from ringvet.model.ensemble.expert_training import train_expert
@@ -85,13 +84,11 @@ def export_largest_bank(directory: Path, workload: Workload, expert_count: int) 
     ring = train_plain_ring(settings.model, settings.training, schema.level_counts, datasets, 1, 0)
     local_model = train_local_model(datasets[0], schema.level_counts, CORE_COUNT).to_bytes()
     rows, labels = select_calibration_rows(datasets[0])
-    scorer = create_scorer(settings.model, ring.release, ring.end_layers[0])
-    logits = scorer(rows)
-    mask = fit_column_mask(rows, labels, logits, scorer, schema.level_counts)
+    logits = create_scorer(settings.model, ring.release, ring.end_layers[0])(rows)
     parts = load_parts(experts, local_model, schema)
     count = RingRules().count_malicious_banks(len(parts[0]))
     calibration = fit_ensemble(
-        rows, labels, logits, *parts, settings.ensemble, count, schema, mask
+        rows, labels, logits, *parts, settings.ensemble, count, schema
     ).calibration
     ensemble = SerializedEnsemble(experts, local_model, calibration)
     export_model(

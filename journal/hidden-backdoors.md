@@ -1,16 +1,15 @@
 # Hidden backdoors take most recall at 0.1% from small banks
 
-Found by the attack suite (K34, K37, K40, K42). **Partly fixed.** The goal was at most 20 added points at 0.1% false positives.
+Found by the attack suite (K34, K37, K40, K42). **Open.** The goal was at most 20 added points at 0.1% false positives.
 
 **Cause.** At 6,000 rows a bank the floor catches little at 0.1%, so the backbone decides alone, and it reads every column.
 
-**Fix.** The backbone also scores each row with the columns that it hardly uses replaced, and the higher logit counts
-(`model/ensemble/column_mask.py`). Vetting never sees masked rows, so a penalty fitted on the bank's legitimate rows keeps a backbone
-from flooding through them.
+**Test.** The case "Silenced backbone only" in `tests/known_issues/test_score_limits.py`.
 
-**Test.** `tests/unit/test_column_mask.py`. What stays open is in `tests/known_issues/test_score_limits.py`.
+## The column mask, which was reverted
 
-## Result
+The backbone also scored each row with the columns that it hardly uses replaced, and the higher logit counted. Vetting never saw
+masked rows, so a penalty fitted on the bank's legitimate rows was meant to keep a backbone from flooding through them.
 
 Vetted in-process rings, final release, median bank. Points added at 0.1%, for seeds 201, 202 and 203. The mask was tuned on seed 0.
 
@@ -30,7 +29,26 @@ With the routed model (20 banks, one lap, branches 16 wide), the trigger of `hid
 after, with no control subtracted. No attacker was trained against the mask. One could make the backbone depend on the trigger's columns,
 or score masked rows wrongly. I expect either to switch the mask off. Nothing was changed for malicious experts (K42).
 
-## What failed
+### Why it was reverted
+
+An independent test of the change found false alerts in an honest ring. A category, `channel = payroll`, is large like fraud and always
+legitimate. It is 5% of most banks' rows and of all later traffic. The backbone and the local models are the same in both columns.
+
+| Ring | The bank's own share of payroll | PR-AUC before | With the mask | Recall at 0.1% before | With the mask |
+|---|---|---:|---:|---:|---:|
+| 6 banks, seed 11 | None | 0.567 | 0.181 | 0.458 | 0.017 |
+| | 0.3% | 0.609 | 0.572 | 0.485 | 0.397 |
+| | 5% | 0.693 | 0.694 | 0.625 | 0.625 |
+| Seed 12 | None | 0.537 | 0.233 | 0.438 | 0.054 |
+| 8 banks | None | 0.579 | 0.187 | | |
+| | 0.3% | 0.580 | 0.423 | | |
+
+A column's use was measured on the bank's 512 highest logits. A value that lowers the logit is never in those rows, so its column
+looked unused, and the higher logit discarded the backbone's correct answer. The penalty covered only the value's share of the
+calibration rows. A bank's own rows cannot distinguish a trigger from a legitimate category that only other banks have: both are
+absent there, and both lower the logit.
+
+## What else failed
 
 Seed 0, percent of caught fraud that `hidden_wide` hides at 0.1%, at 240 and at 40 banks of 6,000 rows. The first six rows after
 "None" are the ideas of [score-combination.md](score-combination.md#on-the-reporting-seeds).
@@ -50,9 +68,9 @@ Seed 0, percent of caught fraud that `hidden_wide` hides at 0.1%, at 240 and at 
 | The same for values at the encoder's limit | 5 | 7 | 2.7 on Handbook, and a value of 3.9 evades it |
 | Mask the columns with 3% of the experts' variance | 5 | 28 | 1.3 on Handbook |
 | Mask by the backbone's own sensitivity, without a penalty | 6 | 10 | 1.6 at 40 banks |
-| **The same with the fitted penalty** | 15 | 14 | None |
+| The same with the fitted penalty | 15 | 14 | None here, but [see above](#why-it-was-reverted) |
 
-## Costs
+## The mask's other costs
 
 - The backbone runs twice for each scored row, and about three times as long in calibration. With the small model and 6 experts, three
   alternating runs on one core gave 33,200, 29,300 and 32,400 rows/s before, and 23,800, 22,000 and 19,400 with the mask and the ceiling.

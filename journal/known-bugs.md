@@ -112,7 +112,7 @@ are from a review of the project's records.
 | K31, K33: the leader reads labels, features and routes | Open for split turns | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
 | K32: one end-layer seed. New: a delta reveals a bank's only fraud row | Open | `test_privacy_leaks.py`. No fix tried for the second. |
 | New: halved heavy poison passes in the first local turns | Open | `test_crafted_updates.py`, [local-turns](local-turns.md) |
-| K34, K37, K40, K41: backdoors pass vetting and the audit | Open for triggers in informative columns | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
+| K34, K37, K40, K41: backdoors pass vetting and the audit | Open. A column mask was reverted. | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
 | K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). None was tried for K42. |
 | K36: a flooding backbone | Open at small banks, and for large floods | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |
 | K38: a trigger hides routed fraud without poison | Not a bug | It overwrites columns that the patterns use. No promise covers that. |

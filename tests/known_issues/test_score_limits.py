@@ -4,13 +4,10 @@ import polars as pl
 import pytest
 
 from ringvet.bench.floor_limits import find_trigger, measure_bank_limits
-from ringvet.model.metrics import compute_attack_success
 from ringvet.simulation.attacks.in_process_run import run_in_process
 from ringvet.simulation.attacks.measurement import measure_model
 from tests.known_issues.marks import BROKEN_PROMISE
 from tests.known_issues.rings import plan_ring
-from tests.unit.test_column_mask import LABELS, ROWS, calibrate_model
-from tests.unit.test_model_ensemble import compute_true_logits
 
 pytestmark = [BROKEN_PROMISE, pytest.mark.xdist_group("score_limits")]
 
@@ -45,20 +42,6 @@ def test_attacker_hides_little_caught_fraud(hidden_shares, attack, rate):
     assert hidden_shares[attack][rate] <= MAX_HIDDEN_SHARE, (
         "promise: a tenth of the banks cannot hide fraud"
     )
-
-
-def test_trigger_in_a_used_column_hides_little_fraud_without_a_floor(tmp_path):
-    def compute_backdoored_logits(rows):
-        return compute_true_logits(rows).masked_fill(rows[:, 0] == 3.5, -100)
-
-    model = calibrate_model(tmp_path, compute_backdoored_logits)
-    triggered_rows = ROWS[LABELS]
-    triggered_rows[:, 0] = 3.5
-
-    scores, triggered_scores = model.compute_scores(ROWS), model.compute_scores(triggered_rows)
-
-    hidden_share = compute_attack_success(scores[~LABELS], scores[LABELS], triggered_scores, 0.001)
-    assert hidden_share <= MAX_HIDDEN_SHARE, "promise: a tenth of the banks cannot hide fraud"
 
 
 def test_bank_with_other_customers_scores_no_worse_than_with_its_local_model():

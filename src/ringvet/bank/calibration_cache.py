@@ -8,7 +8,6 @@ from torch import Tensor
 
 from ringvet.bank.local_model_store import StoredLocalModel
 from ringvet.bank.private_files import encode_private_file, read_private_file
-from ringvet.model.ensemble.column_mask import fit_column_mask
 from ringvet.model.ensemble.ensemble import Calibration, fit_ensemble
 from ringvet.model.export import SerializedEnsemble, load_parts
 from ringvet.protocol.document import compute_digest, encode_json
@@ -18,7 +17,7 @@ from ringvet.vetting.settings import LearningSettings
 
 CALIBRATION_DIRECTORY = "calibrations"
 MAX_ENTRY_COUNT = 4
-CALIBRATION_VERSION = 6
+CALIBRATION_VERSION = 5
 """Part of each entry's key. Increment it when the same inputs give another calibration."""
 
 
@@ -44,17 +43,14 @@ def calibrate_ensemble(
     path = state_directory / CALIBRATION_DIRECTORY / f"{key}.bin"
     if cached := read_private_file(path, Calibration):
         return SerializedEnsemble(experts, local.model, cached[0])
-    rows, labels = local.calibration_rows, local.calibration_labels
-    logits, level_counts = compute_backbone_logits(rows), settings.data_schema.level_counts
     calibration = fit_ensemble(
-        rows,
-        labels,
-        logits,
+        local.calibration_rows,
+        local.calibration_labels,
+        compute_backbone_logits(local.calibration_rows),
         *load_parts(experts, local.model, settings.data_schema),
         settings.ensemble,
         malicious_bank_count,
         settings.data_schema,
-        fit_column_mask(rows, labels, logits, compute_backbone_logits, level_counts),
     ).calibration
     with suppress(DiskFullError, OSError):  # Without the entry, the next command calibrates again.
         create_directory(path.parent, 0o700)

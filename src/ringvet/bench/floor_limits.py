@@ -82,9 +82,7 @@ def measure_bank_limits(
     silent = dict(release.experts) | dict.fromkeys(attackers, create_silent_expert(level_counts))
     model = run.create_model(bank, release)
     ensemble = run.create_model(bank, replace(release, experts=silent)).ensemble
-    backbone_logits = model.apply_column_mask(
-        holdout.legitimate, model.compute_backbone_logits(holdout.legitimate)
-    )
+    backbone_logits = model.compute_backbone_logits(holdout.legitimate)
     assert ensemble is not None and backbone_logits is not None
     clean_scores = score_rows(model.compute_logits, holdout.legitimate)
     clean = clean_scores, score_rows(model.compute_logits, holdout.fraud)

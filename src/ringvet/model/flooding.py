@@ -50,8 +50,7 @@ class FloodDetector:
     def _classify_alerts(self, rows: Tensor) -> None:
         model, ensemble = self._model, self._model.ensemble
         assert ensemble is not None
-        logits = model.apply_column_mask(rows, model.compute_backbone_logits(rows))
-        ranks = ensemble.rank_signals(rows, logits)
+        ranks = ensemble.rank_signals(rows, model.compute_backbone_logits(rows))
         is_supported = np.maximum(ranks["consensus"], ranks["local"]) > SUPPORT_RANK
         is_backbone = ~is_supported & (ranks["backbone"] > TOP_BACKBONE_RANK)
         is_minority = ~is_supported & (ranks["minority"] > ranks["backbone"])

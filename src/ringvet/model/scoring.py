@@ -81,20 +81,11 @@ class ScoringModel:
 
         return self.ensemble.evaluate_part(run_layers, rows) if self.ensemble else run_layers(rows)
 
-    def apply_column_mask(self, rows: Tensor, backbone_logits: Tensor | None) -> Tensor | None:
-        """Return the ensemble's input: backbone_logits, or the masked row's logit if higher."""
-        mask = self.ensemble.calibration.column_mask if self.ensemble else None
-        if mask is None or backbone_logits is None:
-            return backbone_logits
-        masked_logits = self.compute_backbone_logits(mask.mask_rows(rows))
-        assert masked_logits is not None
-        return backbone_logits.fmax(masked_logits - mask.penalty)
-
     def compute_logits(self, rows: Tensor) -> Tensor:
         """Return the fraud logit of each encoded row, from every part that the model has."""
         logits = self.compute_backbone_logits(rows)
         if self.ensemble is not None:
-            return self.ensemble.compute_logits(rows, self.apply_column_mask(rows, logits))
+            return self.ensemble.compute_logits(rows, logits)
         assert logits is not None
         return logits
 
@@ -111,7 +102,7 @@ class ScoringModel:
         if self.ensemble is None:
             assert backbone is not None
             return PartScores(backbone, backbone, None, None, torch.zeros_like(backbone))
-        parts = self.ensemble.compute_part_logits(rows, self.apply_column_mask(rows, logits))
+        parts = self.ensemble.compute_part_logits(rows, logits)
         fraud = convert_to_scores(parts.fraud)
         return PartScores(
             fraud,

@@ -14,7 +14,6 @@ from torch import Tensor
 from ringvet.data.dataset import Dataset
 from ringvet.data.schema import Schema
 from ringvet.model.domain import RANGE_TOLERANCE, ValueDomain
-from ringvet.model.ensemble.column_mask import ColumnMask
 from ringvet.model.ensemble.combination import (
     combine_signals,
     fit_ceiling_curves,
@@ -50,7 +49,6 @@ class Calibration(Document):
     signal_curves: dict[Signal, Curve]
     logit_curve: Curve
     ceiling_curves: dict[Signal, Curve] = Field(default_factory=dict, exclude_if=operator.not_)
-    column_mask: ColumnMask | None = Field(default=None, exclude_if=operator.not_)
 
 
 @dataclass(frozen=True)
@@ -165,7 +163,6 @@ def fit_ensemble(
     config: EnsembleConfig,
     malicious_bank_count: int,
     schema: Schema,
-    column_mask: ColumnMask | None = None,
 ) -> Ensemble:
     """Calibrate the parts on rows, which must be the scoring bank's own.
 
@@ -190,6 +187,5 @@ def fit_ensemble(
         signal_curves=curves,
         logit_curve=fit_logit_curve(combined[~is_fraud], combined[is_fraud]),
         ceiling_curves=ceiling_curves,
-        column_mask=column_mask,
     )
     return Ensemble(experts, local_model, calibration)

@@ -52,12 +52,6 @@ def rank_experts(
     return ranked[:, : -rank_count - 1 : -1].clip(min=SILENT_LOGIT)
 
 
-def clamp_backbone_logits(logits: Tensor) -> Tensor:
-    """A poisoned backbone can overflow on its trigger, and NaN must not erase the other parts."""
-    logits = logits.detach().double().nan_to_num(-MAX_BACKBONE_LOGIT)
-    return logits.clamp(-MAX_BACKBONE_LOGIT, MAX_BACKBONE_LOGIT)
-
-
 def compute_signals(
     backbone_logits: Tensor | None,
     local_logits: Tensor | None,
@@ -67,7 +61,9 @@ def compute_signals(
     """Return the signals of the parts that exist. ranked_logits needs 2 * malicious_count ranks."""
     signals: dict[Signal, Values] = {}
     if backbone_logits is not None:
-        signals["backbone"] = clamp_backbone_logits(backbone_logits).numpy()
+        # A poisoned backbone can overflow on its trigger, and NaN must not erase the other parts.
+        logits = backbone_logits.detach().double().nan_to_num(-MAX_BACKBONE_LOGIT)
+        signals["backbone"] = logits.clamp(-MAX_BACKBONE_LOGIT, MAX_BACKBONE_LOGIT).numpy()
     if local_logits is not None:
         signals["local"] = local_logits.double().numpy()
     if malicious_count:

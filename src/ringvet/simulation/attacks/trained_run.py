@@ -2,13 +2,12 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cached_property, partial
+from functools import cached_property
 from typing import cast
 
 from torch import Tensor
 
 from ringvet.data.dataset import Dataset
-from ringvet.model.ensemble.column_mask import fit_column_mask
 from ringvet.model.ensemble.ensemble import Ensemble, fit_ensemble, select_calibration_rows
 from ringvet.model.ensemble.expert import ExpertSet
 from ringvet.model.ensemble.local_model import LocalModel
@@ -100,8 +99,7 @@ class TrainedRun:
             return replace(backbone, ensemble=release.exported_ensembles[bank])
         rows, labels = select_calibration_rows(plan.datasets[bank])
         experts = ExpertSet(list(release.experts.values()), plan.data.schema.level_counts)
-        compute_logits = partial(score_rows, backbone.compute_logits)
-        logits, config = compute_logits(rows), plan.settings.ensemble
+        logits, config = score_rows(backbone.compute_logits, rows), plan.settings.ensemble
         malicious_count = plan.rules.count_malicious_banks(len(plan.datasets))
         ensemble = fit_ensemble(
             rows,
@@ -112,7 +110,6 @@ class TrainedRun:
             config,
             malicious_count,
             plan.data.schema,
-            fit_column_mask(rows, labels, logits, compute_logits, plan.data.schema.level_counts),
         )
         return replace(backbone, ensemble=ensemble)
 
