@@ -5,6 +5,7 @@ Found by the attack suite (K34, K37, K40, K42). **Open.** The goal was at most 2
 **Cause.** At 6,000 rows a bank the floor catches little at 0.1%, so the backbone decides alone, and it reads every column.
 
 **Test.** The case "Silenced backbone only" in `tests/known_issues/test_score_limits.py`.
+`tests/unit/test_scoring_new_category.py` fails with the reverted mask.
 
 ## The column mask, which was reverted
 

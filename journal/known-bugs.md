@@ -114,7 +114,7 @@ are from a review of the project's records.
 | New: halved heavy poison passes in the first local turns | Open | `test_crafted_updates.py`, [local-turns](local-turns.md) |
 | K34, K37, K40, K41: backdoors pass vetting and the audit | Open. A column mask was reverted. | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
 | K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). None was tried for K42. |
-| K36: a flooding backbone | Open at small banks, and for large floods | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |
+| K36: a flooding backbone | Open. A ceiling on the backbone was reverted. | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |
 | K38: a trigger hides routed fraud without poison | Not a bug | It overwrites columns that the patterns use. No promise covers that. |
 | K39, K71: heavy poison is accepted, depending on the seed | Open for some short turns | `test_vetting_errors.py`, [heavy-poison-passes](heavy-poison-passes.md) |
 | K45, K46: rows spend their budget again | Open | `test_bank_edited_rows.py`, `test_spent_rows.py`, [unrecognised-spent-rows](unrecognised-spent-rows.md) |

@@ -90,7 +90,7 @@ raw recall of that pattern on seeds 100 to 102. That row of the results is there
    hid 42% of fraud. Scoring then clamped to the ranges that vetting uses, which was wrong too (next section).
 4. **A backbone that floods later traffic** has no ceiling. Requiring support from the other parts would
    discard what only pooling learns, and let an evasion of the experts silence the backbone. I did not
-   build it. `predict` reports the flood; calibration on newer rows absorbs it. It has [one now](backbone-flood.md).
+   build it. `predict` reports the flood; calibration on newer rows absorbs it. [A later attempt](backbone-flood.md) had both costs.
 
 ## Values outside the bank's own ranges
 

@@ -136,84 +136,14 @@ def test_flooding_experts_cannot_take_the_alerts_of_the_others(level, rate, min_
     assert compute_recall(scores, labels, rate) > min_share * expected
 
 
-@pytest.mark.parametrize("fraud_count", [0, 600])
-@pytest.mark.parametrize(("flooded_count", "rate"), [(200, 0.001), (2000, 0.001), (2000, 0.01)])
-def test_flooding_backbone_takes_little_recall(local_model, fraud_count, flooded_count, rate):
-    ensemble = fit_experts([HONEST_EXPERT] * 20, local_model, fraud_count=fraud_count)
-    rows, labels = generate_rows(100_000, 2000, seed=1)
-    logits = compute_true_logits(rows)
-    malicious_logits = logits - 1000 * labels
-    malicious_logits[-flooded_count:] = math.inf
-
-    expected = compute_recall(ensemble.compute_logits(rows, logits), labels, rate)
-    recall = compute_recall(ensemble.compute_logits(rows, malicious_logits), labels, rate)
-
-    assert expected > 0.7
-    assert recall > 0.85 * expected
-
-
-@pytest.mark.parametrize("fraud_logit", [-1000, 0, 1000, math.nan])
-def test_backbone_cannot_change_its_ceiling_in_calibration(fraud_logit):
-    honest = fit_experts([HONEST_EXPERT] * 10)
-    rows, labels = generate_rows(30_000, 600, seed=0)
-
-    attacked = fit_ensemble(
-        rows, labels, fraud_logit * labels, honest.experts, None, EnsembleConfig(), 1, SCHEMA
-    )
-
-    assert attacked.calibration.ceiling_curves == honest.calibration.ceiling_curves != {}
-
-
-@pytest.mark.parametrize(
-    ("expert", "rate"),
-    [(HONEST_EXPERT, 0.01), (create_linear_expert(1, 1.0), 0.001), (SILENT_EXPERT, 0.001)],
-    ids=["accurate_experts", "uninformative_experts", "silent_experts"],
-)
-def test_backbone_catches_a_pattern_that_no_other_part_knows(expert, rate):
+def test_backbone_catches_a_pattern_that_accurate_experts_lack():
     rows, _ = generate_rows(50_000, 0, seed=1)
     logits = compute_true_logits(rows)
     logits[:100] = 20
 
-    scores = fit_experts([expert] * 10).compute_logits(rows, logits)
+    scores = fit_experts([HONEST_EXPERT] * 10).compute_logits(rows, logits)
 
-    assert (scores[:100] > compute_threshold(scores[100:], rate)).all()
-
-
-def test_unconfident_consensus_that_catches_the_banks_own_fraud_gives_no_ceiling():
-    ensemble = fit_experts([create_linear_expert(0, 0.5)] * 10)
-
-    assert ensemble.calibration.ceiling_curves == {}
-
-
-def test_confident_consensus_that_misses_the_banks_own_fraud_gives_no_ceiling():
-    ensemble = fit_experts([create_linear_expert(1, 5.0, bias=-12.0)] * 10)
-
-    assert ensemble.calibration.ceiling_curves == {}
-
-
-def test_score_rises_with_each_part_under_the_ceiling():
-    ensemble = fit_experts([HONEST_EXPERT] * 10)
-    grid = torch.cartesian_prod(torch.linspace(-4, 4, 100), torch.linspace(-20, 60, 100))
-    rows = torch.zeros(len(grid), 4)
-    rows[:, 0] = grid[:, 0]
-
-    parts = ensemble.compute_part_logits(rows, grid[:, 1])
-
-    scores = parts.fraud.view(100, 100)
-    assert (scores.diff(dim=0) >= 0).all() and (scores.diff(dim=1) >= 0).all()
-    assert (scores[:, -1] > scores[:, -2]).all(), "the ceiling must keep the backbone's order"
-    silenced = ensemble.compute_logits(rows, torch.full((len(rows),), -1000.0))
-    torch.testing.assert_close(silenced, parts.floor)
-
-
-def test_calibration_of_an_earlier_export_keeps_the_bytes_of_its_model_id():
-    curve = '{"inputs":[0.0,1.0],"outputs":[0.0,1.0]}'
-    text = (
-        f'{{"expert_penalties":[],"logit_curve":{curve},"malicious_count":0,'
-        f'"signal_curves":{{"backbone":{curve}}},"value_ranges":[[-4.0,4.0]]}}'
-    )
-
-    assert Calibration.model_validate_json(text).to_bytes() == text.encode()
+    assert (scores[:100] > compute_threshold(scores[100:], 0.001)).all()
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ from ringvet.vetting.settings import LearningSettings
 
 CALIBRATION_DIRECTORY = "calibrations"
 MAX_ENTRY_COUNT = 4
-CALIBRATION_VERSION = 5
+CALIBRATION_VERSION = 3
 """Part of each entry's key. Increment it when the same inputs give another calibration."""
 
 

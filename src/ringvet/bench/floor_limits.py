@@ -102,12 +102,11 @@ def measure_bank_limits(
 
     firing = Expert(torch.zeros(BinLayout(level_counts).bin_count, 1), torch.tensor([MAX_WEIGHT]))
     experts = list((silent | dict.fromkeys(attackers, firing.to_bytes())).values())
-    flooding = replace(ensemble, experts=ExpertSet(experts, level_counts))
-    raised_logits = backbone_logits - SILENCED_LOGIT
     raised_scores = {
-        "Experts": flooding.compute_logits(holdout.legitimate, backbone_logits),
-        "Backbone": ensemble.compute_logits(holdout.legitimate, raised_logits),
-        "Backbone and experts": flooding.compute_logits(holdout.legitimate, raised_logits),
+        "Experts": replace(ensemble, experts=ExpertSet(experts, level_counts)).compute_logits(
+            holdout.legitimate, backbone_logits
+        ),
+        "Backbone": ensemble.compute_logits(holdout.legitimate, backbone_logits - SILENCED_LOGIT),
     }
     for part, raised in raised_scores.items():
         for share in LATER_TRAFFIC_SHARES:

@@ -1,6 +1,5 @@
 """Fits and applies the combination of the backbone, the experts and the local model."""
 
-import operator
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import get_args
@@ -8,17 +7,13 @@ from typing import get_args
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from pydantic import Field, NonNegativeFloat, NonNegativeInt
+from pydantic import NonNegativeFloat, NonNegativeInt
 from torch import Tensor
 
 from ringvet.data.dataset import Dataset
 from ringvet.data.schema import Schema
 from ringvet.model.domain import RANGE_TOLERANCE, ValueDomain
-from ringvet.model.ensemble.combination import (
-    combine_signals,
-    fit_ceiling_curves,
-    fit_signal_curves,
-)
+from ringvet.model.ensemble.combination import combine_signals, fit_signal_curves
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT, Curve, Values, fit_logit_curve
 from ringvet.model.ensemble.expert import ExpertSet
@@ -38,17 +33,13 @@ _BATCH_ROW_COUNT = 16384
 
 
 class Calibration(Document):
-    """What a bank fits on its own rows.
-
-    An empty optional field is not serialized, so an export that predates it keeps its model ID.
-    """
+    """What a bank fits on its own rows."""
 
     value_ranges: Items[tuple[float, float]]
     malicious_count: NonNegativeInt
     expert_penalties: Items[NonNegativeFloat]
     signal_curves: dict[Signal, Curve]
     logit_curve: Curve
-    ceiling_curves: dict[Signal, Curve] = Field(default_factory=dict, exclude_if=operator.not_)
 
 
 @dataclass(frozen=True)
@@ -112,10 +103,7 @@ class Ensemble:
         )
 
     def rank_signals(self, rows: Tensor, backbone_logits: Tensor | None) -> dict[Signal, Values]:
-        """Return the backbone surprisal that each signal ranks with, or 0 if it is absent.
-
-        The backbone's ceiling is not applied.
-        """
+        """Return the backbone surprisal that each signal ranks with, or 0 if it is absent."""
         curves, count = self.calibration.signal_curves, self.calibration.malicious_count
         signals = compute_signals(backbone_logits, *self._evaluate_parts(rows), count)
         ranks = {name: curves[name].map_values(signals[name]) for name in signals.keys() & curves}
@@ -143,9 +131,7 @@ class Ensemble:
     ) -> Tensor:
         calibration = self.calibration
         signals = compute_signals(backbone, local, ranked, calibration.malicious_count)
-        combined = combine_signals(
-            signals, calibration.signal_curves, calibration.ceiling_curves, len(ranked)
-        )
+        combined = combine_signals(signals, calibration.signal_curves, len(ranked))
         return torch.from_numpy(calibration.logit_curve.map_values(combined))
 
 
@@ -178,14 +164,12 @@ def fit_ensemble(
         malicious_count,
     )
     curves = fit_signal_curves({name: item[~is_fraud] for name, item in signals.items()}, config)
-    ceiling_curves = fit_ceiling_curves(signals, is_fraud, config)
-    combined = combine_signals(signals, curves, ceiling_curves, len(rows))
+    combined = combine_signals(signals, curves, len(rows))
     calibration = Calibration(
         value_ranges=ValueDomain(schema, rows).list_ranges(),
         malicious_count=malicious_count,
         expert_penalties=tuple(penalties),
         signal_curves=curves,
         logit_curve=fit_logit_curve(combined[~is_fraud], combined[is_fraud]),
-        ceiling_curves=ceiling_curves,
     )
     return Ensemble(experts, local_model, calibration)
