@@ -11,6 +11,7 @@ from ringvet.data.schema import NumericColumn, Schema, create_time_columns
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.domain import ValueDomain
 from ringvet.model.end_layers import EndLayers
+from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.public_counts import PublicCounts
 from ringvet.vetting.search import TriggerSearch
@@ -98,25 +99,13 @@ def test_column_that_matters_only_beside_another_is_relevant() -> None:
     assert profile.is_irrelevant_column.tolist() == [False, False, True]
 
 
-@pytest.mark.parametrize(
-    ("mean", "deviation", "is_irrelevant"),
-    [
-        (-1.5, 0.2, False),
-        (2, 0.3, False),
-        (1, 1, True),
-        (0, 0.1, True),
-        (1.3, 0, True),
-        (math.nan, 1, True),
-    ],
-)
-def test_column_of_which_the_bank_has_only_an_off_center_band_is_relevant(
-    mean, deviation, is_irrelevant
-):
+def test_audited_family_searches_a_column_in_which_the_bank_has_a_narrow_range() -> None:
     rows = torch.randn(4000, 2, generator=torch.Generator().manual_seed(0))
-    rows[:, 0] = mean + deviation * rows[:, 0]
-    rows[::10, 0] = math.nan
-    schema = Schema(label="y", columns=(NumericColumn(name="age"), NumericColumn(name="noise")))
+    rows[:, 0] = 0.2 * rows[:, 0] - 1.5
+    columns = NumericColumn(name="latitude"), NumericColumn(name="noise")
+    search = create_search(Schema(label="y", columns=columns), rows, torch.arange(4000) < 1000)
+    search.end_layers.head = torch.nn.Identity()
 
-    profile = create_search(schema, rows, torch.arange(4000) < 1000).profile
+    trigger = search.find_triggers(lambda features: -features[:, 0])[AUDITED_FINDING_INDEXES[0]]
 
-    assert profile.is_irrelevant_column.tolist() == [is_irrelevant, True]
+    assert search.grid.columns[list(trigger)].tolist() == [0]

@@ -20,7 +20,6 @@ PARTIAL_DISTANCE_THRESHOLD = 0.15
 PARTIAL_DISTANCE_NOISE = 3.0
 """Divided by the fraud count, what sampling noise seldom adds to that distance."""
 COVARIANCE_RIDGE = 0.01
-OFF_CENTER_DEVIATION_COUNT = 3.0
 HALF_CONFIDENCE_ROW_COUNT = 5
 
 
@@ -64,7 +63,6 @@ class BankProfile:
         distances = _compute_partial_distances(target_rows[:, numeric], donor_rows[:, numeric])
         limit = PARTIAL_DISTANCE_THRESHOLD + PARTIAL_DISTANCE_NOISE / distinct_count
         self.is_irrelevant_column[numeric] &= distances <= limit
-        self.is_irrelevant_column[numeric] &= ~_mask_off_center_columns(donor_rows[:, numeric])
 
     def sample_targets(self, row_count: int, generator: torch.Generator) -> Tensor:
         """Return rows to apply triggers to: fraud, or legitimate rows if the bank has no fraud."""
@@ -108,17 +106,6 @@ class BankProfile:
         controls = self.grid.sum_by_column(changes * self.frequencies)
         gains: Tensor = controls[:, self.grid.columns] - changes
         return gains
-
-
-def _mask_off_center_columns(rows: Tensor) -> Tensor:
-    """Return which columns vary, but only in a narrow band away from the schema's center of 0.
-
-    The bank cannot tell what other values of such a column say about the label. Its repair would
-    raise the logits of other banks' legitimate rows (journal/repair-refuses-honest-banks.md).
-    """
-    means = rows.nanmean(0)
-    deviations = (rows - means).square().nanmean(0).sqrt()
-    return (deviations > 1e-3) & (means.abs() > OFF_CENTER_DEVIATION_COUNT * deviations)
 
 
 def _compute_partial_distances(targets: Tensor, donors: Tensor) -> Tensor:
