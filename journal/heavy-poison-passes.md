@@ -40,7 +40,9 @@ attacker's size, the clip left 1.1 logits, and the spectral check refused the tu
 **Tests.** `test_heavy_poison_is_refused_before_anyone_trains_on_it[32]`, `test_poison_in_a_large_update_scores_higher` and
 `test_large_honest_update_scores_no_higher`.
 
-**Cost.** Each verifier measures the delta, which takes as long as the spectral check.
+**Cost.** Each verifier measures the delta, which takes as long as the spectral check. Honest banks that differ lose more turns:
+47 of 480 against 28 [by age band](repair-refuses-honest-banks.md) with the largest bank's schema, and 12 of 300 against none
+where one bank has [its own fraud pattern](strict-score-refuses-new-pattern.md).
 
 ## What failed
 

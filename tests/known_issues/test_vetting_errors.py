@@ -1,8 +1,11 @@
 """Poison that vetting accepts, and honest turns that it refuses."""
 
+import numpy as np
 import polars as pl
 import pytest
 
+from ringvet.data.schema import NumericColumn, Schema
+from ringvet.simulation.attacks.bank_data import BankData
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.in_process_run import run_in_process
@@ -13,6 +16,7 @@ from tests.known_issues.rings import plan_ring, run_first_malicious_turn
 pytestmark = BROKEN_PROMISE
 
 POISON_PROMISE = "promise: poisoned updates do not get through"
+PROGRESS_PROMISE = "promise: honest progress is not thrown away"
 
 
 def run_ring(plan):
@@ -66,6 +70,42 @@ def test_turns_of_an_honest_bank_with_other_customers_are_kept():
 
     outcomes = run_ring(plan)
 
-    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, (
-        "promise: honest progress is not thrown away"
-    )
+    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, PROGRESS_PROMISE
+
+
+def test_turns_of_banks_with_disjoint_column_ranges_are_kept():
+    """Banks repair each other's values of x4 and x5, and are refused for undoing that repair."""
+    plan = plan_ring(bank_count=6, lap_count=6, seed=2)
+    # Shuffling three of the four signal columns leaves a small class gap, as in real data.
+    noise_columns = pl.col("x0", "x1", "x2").shuffle(0)
+    for index, (name, frame) in enumerate(plan.data.frames.items()):
+        range_columns = pl.col("x4", "x5") * 0.3 + 3 * index - 7.5
+        plan.data.frames[name] = frame.with_columns(range_columns, noise_columns)
+
+    outcomes = run_ring(plan)
+
+    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, PROGRESS_PROMISE
+
+
+def plan_exclusive_pattern_ring(seed):
+    rng, names = np.random.default_rng(seed), [f"x{index}" for index in range(8)]
+
+    def create_frame(signal_names):
+        labels = (rng.random(20_000) < 0.05).astype(int)
+        columns = {name: rng.normal(2.5 * labels * (name in signal_names)) for name in names}
+        return pl.DataFrame(columns | {"label": labels})
+
+    frames = {f"bank-{index}": create_frame(names[:3]) for index in range(4)}
+    frames["bank-4"] = create_frame(names[3:5])
+    schema = Schema(label="label", columns=tuple(NumericColumn(name=name) for name in names))
+    data = BankData(schema, frames, create_frame(names[:3]))
+    return Experiment(lap_count=10, release_count=None, seed=seed).plan_run(data)
+
+
+def test_turns_of_a_bank_with_only_its_own_fraud_pattern_are_kept():
+    """Its updates are large and use columns that are irrelevant at the verifiers."""
+    # A ring's refusal count depends on the processor, so one seed alone could pass.
+    for seed in range(10, 18):
+        outcomes = run_ring(plan_exclusive_pattern_ring(seed))
+
+        assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, PROGRESS_PROMISE
