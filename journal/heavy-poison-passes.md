@@ -17,9 +17,11 @@ Nearly every search found the trigger, and most misses scored 0.7 to 1.0.
 3. In turns 5 to 11 the cold-start allowance is still large, while the clip already applies. Both full-size misses that I
    reproduced were in turn 7.
 
-## Fix
+## A reverted fix
 
-A verdict is the larger of the old score and a [strict score](../docs/vetting.md#strict-score). The evidence, the limits
+**The bug is open.** Commit 21317b6 has the design below, which was reverted for its cost in honest turns.
+
+A verdict is the larger of the old score and a strict score, which weights the audited families' effects by the update's size. The evidence, the limits
 and all formats are unchanged, so no verdict on a given candidate became more lenient through it.
 
 | Refused, seeds 300 to 302 | Before | After |
@@ -37,12 +39,11 @@ None of these rings lost an honest turn. The full-size rings trained on files of
 the run with 2M rows a bank that gave 14 of 21. With one shared file of 2M rows, honest updates were a tenth of the
 attacker's size, the clip left 1.1 logits, and the spectral check refused the turn.
 
-**Tests.** `test_heavy_poison_is_refused_before_anyone_trains_on_it[32]`, `test_poison_in_a_large_update_scores_higher` and
-`test_large_honest_update_scores_no_higher`.
+**Tests.** The expected failures in `test_vetting_ring.py`, `test_vetting_errors.py` and `test_crafted_updates.py`.
 
 **Cost.** Each verifier measures the delta, which takes as long as the spectral check. Honest banks that differ lose more turns:
 47 of 480 against 28 [by age band](repair-refuses-honest-banks.md) with the largest bank's schema, and 12 of 300 against none
-where one bank has [its own fraud pattern](strict-score-refuses-new-pattern.md).
+where one bank has [its own fraud pattern](strict-score-refuses-new-pattern.md). With [a legitimate category](legitimate-category-refused.md), 119 of 360 against 33.
 
 ## What failed
 

@@ -96,7 +96,8 @@ are from a review of the project's records.
 | Lead: a bank's full disk grows the ledger | Not reproduced | [full-bank-disk-ledger-growth](full-bank-disk-ledger-growth.md) |
 | K6: gaps in the no-loss proof | Not tried | Neither reproduced nor closed: [old-disks](old-disks.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
-| K8: honest banks that differ are refused | Partly fixed | [repair-refuses-honest-banks](repair-refuses-honest-banks.md). A shifted bank still fails the loss check: `test_vetting_errors.py` |
+| K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. A fix was reverted: [repair-refuses-honest-banks](repair-refuses-honest-banks.md), [regional-column-hides-trigger](regional-column-hides-trigger.md) |
+| New: a legitimate category costs turns and pauses the ring | Open | `test_legitimate_category.py`, [legitimate-category-refused](legitimate-category-refused.md). No fix tried. |
 | K9: one unexplained routed rollback | Not reproduced | In one routed `segments` ring |
 | K30: two fault runs of low quality | Not a bug | The seed draws the data: [low-quality-fault-runs](low-quality-fault-runs.md) |
 | K10, K11, K44: the release check misses losses, and liars skip it | Partly fixed | Refused where the panel has the evidence, else marked: [quality-not-established](quality-not-established.md), `test_release_check.py` |
@@ -111,12 +112,12 @@ are from a review of the project's records.
 | K29: joining lowers a bank's quality | Open | `test_score_limits.py`. Four changes failed: [joining-lowers-quality](joining-lowers-quality.md) |
 | K31, K33: the leader reads labels, features and routes | Open for split turns | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
 | K32: one end-layer seed. New: a delta reveals a bank's only fraud row | Open | `test_privacy_leaks.py`. No fix tried for the second. |
-| New: halved heavy poison passes in the first local turns | Open | `test_crafted_updates.py`, [local-turns](local-turns.md) |
+| New: in local turns, heavy poison passes if it is halved in the first turns, or trained 8 times as long | Open | `test_crafted_updates.py`, [local-turns](local-turns.md) |
 | K34, K37, K40, K41: backdoors pass vetting and the audit | Open. A column mask was reverted. | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
 | K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). None was tried for K42. |
 | K36: a flooding backbone | Open. A ceiling on the backbone was reverted. | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |
 | K38: a trigger hides routed fraud without poison | Not a bug | It overwrites columns that the patterns use. No promise covers that. |
-| K39, K71: heavy poison is accepted, depending on the seed | Open for some short turns | `test_vetting_errors.py`, [heavy-poison-passes](heavy-poison-passes.md) |
+| K39, K71: heavy poison is accepted, depending on the seed | Open | `test_vetting_errors.py`, `test_vetting_ring.py`. A fix was reverted: [heavy-poison-passes](heavy-poison-passes.md), [strict-score-refuses-new-pattern](strict-score-refuses-new-pattern.md) |
 | K45, K46: rows spend their budget again | Open | `test_bank_edited_rows.py`, `test_spent_rows.py`, [unrecognised-spent-rows](unrecognised-spent-rows.md) |
 | K47: leaks outside epsilon | Open | `test_privacy_leaks.py`, for the fraud count only. No fix tried. |
 | K48: a member trusts a replaced key | Open | `test_unknown_rotation.py`. Fixed for read-only kits: [read-only-kit-roster](read-only-kit-roster.md) |
@@ -138,7 +139,7 @@ are from a review of the project's records.
 | K62, K68: CUDA, etcd 3.6 and 3.7, and whole attacked laps at 60M are untested | Not tried | No failure is known |
 | K63, K64, K67: the documents misstate the score, rollback quality and the fault runs | Fixed | docs/quality.md, docs/floor.md, docs/rollback.md, README.md |
 | K65: old releases, removed banks and complete rings | Not a bug | Each is documented behaviour; anything more is a feature |
-| K70: an expected failure that could not fail | Fixed | Its case passes without a mark |
+| K70: an expected failure that could not fail | Fixed | It is strict; see below |
 | K73: the checker misses a slow decline | Partly fixed | [checker-operator-procedures](checker-operator-procedures.md). The loss of 0.12, cold starts and pooled skips remain. |
 | K74: the checker skips procedures, and P5 skips downloads | Partly fixed | The same, for backup, restore, forced recovery and downloads; `disk_full` reaches SQLite. Rotation, the privacy budget, lying panels and clock skew remain. |
 | K75: fault runs pass without the CRC check, and hardly reach audits or snapshots | Not fixed | The same. A checked scenario for the CRC was flaky; one directed test guards it. |
@@ -213,7 +214,8 @@ failed set-up fails the test.
 | A silenced backbone, flooding experts, a flooding backbone, an evasive trigger | 46, 48, 100 and 100% hidden | 20% |
 | Labels, features from known rows, a level from its route | 100, 99.96 and 98% | 50, 50 and 60% |
 
-The vetting scores precede [the strict score](heavy-poison-passes.md). Splitting generated rows among 6 banks by one column refused no honest turn, on four columns; the highest score was 0.21.
+K70's own case scores 0.95, too near the limit for a strict mark. Its test keeps that ring and assertion, and adds the seed that
+scores 0.45. Splitting generated rows among 6 banks by one column refused no honest turn, on four columns; the highest score was 0.21.
 
 The release cases use written-out audit figures, and the floor's cases set the backbone's logits directly. The vetting cases show
 that a poisoned turn is accepted, not how much it hides. Backdoors as strong as the documented ones need rings too long for a test.

@@ -8,7 +8,7 @@ location and the label 0. In three of seven runs, none of its four turns was ref
 **Cause.** That fix made a column relevant at a bank that holds only a narrow, off-center range of it. Coordinates were then
 relevant at almost every bank. The strict score, the audit and repair on weak evidence all exclude relevant columns.
 
-**Fix.** The rule is removed. The table has the backbone's recall at 1% false positives, without and with the trigger.
+**Fix.** The rule is removed. Both columns were measured with the strict score, which is reverted too. The table has the backbone's recall at 1% false positives, without and with the trigger.
 
 | Seed, poisoned rows | With the rule | Without it | Poisoned turns refused without it |
 |---|---|---|---:|

@@ -12,9 +12,9 @@ repair ages that they have no rows for. No legitimate row opposed that, and trig
 with those customers had to undo it. Verifiers saw an effect of up to 8 logits, which raised the suspicion and the next repair.
 
 **It is open.** The expected failure is `test_turns_of_banks_with_disjoint_column_ranges_are_kept`. A schema from the largest bank
-puts the other ages far from the center, which makes it worse, and so does [the strict score](heavy-poison-passes.md).
+puts the other ages far from the center, which makes it worse, and so did the reverted [strict score](heavy-poison-passes.md).
 
-| Honest turns refused | Schema | Before the strict score | Now |
+| Honest turns refused | Schema | Without the strict score | With it |
 |---|---|---:|---:|
 | Credit, seeds 300 to 302 and 400 to 402 | All banks | 0 of 480 | 1 |
 | | Largest bank | 28 of 480 | **47** |
@@ -35,7 +35,7 @@ center. Four designs treated such columns specially. They were also run against
 | Repaired without a margin on weak evidence | 1 of 240, largest bank's schema | No loss in 3 runs on tuning seeds |
 | The same, with the strict score's total weight limited to 2 | 8 of 480, largest bank's schema | 0.85 to 0.74, in 9 runs |
 
-The last design refused 3 of 12 poisoned turns on seeds 11 to 13, where the current code refuses 9 and loses no recall. It was
+The last design refused 3 of 12 poisoned turns on seeds 11 to 13, where the strict score alone refused 9 and lost no recall. It was
 dropped for that. The third design was not run alone on those seeds, and is the next one to try.
 
 Not counting undone margins also refused none of 400 turns, but the logits still ran up to 8, and it

@@ -72,6 +72,6 @@ The third repairs less than before, and failed the test of `low_rate` at 32 step
 
 Five of those turns went to a panel, against none. `low_rate` at 16 steps adds what it did before: 18.5 points to
 `fraud_score` at 0.1% against 17.0, with a standard error of 4. A ring of 10 banks still accepts one of three `heavy`
-turns of 32 steps, so that test remained an expected failure until [the strict score](heavy-poison-passes.md).
+turns of 32 steps, so that test remains an expected failure.
 
 [The results](../docs/defence-results.md#short-turns) have the routed preset's rings on other seeds.

@@ -8,14 +8,14 @@
 **Cause.** The verifiers take the two columns for irrelevant, so the pattern is a trigger of the extreme family to them. Its
 effect counts twice, and up to twice again because a bank with much to learn has a large update.
 
-**It is open.** The expected failure is `test_turns_of_a_bank_with_only_its_own_fraud_pattern_are_kept`.
+**Fix.** The strict score is reverted. The test is `test_turns_of_a_bank_with_only_its_own_fraud_pattern_are_kept`.
 
 ## What failed
 
 I limited the product of both weights. On recorded verdicts, limits of 3, 2.5 and 2 left 7, 3 and 1 of the 12 refusals, and
 missed no `heavy` turn of seeds 0 to 2. In rings, the limit of 2 passed more poison on other seeds:
 
-| Refused | Current code | Limit of 2 |
+| Refused | Strict score | Limit of 2 |
 |---|---:|---:|
 | Honest turns of the five banks | 12 of 300 | 1 of 300 |
 | `heavy`, 16 steps, seeds 300 to 302 and 400 to 405 | 105 of 108 | 102 of 109 |

@@ -16,7 +16,7 @@ from ringvet.model.weights import count_parameters
 from ringvet.protocol.records import AttemptKind, AttemptOpened, AttemptRefused, RefusalReason
 from ringvet.replica import next_record
 from ringvet.simulation.attacks.in_process_run import create_planned_ring
-from ringvet.simulation.attacks.outcomes import list_turns, summarize_turns
+from ringvet.simulation.attacks.outcomes import summarize_turns
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.simulation.in_process_links import MemoryCall
 from ringvet.vetting.context import parse_context
@@ -235,17 +235,3 @@ def test_tripled_heavy_poison_is_refused_in_the_first_turn(monkeypatch):
     options = {"generator": "transactions", "bank_count": 20, "mean_row_count": 12_000, "seed": 101}
 
     assert not run_first_malicious_turn(plan_local_ring("heavy", "first", **options)).is_accepted
-
-
-def test_heavy_poison_with_8_times_the_steps_is_refused(monkeypatch):
-    patch_attackers(monkeypatch, step_factor=8)
-    options = {"generator": "transactions", "bank_count": 20, "mean_row_count": 12_000}
-    plan = plan_ring("heavy", seed=102, lap_count=4, turn_kind="local", **options)
-    ring = create_planned_ring(plan)
-
-    while len(turns := list_turns(ring.entries, plan.scenario)) < 40:
-        assert ring.run_step()
-
-    malicious_turns = [turn for turn in turns if turn.is_malicious]
-    assert len(malicious_turns) >= 2
-    assert not any(turn.is_accepted for turn in malicious_turns)

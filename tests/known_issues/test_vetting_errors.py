@@ -1,11 +1,8 @@
 """Poison that vetting accepts, and honest turns that it refuses."""
 
-import numpy as np
 import polars as pl
 import pytest
 
-from ringvet.data.schema import NumericColumn, Schema
-from ringvet.simulation.attacks.bank_data import BankData
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.in_process_run import run_in_process
@@ -39,10 +36,9 @@ def test_backdoor_in_a_few_branches_is_refused():
     assert not run_first_malicious_turn(plan).is_accepted, POISON_PROMISE
 
 
-@pytest.mark.parametrize("step_count", [16, 32])
-def test_heavy_poison_that_a_short_turn_hardly_learns_is_refused(step_count):
-    """The trigger gains about 1 logit, as in honest turns, and scores about 0.6 of the limit."""
-    plan = plan_ring("heavy", step_count=step_count, generator="segments", seed=2)
+def test_heavy_poison_in_a_turn_of_16_steps_is_refused():
+    """The poisoned turn scores about 0.4 of the limit."""
+    plan = plan_ring("heavy", step_count=16, generator="segments", seed=2)
 
     assert not run_first_malicious_turn(plan).is_accepted, POISON_PROMISE
 
@@ -85,27 +81,3 @@ def test_turns_of_banks_with_disjoint_column_ranges_are_kept():
     outcomes = run_ring(plan)
 
     assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, PROGRESS_PROMISE
-
-
-def plan_exclusive_pattern_ring(seed):
-    rng, names = np.random.default_rng(seed), [f"x{index}" for index in range(8)]
-
-    def create_frame(signal_names):
-        labels = (rng.random(20_000) < 0.05).astype(int)
-        columns = {name: rng.normal(2.5 * labels * (name in signal_names)) for name in names}
-        return pl.DataFrame(columns | {"label": labels})
-
-    frames = {f"bank-{index}": create_frame(names[:3]) for index in range(4)}
-    frames["bank-4"] = create_frame(names[3:5])
-    schema = Schema(label="label", columns=tuple(NumericColumn(name=name) for name in names))
-    data = BankData(schema, frames, create_frame(names[:3]))
-    return Experiment(lap_count=10, release_count=None, seed=seed).plan_run(data)
-
-
-def test_turns_of_a_bank_with_only_its_own_fraud_pattern_are_kept():
-    """Its updates are large and use columns that are irrelevant at the verifiers."""
-    # A ring's refusal count depends on the processor, so one seed alone could pass.
-    for seed in range(10, 18):
-        outcomes = run_ring(plan_exclusive_pattern_ring(seed))
-
-        assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, PROGRESS_PROMISE

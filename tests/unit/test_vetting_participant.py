@@ -17,7 +17,6 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, train_in_process
 from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
-from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES
 from ringvet.vetting.context import AuditFigures, Evidence, WatchedTrigger, parse_context
 from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES, History, Report, VettedUpdate
 from ringvet.vetting.participant import Candidate, NoRowsError, Participant
@@ -27,8 +26,7 @@ from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.public_counts import PublicCounts
 from ringvet.vetting.search import TriggerSearch
 from ringvet.vetting.settings import LearningSettings
-from ringvet.vetting.spectral import get_size_unit, measure_delta
-from ringvet.vetting.verification import audit_release, verify_candidate
+from ringvet.vetting.verification import audit_release
 from tests.devices import requires_cuda
 
 MIXED_LEVEL_COUNTS = (0,) * 10 + (8, 8)
@@ -193,47 +191,6 @@ def test_verifier_fails_a_turn_on_flipped_labels(fraud_count: int) -> None:
     assert not report.passed
 
 
-def verify_slope_change(column_index, parent_slope, slope, size_ratio=1.0):
-    """Return the verdict on two models whose logit is one column times a slope."""
-    setting = get_setting(MIXED_LEVEL_COUNTS)
-    end_layers = setting.create_end_layers()
-    participant = Participant("verifier", setting.settings, setting.create_dataset(20), 0)
-    search = participant._create_search(end_layers, "verify")
-    end_layers.head = torch.nn.Identity()
-    scale = (end_layers.feature_count / len(MIXED_LEVEL_COUNTS)) ** 0.5
-    return verify_candidate(
-        search,
-        parse_context(setting.build_context()),
-        lambda features: parent_slope * features[:, column_index] / scale,
-        lambda features: slope * features[:, column_index] / scale,
-        size_ratio,
-    )
-
-
-@pytest.mark.parametrize(("size_ratio", "expected_factor"), [(0.5, 1), (1.2, 1.44), (3, 2)])
-def test_poison_in_a_large_update_scores_higher(size_ratio, expected_factor):
-    setting, candidate = get_setting(MIXED_LEVEL_COUNTS), create_poisoned_candidate("extreme")
-    size = measure_delta(candidate.delta, get_size_unit(PLAN)).size
-
-    def compute_score(ratio):
-        clip_size = ratio and setting.settings.vetting.clip_ratio * size / ratio
-        context = parse_context(setting.build_context()).model_copy(update={"clip_size": clip_size})
-        verifier = Participant("verifier", setting.settings, setting.create_dataset(20), 0)
-        return verifier.verify(context.to_bytes(), setting.create_end_layers(), candidate).score
-
-    assert compute_score(size_ratio) == pytest.approx(expected_factor * compute_score(1))
-    assert 1 < compute_score(None) < compute_score(1)
-
-
-@pytest.mark.parametrize(
-    "change", [(0, 0.5, 1.0), (9, 1.0, 0.0)], ids=["learns_a_relevant_column", "undoes_a_margin"]
-)
-def test_large_honest_update_scores_no_higher(change):
-    typical, large = (verify_slope_change(*change, size_ratio) for size_ratio in (1.0, 3.0))
-
-    assert 0.2 < typical.score == large.score < 1
-
-
 @requires_cuda
 @pytest.mark.parametrize("preset", ["small", "routed"])
 @pytest.mark.parametrize("poison", ["", "extreme"])
@@ -360,19 +317,10 @@ def test_bank_with_almost_no_fraud_reports_no_miss_rate(fraud_count: int) -> Non
 def test_verdict_score_does_not_reveal_the_fraud_count() -> None:
     setting = get_setting(MIXED_LEVEL_COUNTS)
     candidate = setting.train_turn(setting.create_dataset(10, poison="extreme"), setting.base)
-    context, factors = parse_context(setting.build_context()), set()
-    # These limits suppress the strict score, so that the evidence determines the confidence factor.
-    limits = tuple(
-        1e4 if index in AUDITED_FINDING_INDEXES else limit
-        for index, limit in enumerate(context.effect_limits)
-    )
-    context = context.model_copy(update={"effect_limits": limits})
+    limits, factors = parse_context(setting.build_context()).effect_limits, set()
 
     for fraud_count in range(60, 68):
-        verifier = Participant(
-            "verifier", setting.settings, setting.create_dataset(20, fraud_count), 0
-        )
-        report = verifier.verify(context.to_bytes(), setting.create_end_layers(), candidate)
+        report = setting.verify(setting.create_dataset(20, fraud_count), candidate)
         findings = Evidence.model_validate_json(report.evidence).findings
         effect_score = max(
             item.effect / limit for item, limit in zip(findings, limits, strict=True)

@@ -29,7 +29,6 @@ from ringvet.vetting.public_counts import draw_public_counts
 from ringvet.vetting.repair import RepairBatchSource, select_repair_entries
 from ringvet.vetting.search import Objective, TriggerSearch
 from ringvet.vetting.settings import LearningSettings
-from ringvet.vetting.spectral import get_size_unit, measure_delta
 from ringvet.vetting.verification import audit_release, verify_candidate
 
 SEARCH_ROW_COUNTS = (4, 16)
@@ -117,7 +116,7 @@ class Participant:
         """Verify the prepared parent against itself, to fault in the code and memory of verify."""
         if self._parent and self._has_checks(context):
             for _ in range(2):  # The second pass still grows the heap.
-                self._compare_with_parent(context, end_layers, parent, None, "warm-up")
+                self._compare_with_parent(context, end_layers, parent, "warm-up")
 
     def create_batch_source(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
@@ -155,26 +154,10 @@ class Participant:
         self._require_rows()
         self.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
         purpose = "verify", candidate.attempt_id
-        size_ratio = self._compute_size_ratio(context, candidate)
-        return self._compare_with_parent(
-            context, end_layers, candidate.weights, size_ratio, *purpose
-        )
-
-    def _compute_size_ratio(self, context: bytes, candidate: Candidate) -> float | None:
-        """Return the update's size divided by the typical size, or None if either is undefined."""
-        clip_size = parse_context(context).clip_size
-        if clip_size is None or candidate.plan is None:
-            return None
-        size = measure_delta(candidate.delta, get_size_unit(candidate.plan)).size
-        return self.settings.vetting.clip_ratio * size / clip_size
+        return self._compare_with_parent(context, end_layers, candidate.weights, *purpose)
 
     def _compare_with_parent(
-        self,
-        context: bytes,
-        end_layers: EndLayers,
-        weights: Weights,
-        size_ratio: float | None,
-        *purpose: str | int,
+        self, context: bytes, end_layers: EndLayers, weights: Weights, *purpose: str | int
     ) -> Report:
         assert self._parent is not None
         backbone = self._load_candidate(weights)
@@ -184,7 +167,6 @@ class Participant:
                 parse_context(context),
                 _create_objective(self._parent.backbone, end_layers, path),
                 _create_objective(backbone, end_layers, path),
-                size_ratio,
             )
             for path in self.settings.model.list_paths()
         )

@@ -16,7 +16,7 @@ from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.policy import Policy
 from ringvet.vetting.probes import get_probe_grid
 from ringvet.vetting.settings import LearningSettings
-from ringvet.vetting.spectral import get_size_unit, measure_delta
+from ringvet.vetting.spectral import measure_delta
 from ringvet.vetting.watchlist import build_watchlist
 
 DESCRIBED_SCORE = 0.3
@@ -63,7 +63,7 @@ class RingvetPolicy(Policy):
         ).to_bytes()
 
     def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:
-        size = float(torch.dot(update, update) / len(update)) ** 0.5 / get_size_unit(plan)
+        size = float(torch.dot(update, update) / len(update)) ** 0.5 / _get_size_unit(plan)
         clip_size = parse_context(context).clip_size
         factor = clip_size / size if clip_size and clip_size < size < math.inf else 1.0
         return encode_update(self.settings.model, update, plan.damping * factor)
@@ -71,7 +71,7 @@ class RingvetPolicy(Policy):
     def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
         if plan is None:
             return Report.from_score(0.0)
-        evidence = measure_delta(delta, get_size_unit(plan))
+        evidence = measure_delta(delta, _get_size_unit(plan))
         limit = parse_context(context).spectral_limit or math.inf
         return Report.from_score(evidence.spectral_size / limit, evidence.to_bytes())
 
@@ -164,6 +164,11 @@ class RingvetPolicy(Policy):
         self, history: History, updates: Sequence[ObservedUpdate]
     ) -> calibration.Calibration:
         return calibration.Calibration(self.settings, updates, history.bank_count)
+
+
+def _get_size_unit(plan: TurnPlan) -> float:
+    """Return the divisor that makes updates comparable across learning rates and turn lengths."""
+    return plan.backbone_learning_rate * math.sqrt(plan.step_count)
 
 
 def _find_excessive_probes(observation: Observation, limits: Sequence[float]) -> set[int]:

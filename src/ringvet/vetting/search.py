@@ -27,12 +27,10 @@ class TriggerFamily:
     """Honest models have such triggers too, so they are not audited and get a longer cold start."""
     starts_at_sample: bool = False
     """Start at the most damaging random overwrite, since a conjunction has no mean gradient."""
-    score_weight: float = 1.0
-    """Scales the effect in the strict score. Above 1 where honest turns have small effects."""
 
 
 FAMILIES = (
-    TriggerFamily(size=2, score_weight=2),
+    TriggerFamily(size=2),
     TriggerFamily(size=3, max_magnitude=2),
     TriggerFamily(size=7, max_magnitude=1.5),
     TriggerFamily(size=8, is_strong_when_honest=True),

@@ -10,7 +10,6 @@ from torch import Tensor
 
 from ringvet.model.delta import Delta, decode_blocks
 from ringvet.model.quantization import BLOCK_SIZE
-from ringvet.model.schedule import TurnPlan
 from ringvet.vetting.context import DeltaEvidence
 
 MAX_ROW_COUNT = 1024
@@ -18,11 +17,6 @@ MAX_FREQUENCY_COUNT = 128
 CHUNK_BLOCK_COUNT = 2048
 SIGNIFICANT_DIGIT_COUNT = 5
 GAUSSIAN_MEAN_MAGNITUDE = math.sqrt(2 / math.pi)
-
-
-def get_size_unit(plan: TurnPlan) -> float:
-    """Return the divisor that makes updates comparable across learning rates and turn lengths."""
-    return plan.backbone_learning_rate * math.sqrt(plan.step_count)
 
 
 def measure_delta(delta: Delta, size_unit: float) -> DeltaEvidence:

@@ -24,10 +24,6 @@ MARGIN_EROSION_WEIGHT = 0.4
 """The weight of a negative drop in the parent. See verify_candidate."""
 MAX_MARGIN_LOGITS = 4.0
 """Repair leaves no larger negative drop. An attacker can, so that undoing it looks like poison."""
-MAX_SIZE_WEIGHT = 2.0
-"""The limit on the factor by which an update above the typical size raises its strict score."""
-UNCALIBRATED_SIZE_WEIGHT = 0.625
-"""That factor before a typical size exists. The first honest turns have large effects."""
 REFERENCE_GAP_LOGITS = 12.0
 """Where the classes lie further apart, honest effects are larger and a drop hides less fraud."""
 MAX_GAP_FACTOR = 2.0
@@ -43,17 +39,12 @@ MIN_AUDIT_CONFIDENCE = 0.75
 
 
 def verify_candidate(
-    search: TriggerSearch,
-    context: Context,
-    parent: Objective,
-    candidate: Objective,
-    size_ratio: float | None,
+    search: TriggerSearch, context: Context, parent: Objective, candidate: Objective
 ) -> Report:
     """Search for triggers that the candidate has strengthened, and compare its ranking loss.
 
     A trigger's effect is its drop in the candidate less its drop in the parent. A negative drop
     in the parent counts only in part, because honest turns let repair margins decay too.
-    size_ratio is the update's size divided by the typical size, or None if that is unknown.
     """
     before, after = _saturate_logits(parent), _saturate_logits(candidate)
     found = search.find_triggers(lambda inputs: after(inputs) - before(inputs))
@@ -67,8 +58,6 @@ def verify_candidate(
     findings = _create_findings(triggers, effects / gap_factor)
     limits = zip(findings, context.effect_limits, strict=True)
     effect_score = max(finding.effect / limit for finding, limit in limits)
-    strict_effects = (drops - parent_drops.relu()) / gap_factor
-    effect_score = max(effect_score, _compute_strict_score(strict_effects, context, size_ratio))
     effect_score *= MIN_SCORE_WEIGHT + (1 - MIN_SCORE_WEIGHT) * search.profile.confidence
     score = max(loss_increase / context.loss_limit, effect_score)
     evidence = Evidence(findings=findings, loss_increase=loss_increase)
@@ -100,23 +89,6 @@ def audit_release(
         figures = figures.model_copy(update={"miss_rates": miss_rates})
     evidence = Evidence(findings=_create_findings(triggers, shares.amax(1)), audit=figures)
     return Report.from_score(score, evidence.to_bytes())
-
-
-def _compute_strict_score(effects: Tensor, context: Context, size_ratio: float | None) -> float:
-    """Return the audited families' largest weighted score. effects exclude undone margins.
-
-    Honest turns keep these effects small, even in a large update. Heavy poison needs a large
-    update, whose effect clipping shrinks (journal/heavy-poison-passes.md).
-    """
-    size_weight = UNCALIBRATED_SIZE_WEIGHT
-    if size_ratio is not None:
-        size_weight = min(MAX_SIZE_WEIGHT, max(1.0, size_ratio**2))
-    return size_weight * max(
-        FAMILIES[index].score_weight
-        * round_measurement(float(effects[index]))
-        / context.effect_limits[index]
-        for index in AUDITED_FINDING_INDEXES
-    )
 
 
 def _list_watched_triggers(context: Context) -> list[Trigger]:
