@@ -284,11 +284,14 @@ def test_flag_deletes_the_withdrawn_exports_before_the_command_ends(copy):
     assert b"flag_banks" in (copy / "run/ledger.jsonl").read_bytes()
 
 
-def test_edited_copy_of_the_settings_is_refused(copy):
+@pytest.mark.parametrize("has_digest", [True, False])
+def test_edited_copy_of_the_settings_is_refused(copy, has_digest):
     path = copy / "run/settings.toml"
-    path.touch()
+    path.with_suffix(".digest").unlink()
     override_spec(copy / "run", plan_run(copy), path)
     path.write_text(path.read_text() + "[ensemble]\nepsilon = 1.0\n")
+    if not has_digest:
+        path.with_suffix(".digest").unlink()
 
     with pytest.raises(RunError, match="other settings"):
         override_spec(copy / "run", plan_run(copy), path)

@@ -159,16 +159,18 @@ async def test_lost_command_is_listed_unless_it_would_undo_a_later_one(
     assert actions == ((lost_action,) if is_listed else ())
 
 
+@pytest.mark.parametrize("repeated_index", [0, 1])
 @run_in_event_loop
-async def test_repetition_of_a_lost_command_keeps_a_later_lost_one_listed(tmp_path):
+async def test_repetition_of_a_lost_command_keeps_only_later_ones_listed(tmp_path, repeated_index):
     operator, first, second = Operator(tmp_path), SetLapCount(lap_count=2), SetLapCount(lap_count=3)
     operator.create_backup()
-    for action in (first, second, first):
+    for action in (first, second, (first, second)[repeated_index]):
         ring = operator.ring
         ring.append(ring.build_command(action))
         await acknowledged_commands.store_entry(operator.config, create_client(ring), action)
-        if action is second:
+        if action is second and ring is not operator.backup:
             operator.recover_backup()
 
     commands = acknowledged_commands.load_commands(operator.config)
-    assert await acknowledged_commands.list_undone_actions(None, commands, ring.state) == (second,)
+    actions = await acknowledged_commands.list_undone_actions(None, commands, ring.state)
+    assert actions == (first, second)[repeated_index + 1 :]

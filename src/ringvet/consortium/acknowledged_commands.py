@@ -102,12 +102,13 @@ def _find_lost_commands(
 async def _delete_superseded_commands(
     config: ClientConfig, client: RingClient, state: RingState, action: Action
 ) -> None:
-    """Delete the lost commands that would undo action, unless action itself repeats a lost one."""
+    """Delete the lost commands that would undo action. A repetition keeps its original order."""
     commands = load_commands(config)
-    for entry in (command.entry for command in commands):
+    for index, entry in enumerate(command.entry for command in commands):
         is_same = isinstance(entry.record, CommandApplied) and entry.record.command.action == action
         if is_same and entry not in await client.read_entries(entry.index, 1):
-            return
+            commands = commands[:index]
+            break
     for lost_action in _find_lost_commands(commands, state):
         if _is_superseded(lost_action, action):
             _get_path(config, lost_action).unlink(missing_ok=True)

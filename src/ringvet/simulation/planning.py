@@ -148,7 +148,10 @@ def override_spec(
         write_atomically(copy_path, content)
     # settings_path may be copy_path itself, after an edit.
     digest_path, digest = copy_path.with_suffix(".digest"), compute_digest(content).encode()
-    if copy_path.exists() and not (digest_path.exists() and (directory / CHARTER_FILE).exists()):
+    if not (directory / CHARTER_FILE).exists() or (
+        copy_path.exists()
+        and not (digest_path.exists() or _contradicts_charter(directory, copy_path))
+    ):
         write_atomically(digest_path, compute_digest(copy_path.read_bytes()).encode())
     if not digest_path.exists() or digest_path.read_bytes() != digest:
         raise RunError(f"{directory} holds a run with other settings. Choose another --output.")
@@ -166,6 +169,14 @@ def _list_commanded_lap_counts(ledger_path: Path) -> list[int]:
                 case CommandApplied(command=Command(action=SetLapCount(lap_count=int(count)))):
                     lap_counts.append(count)
     return lap_counts
+
+
+def _contradicts_charter(directory: Path, settings_path: Path) -> bool:
+    charter = load_document(Charter, directory / CHARTER_FILE)
+    stored = LearningSettings.model_validate_json(charter.settings)
+    settings, rules = override_settings(stored, charter.rules, settings_path)
+    rules = rules.model_copy(update={"lap_count": charter.rules.lap_count})
+    return (settings.to_bytes(), rules.to_bytes()) != (stored.to_bytes(), charter.rules.to_bytes())
 
 
 def load_stored_options(directory: Path) -> dict[str, Any]:

@@ -51,6 +51,7 @@ MANIFEST_FILE = "backup.json"
 LEDGER_FILE = "ledger.jsonl"
 LOCK_FILE = "backup.lock"
 EARLIER_BACKUP_DIRECTORY = "before-failure"
+EARLIER_BACKUP_ADVICE = "to return to it, run `ringvet replica replace` on every replica first."
 STATE_FILE_PATTERNS = (
     "ledger.sqlite*",
     "objects",
@@ -256,11 +257,16 @@ def create_backup(
             f"{stale_reason}\nBack up a replica that `ringvet status` shows as ready."
         )
     if missing := copy.describe_missing_objects():
+        hint = ""
         message = f"{output_directory} holds {fold.length:,} ledger entries, but lacks {missing}."
+        if (earlier_directory := output_directory / EARLIER_BACKUP_DIRECTORY).exists():
+            hint = f" {earlier_directory} holds the earlier backup; {EARLIER_BACKUP_ADVICE}"
         if copy.may_peers_hold_more():
-            raise IncompleteBackupError(f"{message} Repeat the backup when every replica is up.")
+            raise IncompleteBackupError(
+                f"{message} Repeat the backup when every replica is up.{hint}"
+            )
         if advice := copy.describe_remedies():
-            raise IncompleteBackupError(f"{message} {advice}")
+            raise IncompleteBackupError(f"{message} {advice}{hint}")
         warn(
             f"{message} No replica has them, and the tip and the served releases do not need them."
         )
