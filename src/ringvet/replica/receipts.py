@@ -53,8 +53,10 @@ class ReceiptWriter:
 
     async def _attest(self, attempt: Attempt, candidate: CandidateSealed) -> None:
         """Deliver the receipt until the attempt closes, since a new leader needs it again."""
-        receipt = None
-        while True:
+        receipt, task = None, asyncio.current_task()
+        assert task is not None
+        # asyncio.gather raises a child's error in place of a simultaneous cancellation.
+        while not task.cancelling():
             try:
                 receipt = receipt or await self._create_receipt(attempt, candidate)
                 await self._deliver(receipt)

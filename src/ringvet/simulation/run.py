@@ -92,6 +92,8 @@ class RunMonitor:
         self._actions = list(actions)
         self._has_set_lap_count = self._are_outputs_stale = False
         self._start_unix_seconds, self._last_warning = time.time(), ""
+        path = cluster.directory / "ledger.jsonl"
+        self._initial_length = path.read_bytes().count(b"\n") if path.exists() else 0
         self._progress_time = self._stall_check_time = time.monotonic()
 
     async def wait_for_completion(self) -> RingState:
@@ -119,7 +121,7 @@ class RunMonitor:
                 self._are_outputs_stale |= is_flag or isinstance(entry.record, CommandApplied)
                 match entry.record:
                     case CommandApplied(command=Command(action=SetLapCount())):
-                        self._has_set_lap_count |= entry.unix_seconds >= self._start_unix_seconds
+                        self._has_set_lap_count |= self._is_new_entry(entry)
             self._progress_time = self._stall_check_time = time.monotonic()
             if self._on_progress and not self._are_outputs_stale:
                 self._on_progress(self.summary)
@@ -154,6 +156,12 @@ class RunMonitor:
         if time.monotonic() - self._stall_check_time >= STALL_CHECK_INTERVAL_SECONDS:
             await self._raise_if_votes_are_blocked(client)
         return is_run_complete(state)
+
+    def _is_new_entry(self, entry: LedgerEntry) -> bool:
+        """Neither bound is enough: the clock can step back, and ledger.jsonl can be behind."""
+        return (
+            entry.index >= self._initial_length and entry.unix_seconds >= self._start_unix_seconds
+        )
 
     async def _warn_if_unavailable(self, client: RingClient) -> None:
         """The run goes on waiting, since `replica recover` needs its replicas."""
