@@ -190,6 +190,7 @@ are from a review of the project's records.
 | New, in `simulate`, `status` and `doctor` | Fixed | [resume-undoes-set-laps](resume-undoes-set-laps.md), [signal-keeps-flagged-exports](signal-keeps-flagged-exports.md), [resume-ignores-edited-settings](resume-ignores-edited-settings.md), [simulate-waits-without-cause](simulate-waits-without-cause.md), [status-advises-superseded-command](status-advises-superseded-command.md), [doctor-passes-damaged-settings](doctor-passes-damaged-settings.md) |
 | New: a small ring drops a missed turn early | Open | `test_deferral_distance.py`, [deferral-in-small-ring](deferral-in-small-ring.md) |
 | New: no receipts after a write error | Fixed | [receipt-loop-loses-cancellation](receipt-loop-loses-cancellation.md) |
+| New: a key deleted from the settings of a 0.3.0 run is ignored | Open | `test_simulate_resume.py`, [resume-ignores-edited-settings](resume-ignores-edited-settings.md) |
 | New: padded statuses saturate slow links; a blocked call beside a write error; a failed backup replaces a good one | Fixed | [jumbo-padding-on-slow-links](jumbo-padding-on-slow-links.md), [blocked-call-beside-write-error](blocked-call-beside-write-error.md), [failed-backup-replaces-good-one](failed-backup-replaces-good-one.md) |
 | New: jumbo frames dropped on the leader's replica port alone | Open | `test_jumbo_frame_mtu.py`. Padding was reverted: [jumbo-padding-on-slow-links](jumbo-padding-on-slow-links.md) |
 | Leads, seen once or read in the code: an overloaded replica ignored SIGTERM for 30 s; a resumed bank repeats a refused turn; a deleted `bank.toml` may reset input options; a Parquet INTERVAL column gives a panic message; an uploader may predict the rounding noise; `demo` printed "Event loop is closed" | Not tried | |

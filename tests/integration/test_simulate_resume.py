@@ -308,3 +308,12 @@ def test_run_that_needs_an_operator_prints_the_cause(copy, monkeypatch):
     monkeypatch.setattr("ringvet.simulation.run.print", interrupt, raising=False)
     with pytest.raises(RunError, match="interrupted"):
         run_simulation(copy / "run", plan_run(copy))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_key_deleted_from_the_settings_of_a_run_without_a_digest_is_refused(copy):
+    (copy / "run/settings.digest").unlink()
+    (path := copy / "run/settings.toml").write_text("")
+
+    with pytest.raises(RunError, match="other settings"):
+        override_spec(copy / "run", plan_run(copy), path)

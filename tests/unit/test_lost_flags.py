@@ -174,3 +174,17 @@ async def test_repetition_of_a_lost_command_keeps_only_later_ones_listed(tmp_pat
     commands = acknowledged_commands.load_commands(operator.config)
     actions = await acknowledged_commands.list_undone_actions(None, commands, ring.state)
     assert actions == (first, second)[repeated_index + 1 :]
+
+
+@run_in_event_loop
+async def test_repetition_after_a_second_recovery_keeps_a_later_command_listed(tmp_path):
+    operator, first, second = Operator(tmp_path), SetLapCount(lap_count=2), SetLapCount(lap_count=3)
+    for epoch, actions in enumerate([(first, second), (first,), (first,)], start=1):
+        ring = copy.deepcopy(operator.ring)
+        ring.append_entry(ring.build_entry(LedgerRecovered(), epoch=epoch))
+        for action in actions:
+            ring.append_entry(ring.build_entry(operator.ring.build_command(action), epoch=epoch))
+            await acknowledged_commands.store_entry(operator.config, create_client(ring), action)
+
+    commands = acknowledged_commands.load_commands(operator.config)
+    assert await acknowledged_commands.list_undone_actions(None, commands, ring.state) == (second,)

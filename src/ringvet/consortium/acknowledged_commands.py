@@ -107,7 +107,8 @@ async def _delete_superseded_commands(
     for index, entry in enumerate(command.entry for command in commands):
         is_same = isinstance(entry.record, CommandApplied) and entry.record.command.action == action
         if is_same and entry not in await client.read_entries(entry.index, 1):
-            commands = commands[:index]
+            # entry may be a repetition too, which says nothing about earlier epochs.
+            commands = [item for item in commands[:index] if item.entry.epoch == entry.epoch]
             break
     for lost_action in _find_lost_commands(commands, state):
         if _is_superseded(lost_action, action):
