@@ -317,3 +317,11 @@ def test_key_deleted_from_the_settings_of_a_run_without_a_digest_is_refused(copy
 
     with pytest.raises(RunError, match="other settings"):
         override_spec(copy / "run", plan_run(copy), path)
+
+
+def test_higher_lap_count_extends_the_run_after_the_clock_stepped_back(copy):
+    simulate(copy, "--laps", "2")
+    with LocalCluster(copy / "run", plan_run(copy, lap_count=3)) as cluster:
+        monitor = RunMonitor(cluster, None)
+        monitor._start_unix_seconds -= 3600
+        assert asyncio.run(monitor.wait_for_completion()).lap_count == 3

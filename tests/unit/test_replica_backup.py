@@ -186,6 +186,8 @@ def test_failed_backups_keep_the_earlier_one_restorable(replica):
         get_delta_path(replica.layout.directory, *replica.accept_turns(1)).unlink()
         with pytest.raises(IncompleteBackupError):
             create_backup(replica.config, replica.backup)
+    with pytest.raises(IncompleteBackupError, match="replica replace"):
+        restore_backup(replica.config, replica.backup / "before-failure")
     replica.erase_disk()
 
     assert restore_backup(replica.config, replica.backup / "before-failure") == expected

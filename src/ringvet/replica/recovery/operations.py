@@ -369,6 +369,14 @@ def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManif
     if fold.length < manifest.ledger_length:
         problems.append(f"{MANIFEST_FILE} counts {manifest.ledger_length:,} ledger entries.")
     if missing := copy.describe_missing_objects():
+        if (
+            backup_directory.name == EARLIER_BACKUP_DIRECTORY
+            and fold.length > manifest.ledger_length
+        ):
+            raise IncompleteBackupError(
+                f"this replica keeps its {fold.length:,} ledger entries, and lacks {missing}. "
+                f"{backup_directory} has {manifest.ledger_length:,}; {EARLIER_BACKUP_ADVICE}"
+            )
         problems.append(f"It lacks {missing}.")
         problems.append(copy.describe_remedies() or "The tip and the served releases are intact.")
     if problems:
