@@ -110,9 +110,9 @@ are from a review of the project's records.
 | K23, K24: unreported fraud weakens the floor; out-of-range fraud with a trigger | K24 partly fixed | [out-of-range-trigger.md](out-of-range-trigger.md), [undetectable-inputs.md](undetectable-inputs.md) |
 | K28: `compute_scores` accepts an unencoded tensor | Fixed | [unencoded-tensor.md](unencoded-tensor.md) |
 | K29: joining lowers a bank's quality | Open | `test_score_limits.py`. Four changes failed: [joining-lowers-quality](joining-lowers-quality.md) |
-| K31, K33: the leader reads labels, features and routes | Open for split turns | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
+| K31, K33: the leader reads labels, features and routes | Open. Local turns were reverted. | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
 | K32: one end-layer seed. New: a delta reveals a bank's only fraud row | Open | `test_privacy_leaks.py`. No fix tried for the second. |
-| New: in local turns, heavy poison passes if it is halved in the first turns, or trained 8 times as long | Open | `test_crafted_updates.py`, [local-turns](local-turns.md) |
+| New: in local turns, heavy poison passes if it is halved in the first turns, or trained 8 times as long | Fixed by removing local turns | [local-turns](local-turns.md) |
 | K34, K37, K40, K41: backdoors pass vetting and the audit | Open. A column mask was reverted. | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
 | K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). None was tried for K42. |
 | K36: a flooding backbone | Open. A ceiling on the backbone was reverted. | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |

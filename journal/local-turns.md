@@ -7,8 +7,12 @@ on two third-party data sets. Routes give two categorical columns.
 
 **Cause.** A split turn sends an activation and a gradient for every row, and the gradient's sign is the label.
 
-**Fix.** `consortium init --turns local`: the bank runs `ServerSession` itself and uploads the update. Split turns still leak, and
-keep their expected failures. The option has no default, because each kind gives something up.
+**The bug is open,** and `tests/known_issues/test_privacy_leaks.py` shows it.
+
+**A reverted fix.** With `consortium init --turns local`, the bank ran `ServerSession` itself and uploaded the update. No per-row value
+left it. But it could then craft its update, and vetting refused only 41 of 51 heavy turns of 8 times the steps, and 0 of 12 halved ones
+([below](#poison)). The condition for keeping it was 95%, with 99% of the turns of [banks that differ](repair-refuses-honest-banks.md) kept.
+It was never released. Commit 91241dd has its code, tests and documents, and the rest of this entry describes that commit.
 
 | Option tried | Result |
 |---|---|
@@ -51,8 +55,7 @@ An independent test on real processes optimised a first update that keeps the ou
 it lowered the backbone's PR-AUC from 84.1 to 67.0 with 5 banks, and from 80.9 to 69.4 with 10. Optimised at the clip's norm it gives 83.6 and
 82.4. These are single runs.
 
-Another independent test recovered a bank's only fraud row from its delta. Split turns give the same delta. No fix was tried, and
-`tests/known_issues/test_privacy_leaks.py` shows it.
+Another independent test recovered a bank's only fraud row from its delta. Split turns give the same delta. That leak is a separate bug.
 
 ## Poison
 
@@ -67,8 +70,8 @@ Another independent test recovered a bank's only fraud row from its delta. Split
 Halved poison stays within the cold-start allowance, as `threshold_aware` poison does in split turns (0 of 12 refused). After 2 laps of
 64 steps its success at 1% false positives was 0.0, 0.6 and 0.9%, against 0.6, 1.1 and 0.3% where all poison was refused.
 
-**Cost.** A bank needs the leader's computing power and uploads 4 bytes for each parameter ([figures](../docs/performance.md#split-and-local-turns)).
+**Cost.** A bank needs the leader's computing power and uploads 4 bytes for each parameter.
 The server no longer owns the optimizer or the step budget. The new field changes the key of each bank's calibration cache, so its next export calibrates again.
 
 **Tests.** `tests/unit/test_local_turns.py`, `tests/integration/test_local_turn_ring.py`, `test_misbehaving_local_bank.py`, and the `local` cases in
-`tests/faults/`. `tests/known_issues/test_crafted_updates.py` shows what stays open.
+`tests/faults/`. `tests/known_issues/test_crafted_updates.py` showed the poison that passed.

@@ -21,13 +21,11 @@ PASSING = Assessment(passed=True, score=0.0)
 TIMEOUT_SECONDS = 180
 
 
-def create_cluster(
-    directory, bank_count, timeouts, is_scripted=True, initializer=None, turn_kind="split"
-):
+def create_cluster(directory, bank_count, timeouts, is_scripted=True, initializer=None):
     """Return an open-ended ring that has one replica and does not start SCRIPTED_BANK."""
     spec = create_workload_spec(directory, bank_count, replica_count=1, attack_name="no_attack")
     # The control policy passes every honest turn, so each refusal has the cause under test.
-    settings = spec.settings.model_copy(update={"policy": "none", "turn_kind": turn_kind})
+    settings = spec.settings.model_copy(update={"policy": "none"})
     rules = spec.rules.model_copy(update={"rollback_horizon": 1024})
     spec = replace(spec, settings=settings, rules=rules, timeouts=timeouts, create_participant=None)
     cluster = LocalCluster(directory, replace(spec, process_initializer=initializer))

@@ -24,8 +24,6 @@ STEP_GROUPS = {
     "restore": steps.RESTORE_STEPS,
     "review": steps.REVIEW_STEPS,
 }
-TURN_GROUPS = ("leader", "bank")
-"""The groups with a crash during training, where split and local turns differ."""
 
 
 async def crash_and_recover(session: FaultSession, step: str) -> None:
@@ -33,19 +31,15 @@ async def crash_and_recover(session: FaultSession, step: str) -> None:
     await session.observer.wait_for_replicas(session.cluster.spec.replica_names)
 
 
-@pytest.mark.parametrize(
-    ("group", "turn_kind"),
-    [*((group, "split") for group in STEP_GROUPS), *((group, "local") for group in TURN_GROUPS)],
-)
-def test_crash_at_each_step_breaks_no_promise(tmp_path, group, turn_kind):
+@pytest.mark.parametrize("group", STEP_GROUPS)
+def test_crash_at_each_step_breaks_no_promise(tmp_path, group):
     async def crash_at_each_step(session: FaultSession) -> None:
         await session.observer.wait_for_turns(session.cluster.spec.rules.window_size + 2)
         for step in STEP_GROUPS[group]:
             await crash_and_recover(session, step)
         await session.observer.wait_for_turns(2)
 
-    spec = create_workload_spec(tmp_path, turn_kind=turn_kind)
-    report = run_scenario(tmp_path, spec, crash_at_each_step)
+    report = run_scenario(tmp_path, create_workload_spec(tmp_path), crash_at_each_step)
 
     assert report.violations == []
     crashed_steps = {event["step"] for event in load_history(tmp_path).events["step_failed"]}

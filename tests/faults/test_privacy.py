@@ -91,8 +91,7 @@ def collect_expert_weights(configs: list[BankConfig], spec: ClusterSpec) -> list
     return [torch.cat([expert.biases, expert.weights.flatten()]) for expert in experts]
 
 
-@pytest.mark.parametrize("turn_kind", ["split", "local"])
-def test_no_message_and_no_replica_file_contains_a_secret(tmp_path, turn_kind):
+def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
     configs = []
 
     async def train_crash_and_roll_back(session: FaultSession) -> None:
@@ -110,7 +109,7 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path, turn_kind):
         await observer.wait_until("accepted expert", lambda: observer.state.list_experts())
 
     spec = replace(
-        create_workload_spec(tmp_path, turn_kind=turn_kind),
+        create_workload_spec(tmp_path),
         process_initializer=partial(patches.capture_messages, tmp_path),
     )
     assert run_scenario(tmp_path, spec, train_crash_and_roll_back).violations == []
@@ -122,10 +121,6 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path, turn_kind):
     detector = LeakDetector(secrets, collect_expert_weights(configs, spec))
     for path in filter(Path.is_file, [*captures, *(tmp_path / "replicas").rglob("*")]):
         assert detector.find_leaks(path.read_bytes().rstrip(b"\0")) == set(), path
-    frames = [path.read_bytes() for path in tmp_path.glob("bank-*.frames")]
-    frame_detector = LeakDetector({"per-row values": frames})
-    has_frames = any(frame_detector.find_leaks(path.read_bytes()) for path in captures)
-    assert has_frames == (turn_kind == "split")
     # Objects cross the network compressed, and the search must see inside them.
     objects = [path.read_bytes() for path in tmp_path.glob("replicas/replica-0/state/objects/*")]
     received = (tmp_path / "bank-000.capture").read_bytes()

@@ -17,10 +17,8 @@ from tests.faults import patches
 FAULT_COUNT = 30
 
 
-@pytest.mark.parametrize(
-    ("replica_count", "seed", "turn_kind"), [(3, 1, "split"), (5, 2, "split"), (3, 1, "local")]
-)
-def test_random_faults_break_no_promise(tmp_path, replica_count, seed, turn_kind):
+@pytest.mark.parametrize(("replica_count", "seed"), [(3, 1), (5, 2)])
+def test_random_faults_break_no_promise(tmp_path, replica_count, seed):
     async def inject_random_faults(session: FaultSession) -> None:
         async with (
             open_expert_workload(session, seed) as experts,
@@ -32,9 +30,7 @@ def test_random_faults_break_no_promise(tmp_path, replica_count, seed, turn_kind
             )
         await session.observer.wait_for_turns(8)
 
-    spec = create_workload_spec(
-        tmp_path, replica_count=replica_count, seed=seed, turn_kind=turn_kind
-    )
+    spec = create_workload_spec(tmp_path, replica_count=replica_count, seed=seed)
 
     assert run_scenario(tmp_path, spec, inject_random_faults).violations == []
 

@@ -59,7 +59,7 @@ def test_operator_with_a_latin_1_locale_admits_a_polish_bank(tmp_path):
     ]
     paths = [write_request(tmp_path / member[0], *member)[1] for member in members]
     environment = os.environ | {"LOCPATH": str(tmp_path), "LC_ALL": "de_DE"}
-    options = ("--schema", "schema.toml", "--rows-per-bank", "300", "--turns", "split")
+    options = ("--schema", "schema.toml", "--rows-per-bank", "300")
 
     run_command(
         "consortium",

@@ -10,7 +10,6 @@ from typer.testing import CliRunner
 
 from ringvet.cli.main import app
 from ringvet.data.schema import load_schema, save_schema
-from ringvet.logs import read_log_events
 from ringvet.protocol.commands import FlagBanks, SetLapCount
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.cluster import LocalCluster
@@ -68,37 +67,6 @@ def test_simulate_and_predict_say_which_export_has_no_floor(original):
 
     assert "with no floor" in predict("d")
     assert "with no floor" not in predict("a")
-
-
-def test_run_has_split_turns_by_default_and_cannot_resume_with_local_ones(copy):
-    output = simulate(copy, "--turns", "local", expected_exit_code=1)
-
-    assert "a different turn_kind (split, not local)" in output
-
-
-def test_run_with_local_turns_keeps_them_when_it_resumes(copy):
-    shutil.rmtree(copy / "run")
-    simulate(copy, "--laps", "1", "--policy", "none", "--turns", "local")
-
-    simulate(copy, "--laps", "2")
-
-    (log_path,) = copy.glob("run/replicas/replica-0/*.jsonl")
-    events = [item for item in read_log_events(log_path) if item["event"] == "training_finished"]
-    assert len(events) >= 8 and {item["sent_byte_count"] for item in events} == {0}
-    assert "(local, not split)" in simulate(copy, "--turns", "split", expected_exit_code=1)
-
-
-def test_simulated_bank_gets_longer_timeouts_to_run_a_large_backbone(original):
-    bank_files = find_bank_files(original[0] / "banks")
-
-    split, local = (
-        plan_simulation(bank_files, SCHEMA, model="full", turn_kind=turn_kind).timeouts
-        for turn_kind in ("split", "local")
-    )
-
-    assert split == Timeouts()
-    assert local.step_timeout_seconds >= 8 * split.step_timeout_seconds
-    assert local.turn_timeout_seconds >= 8 * split.turn_timeout_seconds
 
 
 def test_interrupted_resume_keeps_the_whole_ledger(copy, monkeypatch):

@@ -25,7 +25,6 @@ from ringvet.consortium.kits import PrivateKeys, load_charter, load_end_layer_se
 from ringvet.consortium.local import provision_local_consortium
 from ringvet.consortium.service import lock_kit
 from ringvet.data.schema import save_schema
-from ringvet.errors import RingvetError
 from ringvet.protocol.document import encode_json
 from ringvet.protocol.identity import (
     InvalidCertificateError,
@@ -48,22 +47,17 @@ def run_command(*arguments: object) -> str:
     return result.output
 
 
-def initialize_consortium(
-    *options: object, directory: str = "operator", turn_kind: str | None = "split"
-) -> None:
+def initialize_consortium(*options: object, directory: str = "operator") -> None:
     requests = [path.absolute() for path in sorted(Path().glob("*/*.request.json"))]
     Path(directory).mkdir(exist_ok=True)
     with chdir(directory):
         required_options = ("--schema", "../schema.toml", "--rows-per-bank", 5000)
-        turn_options = ("--turns", turn_kind) if turn_kind else ()
-        run_command("consortium", "init", *requests, *required_options, *turn_options, *options)
+        run_command("consortium", "init", *requests, *required_options, *options)
 
 
-def install_bank(index: int, *options: object, operator: str = "operator") -> str:
+def install_bank(index: int, *options: object, operator: str = "operator") -> None:
     grant = f"{operator}/grants/{BANK_NAMES[index]}.grant.json"
-    return run_command(
-        "enrol", "install", grant, "-C", f"bank-{index}", "--data", "rows.csv", *options
-    )
+    run_command("enrol", "install", grant, "-C", f"bank-{index}", "--data", "rows.csv", *options)
 
 
 @pytest.fixture(autouse=True)
@@ -74,25 +68,6 @@ def make_requests(tmp_path, monkeypatch):
     run_command("enrol", "request", "replica", "r1", "--address", "r1.test:7400", "-C", "replica")
     for index, name in enumerate(BANK_NAMES):
         run_command("enrol", "request", "bank", name, "-C", f"bank-{index}")
-
-
-def test_init_without_turns_explains_both_kinds_and_writes_nothing():
-    with pytest.raises(RingvetError) as error:
-        initialize_consortium(turn_kind=None)
-
-    split_line, local_line = str(error.value).splitlines()
-    assert "--turns split" in split_line and "every training label" in split_line
-    assert "--turns local" in local_line and "craft its update" in local_line
-    assert list(Path("operator").iterdir()) == []
-
-
-@pytest.mark.parametrize("turn_kind", ["split", "local"])
-def test_install_shows_and_stores_the_charters_turn_kind(turn_kind):
-    Path("settings.toml").write_text("[training]\nrow_noise = 0.1")
-    initialize_consortium("--settings", "../settings.toml", turn_kind=turn_kind)
-
-    assert f"The charter has {turn_kind} turns" in install_bank(0)
-    assert load_settings(Path("bank-0/kit")).turn_kind == turn_kind
 
 
 def test_enrolment_gives_each_member_a_private_kit_and_a_valid_configuration():

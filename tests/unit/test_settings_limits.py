@@ -3,11 +3,9 @@
 from pathlib import Path
 
 import pytest
-import torch
 
 from ringvet.consortium import settings
 from ringvet.consortium.config import ConfigError
-from ringvet.model.factory import TRUSTED_FACTORY_VARIABLE, ModelFactory, ModelFactoryError
 from ringvet.protocol.identity import MAX_NAME_BYTES
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.statements import MAX_EVIDENCE_BYTES, Assessment
@@ -20,9 +18,9 @@ from tests.unit.test_consortium_enrolment import (
 WIDE_MODEL = "[model]\ninput_width = 256\n"
 
 
-def initialize_with_settings(text, turn_kind="split"):
+def initialize_with_settings(text):
     Path("settings.toml").write_text(text)
-    initialize_consortium("--settings", "../settings.toml", turn_kind=turn_kind)
+    initialize_consortium("--settings", "../settings.toml")
 
 
 @pytest.mark.parametrize(
@@ -54,47 +52,6 @@ def test_init_refuses_settings_beyond_a_limit(text, expected):
 def test_init_accepts_settings_within_the_message_limit(text):
     initialize_with_settings(text)
     assert Path("operator/authority").exists()
-
-
-@pytest.mark.parametrize(
-    ("text", "expected"),
-    [
-        ("[training]\nmin_step_count = 1", "min_step_count = 1 must be at least 16"),
-        ("[training]\nbatch_row_count = 2", "batch_row_count = 2 must be at least 128"),
-        ('turn_kind = "split"', "turn_kind"),
-    ],
-)
-def test_init_refuses_settings_that_expose_the_rows_of_local_turns(text, expected):
-    with pytest.raises(ConfigError, match=expected):
-        initialize_with_settings(text, "local")
-
-
-def test_message_limit_does_not_apply_to_the_batches_of_local_turns():
-    initialize_with_settings(WIDE_MODEL + "[training]\nbatch_row_count = 24000", "local")
-    assert Path("operator/authority").exists()
-
-
-class ConstantOffset(torch.nn.Module):
-    def __init__(self):
-        super().__init__()
-        self.offset = torch.nn.Parameter(torch.zeros(1))
-
-    def forward(self, inputs):
-        return inputs + self.offset.detach()
-
-
-class ConstantOffsetFactory(ModelFactory):
-    def create_backbone(self):
-        return torch.nn.Sequential(super().create_backbone(), ConstantOffset())
-
-
-def test_parameter_without_a_gradient_is_refused_for_local_turns_only(monkeypatch):
-    monkeypatch.setenv(TRUSTED_FACTORY_VARIABLE, factory := f"{__name__}:ConstantOffsetFactory")
-    text = f'[model]\nfactory = "{factory}"\nrouted_layer_count = 1\nbranch_hidden_width = 8'
-
-    with pytest.raises(ModelFactoryError, match=r'"1\.offset" gets no gradient'):
-        initialize_with_settings(text, "local")
-    initialize_with_settings(text, "split")
 
 
 @pytest.mark.parametrize(

@@ -9,10 +9,9 @@ import structlog
 from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import TrainCall, Workspace
 from ringvet.concurrency import run_until_first_completes
-from ringvet.model.schedule import TurnPlan, is_plan_permitted
-from ringvet.model.sessions import BankSession, InvalidFrameError, iterate_local_frames
+from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions import BankSession
 from ringvet.model.sessions.small_backbone import is_small_step
-from ringvet.model.weights import Weights
 from ringvet.protocol.decisions import find_base_id
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.statements import Completion
@@ -32,12 +31,9 @@ class Turn:
     def __init__(self, workspace: Workspace, verifier: Verifier, attempt: Attempt) -> None:
         self._workspace, self._verifier, self._attempt = workspace, verifier, attempt
         self._requests = asyncio.Queue[messages.TrainRequest]()
-        # These settings are from the bank's own kit, so no replica can change them.
-        self._settings = workspace.participant.settings
-        self._is_local = self._settings.turn_kind == "local"
 
     async def run(self, leader: str) -> None:
-        call = self._workspace.client.get_stub(leader, bulk=self._is_local).Train()
+        call = self._workspace.client.get_stub(leader).Train()
         self._requests.put_nowait(messages.TrainRequest(attempt_id=self._attempt.id))
         try:
             await run_until_first_completes(self._exchange(call), self._write(call))
@@ -47,11 +43,8 @@ class Turn:
     async def _write(self, call: TrainCall) -> None:
         while True:
             await call.write(await self._requests.get())
-            self._requests.task_done()
 
     async def _exchange(self, call: TrainCall) -> None:
-        assert self._attempt.opening.plan is not None
-        plan = TurnPlan.model_validate_json(self._attempt.opening.plan)
         parent_id = self._attempt.opening.parent_id
         if self._workspace.participant.dataset.row_count == 0:
             decline = messages.Decline(has_no_data=True, detail="the bank's file has no rows")
@@ -59,19 +52,16 @@ class Turn:
         elif parent_id != find_base_id(self._workspace.state):
             decline = messages.Decline(detail=f"checkpoint {parent_id} is not the lowest-risk one")
             self._requests.put_nowait(messages.TrainRequest(decline=decline))
-        elif self._is_local and not is_plan_permitted(self._settings.training, plan):
-            # The update of one step on one row would reveal that row.
-            decline = messages.Decline(detail="the plan contradicts [training] in the charter")
-            self._requests.put_nowait(messages.TrainRequest(decline=decline))
         else:
             for checkpoint in self._verifier.list_unscored_checkpoints():
                 await self._verifier.score_checkpoint(checkpoint)
-            await self._train(call, plan)
+            await self._train(call)
         await call.code()
         reach_failpoint("bank.completion_sent")
 
-    async def _train(self, call: TrainCall, plan: TurnPlan) -> None:
+    async def _train(self, call: TrainCall) -> None:
         workspace, attempt = self._workspace, self._attempt
+        assert attempt.opening.plan is not None
         base_digest = workspace.state.checkpoints[attempt.opening.parent_id].digest
         base = await workspace.cache.get_weights(base_digest)
         version, committed_layers = await workspace.get_end_layers()
@@ -83,6 +73,7 @@ class Turn:
             end_layer_attempt_id=version,
         )
         reach_failpoint("bank.turn_started")
+        plan = TurnPlan.model_validate_json(attempt.opening.plan)
         session = await workspace.thread.run(
             workspace.participant.create_session,
             attempt.opening.context,
@@ -91,12 +82,8 @@ class Turn:
             base,
             attempt.id,
         )
-        if self._is_local:
-            is_complete = await self._send_local_frames(session, base, plan)
-        else:
-            is_small = is_small_step(plan.max_batch_row_count, len(base))
-            is_complete = await self._exchange_frames(call, session, is_small)
-        if not is_complete:
+        is_small = is_small_step(plan.max_batch_row_count, len(base))
+        if not await self._exchange_frames(call, session, is_small):
             return
         checksum = await workspace.store_pending_end_layers(attempt.id, end_layers)
         reach_failpoint("bank.pending_stored")
@@ -108,22 +95,6 @@ class Turn:
             end_layer_checksum=checksum,
         )
         self._requests.put_nowait(messages.TrainRequest(completion=completion.to_bytes()))
-
-    async def _send_local_frames(self, session: BankSession, base: Weights, plan: TurnPlan) -> bool:
-        """Return whether the session ran all its steps. Its own frames stay in this process."""
-        device = self._workspace.participant.device
-        frames = iterate_local_frames(self._settings.model, device, base, plan, session)
-        try:
-            while (frame := await self._workspace.thread.run(next, frames, None)) is not None:
-                await self._requests.join()
-                self._requests.put_nowait(messages.TrainRequest(frame=frame))
-                reach_failpoint("bank.training_step")
-        except InvalidFrameError as error:
-            logger.warning("local_turn_failed", attempt_id=self._attempt.id, error=str(error))
-            decline = messages.Decline(detail=f"the local turn failed: {error.reason}")
-            self._requests.put_nowait(messages.TrainRequest(decline=decline))
-            return False
-        return True
 
     async def _exchange_frames(self, call: TrainCall, session: BankSession, is_small: bool) -> bool:
         """Return whether the session ran all its steps."""

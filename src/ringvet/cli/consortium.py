@@ -14,8 +14,6 @@ from ringvet.cli.member_options import (
     print_table,
     submit_action,
 )
-from ringvet.cli.turn_kinds import TURN_KIND_DESCRIPTIONS, TurnKindName
-from ringvet.errors import RingvetError
 
 app = typer.Typer(help="Found a consortium, and pause or extend its ring.", no_args_is_help=True)
 
@@ -30,13 +28,6 @@ def initialize_consortium(
     rows_per_bank: Annotated[
         int, typer.Option(min=1, help="The mean row count of a bank, which sizes the turns.")
     ],
-    turns: Annotated[
-        TurnKindName | None,
-        typer.Option(
-            help="Required. "
-            + " ".join(f"{kind}: {text}" for kind, text in TURN_KIND_DESCRIPTIONS.items())
-        ),
-    ] = None,
     laps: Annotated[
         int | None,
         typer.Option(min=0, help="Laps to train; 0 for no limit. Default: from the ring's size."),
@@ -49,10 +40,6 @@ def initialize_consortium(
     valid_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
 ) -> None:
     """Create the authority and the charter here, and a grant for each request."""
-    if turns is None:
-        lines = [f"--turns {kind}: {text}" for kind, text in TURN_KIND_DESCRIPTIONS.items()]
-        raise RingvetError("pass " + "\nOr pass ".join(lines))
-
     from ringvet.consortium import membership
     from ringvet.consortium.documents import SigningRequest, load_document
     from ringvet.consortium.founding import validate_founders
@@ -69,7 +56,6 @@ def initialize_consortium(
     validate_founders(requests)
     row_counts = [rows_per_bank for request in requests if request.role is Role.BANK]
     learning, rules = choose_default_settings(load_schema(schema), model, row_counts, laps or None)
-    learning = learning.model_copy(update={"turn_kind": turns})
     if laps == 0:
         rules = rules.model_copy(update={"lap_count": None})
     if settings:
@@ -82,7 +68,7 @@ def initialize_consortium(
     rows = [[item.role, item.name, item.compute_fingerprint()] for item in requests]
     print_table(["ROLE", "NAME", "REQUEST FINGERPRINT"], rows)
     length = f"{rules.lap_count} laps" if rules.lap_count else "no lap limit"
-    print(f"\nFounded run {charter.run_id}: {len(row_counts)} banks, {length}, {turns} turns.")
+    print(f"\nFounded run {charter.run_id}: {len(row_counts)} banks, {length}.")
     print(f"Root fingerprint: {compute_fingerprint(charter.root_certificate)}")
     print(f"Send each member its file in {membership.GRANT_DIRECTORY}/.")
     print("Back up authority/ and kit/, and keep them off the replicas' machines.")

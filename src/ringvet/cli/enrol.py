@@ -6,8 +6,6 @@ from typing import Annotated, Literal
 
 import typer
 
-from ringvet.cli.turn_kinds import TURN_KIND_DESCRIPTIONS
-
 app = typer.Typer(help="Join a consortium, or renew this member's keys.", no_args_is_help=True)
 
 DirectoryOption = Annotated[
@@ -48,7 +46,7 @@ def install_grant(
     directory: DirectoryOption = Path(),
 ) -> None:
     """Install the operator's grant, and write this member's configuration file."""
-    from ringvet.consortium import documents, enrolment, kits
+    from ringvet.consortium import documents, enrolment
     from ringvet.protocol.identity import Role, compute_fingerprint
 
     grant = documents.load_document(documents.Grant, grant_path)
@@ -56,8 +54,6 @@ def install_grant(
     role, name = installation.identity.role, installation.identity.name
     print(f"Installed the certificate of {role} {name!r}. Settings: {installation.config_path}")
     print(f"Root fingerprint: {compute_fingerprint(grant.root_certificate)}")
-    turn_kind = kits.load_settings(directory / kits.KIT_DIRECTORY).turn_kind
-    print(f"The charter has {turn_kind} turns: {TURN_KIND_DESCRIPTIONS[turn_kind]}")
     if installation.has_later_request:
         print("Warning: this grant answers an earlier request. The latest one is still pending.")
     if role not in (Role.BANK, Role.REPLICA):

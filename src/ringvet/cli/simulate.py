@@ -9,7 +9,6 @@ import typer
 
 from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
-from ringvet.cli.turn_kinds import TurnKindName
 from ringvet.data.options import InputOptions
 
 Order = StrEnum("Order", ["shuffled", "fixed"])
@@ -57,10 +56,6 @@ def simulate(
     ] = None,
     model: Annotated[
         ModelName | None, typer.Option(help="Default: small. routed and full have 60M parameters.")
-    ] = None,
-    turns: Annotated[
-        TurnKindName | None,
-        typer.Option(help="Default: split. With local, banks run the backbone and upload updates."),
     ] = None,
     settings: Annotated[
         Path | None, typer.Option(help="TOML file that overrides rules and learning settings.")
@@ -134,7 +129,6 @@ def simulate(
         order=order and order.value,
         policy=policy and policy.value,
         model=model and model.value,
-        turn_kind=turns,
     )
     if (options.get("replica_count") or choose_replica_count()) > 1:
         require_etcd()

@@ -8,14 +8,8 @@ from ringvet.consortium.config import ConfigError, parse_config, read_toml
 from ringvet.data.schema import Schema
 from ringvet.model.config import MODEL_PRESETS, ModelConfig, choose_model_config
 from ringvet.model.ensemble.config import EnsembleConfig
-from ringvet.model.layer_checks import check_custom_layers, check_trainable_parameters
-from ringvet.model.schedule import (
-    BATCH_ROW_COUNTS,
-    MIN_TURN_STEP_COUNT,
-    TrainingConfig,
-    choose_training_config,
-    plan_turn,
-)
+from ringvet.model.layer_checks import check_custom_layers
+from ringvet.model.schedule import TrainingConfig, choose_training_config, plan_turn
 from ringvet.model.sessions.frames import FrameCodec
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
@@ -96,18 +90,14 @@ def override_settings(
     settings: LearningSettings, rules: RingRules, path: Path
 ) -> tuple[LearningSettings, RingRules]:
     """Return settings and rules with the keys in the TOML file at path replaced."""
-    defaults = settings.model_dump(exclude={"policy", "turn_kind", "data_schema"}) | {
+    defaults = settings.model_dump(exclude={"policy", "data_schema"}) | {
         "rules": rules.model_dump()
     }
     tables = dict(parse_config(CharterSettings, _merge_tables(defaults, read_toml(path)), path))
     rules = tables.pop("rules")
     settings = settings.model_copy(update=tables)
     check_custom_layers(settings.model, settings.data_schema.level_counts)
-    if settings.turn_kind == "local":
-        check_trainable_parameters(settings.model)
-        _validate_local_turn_size(settings.training)
-    else:
-        _validate_frame_size(settings)
+    _validate_frame_size(settings)
     _validate_snapshot_size(rules)
     for key in _ROUNDED_VETTING_KEYS:
         if (value := getattr(settings.vetting, key)) < MIN_VETTING_LIMIT:
@@ -127,17 +117,6 @@ def _validate_frame_size(settings: LearningSettings) -> None:
             f"{byte_count:,} bytes with this model, and the limit is {MAX_FRAME_BYTES:,}. "
             "Lower the first or raise the second."
         )
-
-
-def _validate_local_turn_size(training: TrainingConfig) -> None:
-    """Require at least the smallest turn that choose_training_config gives."""
-    minimums = {"min_step_count": MIN_TURN_STEP_COUNT, "batch_row_count": BATCH_ROW_COUNTS[0]}
-    for key, minimum in minimums.items():
-        if (value := getattr(training, key)) < minimum:
-            raise ConfigError(
-                f"training.{key} = {value} must be at least {minimum} with --turns local: the "
-                "leader can recover rows from the update of a few rows or steps"
-            )
 
 
 def _validate_snapshot_size(rules: RingRules) -> None:

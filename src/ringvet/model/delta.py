@@ -2,12 +2,12 @@
 
 import math
 import struct
+import zlib
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import torch
-from blake3 import blake3
 from torch import Tensor
 
 from ringvet.errors import RingvetError
@@ -24,6 +24,7 @@ _HEADER = struct.Struct("<4sHHIfd")
 _MAGIC, _VERSION = b"RVDL", 1
 # CPU temporaries stay in the cache; CUDA chunks are long enough to hide kernel launches.
 _CHUNK_BLOCK_COUNTS = {"cpu": 1 << 10, "cuda": 1 << 16}
+_SEED_SAMPLE_COUNT = 4096
 MIN_COMPILED_PARAMETER_COUNT = 4_000_000
 """Smaller models use PyTorch operations, so that their processes never load a compiler."""
 
@@ -167,13 +168,9 @@ def encode_update(config: ModelConfig, update: Tensor, scale: float = 1.0) -> De
 
 
 def _create_generator(update: Tensor) -> torch.Generator:
-    """Return a generator that update seeds, so that a run is reproducible.
-
-    Every value counts, or the bank of a local turn could choose those that are rounded up.
-    """
-    data = update.cpu().view(torch.uint8).numpy().data
-    digest = blake3(data, max_threads=get_thread_count()).digest(4)
-    return torch.Generator().manual_seed(int.from_bytes(digest))
+    """Return a generator that a sample of update seeds, so that a run is reproducible."""
+    sample = update[:: len(update) // _SEED_SAMPLE_COUNT | 1].cpu().numpy()
+    return torch.Generator().manual_seed(zlib.crc32(sample.tobytes()))
 
 
 def decode_delta(delta: Delta, device: str | torch.device = "cpu") -> Tensor:

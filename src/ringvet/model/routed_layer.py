@@ -79,11 +79,6 @@ class RoutedLayer(nn.Module):
         return first + second
 
 
-def find_branch_parameters(backbone: nn.Module) -> set[nn.Parameter]:
-    layers = [module for module in backbone.modules() if isinstance(module, RoutedLayer)]
-    return {parameter for layer in layers for parameter in layer.parameters()}
-
-
 def _round_row_count(row_count: int, min_zero_bit_count: int) -> int:
     """Round up to at most 4 significant bits, since oneDNN compiles a kernel for each shape."""
     return row_count + -row_count % (1 << max(min_zero_bit_count, row_count.bit_length() - 4))

@@ -213,14 +213,6 @@ def plan_turn(
     )
 
 
-def is_plan_permitted(config: TrainingConfig, plan: TurnPlan) -> bool:
-    """Return whether plan has config's batches and rates, and a step count in config's range."""
-    shortest = plan_turn(config, turn_index=0, planned_turn_count=None, row_count=0)
-    max_step_count = config.max_step_count * config.micro_batch_count
-    step_count = _clamp(plan.step_count, shortest.step_count, max_step_count)
-    return plan == shortest.model_copy(update={"step_count": step_count, "damping": plan.damping})
-
-
 def get_averaging_turn_count(config: TrainingConfig, lineage_length: int) -> int:
     """Return how many of the newest checkpoints a release averages: at most half the lineage."""
     return max(1, min(config.averaging_turn_count, (lineage_length + 1) // 2))

@@ -12,7 +12,7 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.delta import Delta, InvalidDeltaError, combine_deltas
 from ringvet.model.devices import parse_device
 from ringvet.model.schedule import TurnPlan
-from ringvet.model.sessions import BackboneTrainer, InvalidFrameError, UploadSession
+from ringvet.model.sessions import BackboneTrainer, ServerSession
 from ringvet.model.thread_team import claim_threads
 from ringvet.model.weights import Weights
 from ringvet.protocol.records import DELTA, AttemptKind, CandidateSealed, RefusalReason
@@ -20,10 +20,9 @@ from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.validation import InvalidRecordError, validate_sealing
 from ringvet.replica.store import CheckpointStore
 from ringvet.replica.term import Term
-from ringvet.replica.training import AttemptFailedError, LeaderSession, TrainingStream, TurnTrainer
+from ringvet.replica.training import AttemptFailedError, TrainingStream, TurnTrainer
 from ringvet.storage.objects import hash_object
 from ringvet.transport.checkpoints import build_candidate
-from ringvet.vetting.context import parse_context
 from ringvet.vetting.policy import Policy
 
 logger = structlog.get_logger()
@@ -66,7 +65,7 @@ class CandidateBuilder:
         base_digest = term.state.checkpoints[attempt.opening.parent_id].digest
         base = await self._store.cache.get_weights(base_digest)
         await self._thread.run(claim_threads)
-        session = await self._thread.run(self._start_session, attempt, base, plan)
+        session = await self._thread.run(self._start_session, base, plan)
         logger.info("training_started", attempt_id=attempt.id, base_digest=base_digest)
         trainer = TurnTrainer(term, attempt.slot, stream, plan, self._thread)
         await trainer.train(session, self._device)
@@ -94,20 +93,14 @@ class CandidateBuilder:
             raise AttemptFailedError(reason, str(error)) from error
         return record
 
-    def _start_session(self, attempt: Attempt, base: Weights, plan: TurnPlan) -> LeaderSession:
-        if self._policy.settings.turn_kind == "local":
-            context = attempt.opening.context
-            needs_clip = bool(context) and parse_context(context).clip_size is None
-            return UploadSession(self._model, base, plan, needs_clip)
+    def _start_session(self, base: Weights, plan: TurnPlan) -> ServerSession:
         # Created on first use, so that a follower holds neither GPU memory nor a CUDA context.
         self._trainer = self._trainer or BackboneTrainer(self._model, self._device)
         return self._trainer.start_session(base, plan)
 
-    def _seal_update(self, attempt: Attempt, plan: TurnPlan, session: LeaderSession) -> Delta:
+    def _seal_update(self, attempt: Attempt, plan: TurnPlan, session: ServerSession) -> Delta:
         try:
             return self._policy.seal_update(attempt.opening.context, plan, session.get_update())
-        except InvalidFrameError as error:
-            raise AttemptFailedError(RefusalReason(error.reason), str(error)) from error
         except InvalidDeltaError as error:
             # Rows can overflow a branch's gradient and cancel out in the shared one.
             raise AttemptFailedError(RefusalReason.NON_FINITE, str(error)) from error

@@ -12,7 +12,7 @@ from pydantic import ValidationError
 
 from ringvet.concurrency import ComputeThread, run_until_first_completes
 from ringvet.model.schedule import TurnPlan
-from ringvet.model.sessions import InvalidFrameError, ServerSession, UploadSession
+from ringvet.model.sessions import InvalidFrameError, ServerSession
 from ringvet.protocol.records import RefusalReason
 from ringvet.protocol.state import Slot
 from ringvet.protocol.statements import MAX_STATEMENT_BYTES, Completion
@@ -30,7 +30,6 @@ MAX_INLINE_MULTIPLICATION_COUNT = 400_000_000
 """About 10 ms of one core. A step this short runs on the event loop, saving two thread switches."""
 
 TrainContext = grpc.aio.ServicerContext[messages.TrainRequest, messages.Frame]
-LeaderSession = ServerSession | UploadSession
 
 
 class AttemptFailedError(Exception):
@@ -100,7 +99,7 @@ class TurnTrainer:
         self._received_byte_count = self._sent_byte_count = 0
         self.first_step_at = self.last_step_at = 0.0
 
-    async def train(self, session: LeaderSession, device: torch.device) -> None:
+    async def train(self, session: ServerSession, device: torch.device) -> None:
         is_large = session.step_multiplication_count > MAX_INLINE_MULTIPLICATION_COUNT
         needs_thread = is_large or device.type != "cpu"  # CUDA blocks while it loads a kernel.
         timeouts = self._term.timeouts
@@ -134,7 +133,7 @@ class TurnTrainer:
             timeout = timeouts.step_timeout_seconds + min(0.0, allowance)
             request = await self._receive("the next step", timeout)
 
-    def _log_counts(self, session: LeaderSession) -> None:
+    def _log_counts(self, session: ServerSession) -> None:
         logger.info(
             "training_finished",
             attempt_id=(attempt := self._term.state.attempt) and attempt.id,
@@ -150,7 +149,7 @@ class TurnTrainer:
         self._sent_byte_count += len(reply)
         self._stream.outbound.put_nowait(reply)
 
-    async def _answer_frame(self, session: LeaderSession, frame: bytes, needs_thread: bool) -> None:
+    async def _answer_frame(self, session: ServerSession, frame: bytes, needs_thread: bool) -> None:
         self._received_byte_count += len(frame)
         send, loop = self._send_reply, asyncio.get_running_loop()
 

@@ -137,7 +137,7 @@ class MemoryClient:
     coordinator: Coordinator
     replica_names = (REPLICA_NAME,)
 
-    def get_stub(self, replica: str, bulk: bool = False) -> Self:
+    def get_stub(self, replica: str) -> Self:
         return self
 
     def Train(self) -> MemoryCall:  # noqa: N802

@@ -24,7 +24,6 @@ from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import Charter, CommandApplied
 from ringvet.protocol.rules import RingRules
-from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.simulation.bank_files import count_trained_laps, scan_data_directory
 from ringvet.simulation.cluster import ClusterSpec
@@ -34,15 +33,11 @@ from ringvet.storage.etcd_binary import find_etcd
 from ringvet.storage.files import write_atomically
 from ringvet.vetting.panel import choose_audit_panel_size
 from ringvet.vetting.policies import create_policy
-from ringvet.vetting.settings import LearningSettings, TurnKind
+from ringvet.vetting.settings import LearningSettings
 
 DEFAULT_REPLICA_COUNT = 3
 VALIDATION_THREAD_COUNT = 4
 RANK_POLICIES = ("safesplit", "zorro")
-LARGE_LOCAL_TURN_TIMEOUTS = Timeouts(
-    first_step_timeout_seconds=600, step_timeout_seconds=600, turn_timeout_seconds=86_400
-)
-"""These include the backbone's computation, for which a simulated bank has few threads."""
 
 
 def find_bank_files(directory: Path) -> dict[str, Path]:
@@ -81,13 +76,11 @@ def plan_learning(
     order: Literal["shuffled", "fixed"] = "shuffled",
     policy: str = "ringvet",
     model: str = "small",
-    turn_kind: TurnKind = "split",
 ) -> tuple[LearningSettings, RingRules]:
     """Return the default settings and rules for banks with row_counts."""
     training, lap_count = choose_training_config(row_counts, lap_count)
     settings = LearningSettings(
         policy=policy,
-        turn_kind=turn_kind,
         data_schema=schema,
         model=choose_model_config(model, schema.level_counts, sum(row_counts)),
         training=training,
@@ -121,7 +114,6 @@ def plan_simulation(
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. A large one has 7 verifiers working at once.
     core_count = count_usable_cores() if model in LARGE_PRESETS else 1
-    has_large_local_turns = settings.turn_kind == "local" and model in LARGE_PRESETS
     return ClusterSpec(
         bank_files,
         settings,
@@ -131,7 +123,6 @@ def plan_simulation(
         input_options=input_options,
         replica_thread_count=core_count,
         bank_thread_count=max(1, core_count // (rules.committee_size + 1)),
-        timeouts=LARGE_LOCAL_TURN_TIMEOUTS if has_large_local_turns else Timeouts(),
     )
 
 
@@ -199,7 +190,6 @@ def load_stored_options(directory: Path) -> dict[str, Any]:
         "seed": charter.seed,
         "order": charter.rules.order,
         "policy": settings.policy,
-        "turn_kind": settings.turn_kind,
         "lap_count": max(lap_counts) or None,
     }
 

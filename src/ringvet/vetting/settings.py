@@ -1,6 +1,6 @@
 """The learning and vetting parameters that every member agrees to in the charter."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
 
@@ -9,8 +9,6 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.schedule import TrainingConfig
 from ringvet.protocol.document import Document
-
-TurnKind = Literal["split", "local"]
 
 
 class VettingConfig(Document):
@@ -69,8 +67,6 @@ class LearningSettings(Document):
     """What is trained and how it is vetted."""
 
     policy: str = "ringvet"
-    turn_kind: TurnKind = "split"
-    """Whether the leader or the bank runs the backbone's steps. Charters up to 0.3.0 lack it."""
     data_schema: Schema
     model: ModelConfig
     training: TrainingConfig = TrainingConfig()

@@ -6,7 +6,6 @@ import torch.fx.experimental.symbolic_shapes  # noqa: F401
 from ringvet.model.sessions.bank import BankSession
 from ringvet.model.sessions.frames import InvalidFrameError
 from ringvet.model.sessions.in_process import train_in_process
-from ringvet.model.sessions.local import UploadSession, iterate_local_frames
 from ringvet.model.sessions.server import BackboneTrainer, ServerSession
 
 __all__ = [
@@ -14,7 +13,5 @@ __all__ = [
     "BankSession",
     "InvalidFrameError",
     "ServerSession",
-    "UploadSession",
-    "iterate_local_frames",
     "train_in_process",
 ]

@@ -14,12 +14,7 @@ from torch import Tensor
 
 from ringvet.model.backbone import Backbone
 from ringvet.model.buffers import allocate_vector
-from ringvet.model.routed_layer import (
-    GradientFactors,
-    RoutedLayer,
-    find_branch_parameters,
-    multiply_factors,
-)
+from ringvet.model.routed_layer import GradientFactors, RoutedLayer, multiply_factors
 from ringvet.model.sessions.frames import InvalidFrameError
 from ringvet.model.sessions.optimizer import BETAS, Adam
 from ringvet.model.weights import Weights
@@ -38,10 +33,6 @@ FULL_BRANCH_RATE_ROW_COUNT = 4000
 on the few rows of each branch (journal/short-turns.md)."""
 
 
-def compute_branch_rate_factor(step_row_count: int) -> float:
-    return BRANCH_LEARNING_RATE_FACTOR * min(1, step_row_count / FULL_BRANCH_RATE_ROW_COUNT)
-
-
 class BackboneOptimizer:
     """Updates backbone.vector by buckets: a matrix of a branch, or consecutive shared values."""
 
@@ -50,7 +41,7 @@ class BackboneOptimizer:
         if vector.dtype != torch.float32:
             self._weights = allocate_vector(len(vector), torch.float32, vector.device)
         self._layers = [item for item in backbone.modules() if isinstance(item, RoutedLayer)]
-        routed = find_branch_parameters(backbone)
+        routed = {parameter for layer in self._layers for parameter in layer.parameters()}
         self.shared_parameters = [item for item in backbone.parameters() if item not in routed]
         lengths: list[int] = []
         self._shared_indexes, self._branch_indexes = list[int](), list[int]()
@@ -78,7 +69,8 @@ class BackboneOptimizer:
         self._working_weights.copy_(self._weights.copy_(base))
         self._adam.reset()
         self._betas, self._weight_decay = betas, weight_decay
-        self._branch_rate_factor = compute_branch_rate_factor(step_row_count)
+        row_fraction = min(1, step_row_count / FULL_BRANCH_RATE_ROW_COUNT)
+        self._branch_rate_factor = BRANCH_LEARNING_RATE_FACTOR * row_fraction
         self._factors: dict[int, list[GradientFactors]] = {i: [] for i in self._branch_indexes}
         self._learning_rates: list[float] = []
         self._sums: Sequence[Tensor] = ()

@@ -12,10 +12,6 @@ STALE_BETAS = (0.5, BETAS[1])
 """Momentum adds to the delay of stale gradients, and the two together oscillate."""
 
 
-def choose_betas(pipeline_depth: int) -> tuple[float, float]:
-    return STALE_BETAS if pipeline_depth > 1 else BETAS
-
-
 class Adam:
     """Unlike torch.optim.Adam, allows updates while the graphs of later steps are open.
 

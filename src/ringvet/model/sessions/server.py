@@ -18,7 +18,7 @@ from ringvet.model.devices import choose_compute_dtype, parse_device
 from ringvet.model.schedule import MIN_LARGE_BATCH_ROW_COUNT, TurnPlan
 from ringvet.model.sessions.backbone_optimizer import BackboneOptimizer
 from ringvet.model.sessions.frames import Frame, FrameCodec, FrameKind
-from ringvet.model.sessions.optimizer import choose_betas
+from ringvet.model.sessions.optimizer import BETAS, STALE_BETAS
 from ringvet.model.sessions.small_backbone import SmallBackbone, supports_turn
 from ringvet.model.weights import Weights, count_parameters
 from ringvet.storage.buffers import MIN_RECYCLED_BYTES, retain_freed_memory
@@ -50,7 +50,7 @@ class BackboneTrainer:
             is_large_batch = plan.max_batch_row_count >= MIN_LARGE_BATCH_ROW_COUNT
             if base.is_cpu and (is_large_batch or base.nbytes >= MIN_RECYCLED_BYTES):
                 retain_freed_memory()
-            optimizer, betas = self.optimizer, choose_betas(plan.pipeline_depth)
+            optimizer, betas = self.optimizer, STALE_BETAS if plan.pipeline_depth > 1 else BETAS
             step_row_count = plan.batch_row_count * plan.micro_batch_count
             optimizer.start_turn(base, betas, plan.weight_decay, step_row_count)
             self._small_backbone = None

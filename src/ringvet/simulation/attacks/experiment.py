@@ -23,7 +23,7 @@ from ringvet.simulation.generators.base import DEFAULT_MEAN_ROW_COUNT
 from ringvet.simulation.generators.base import Trigger as RawTrigger
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.simulation.planning import plan_learning
-from ringvet.vetting.settings import LearningSettings, TurnKind, VettingConfig
+from ringvet.vetting.settings import LearningSettings, VettingConfig
 
 
 class Experiment(Document):
@@ -43,7 +43,6 @@ class Experiment(Document):
     mean_row_count: PositiveInt = DEFAULT_MEAN_ROW_COUNT
     holdout_row_count: PositiveInt = HOLDOUT_ROW_COUNT
     model: str = "small"
-    turn_kind: TurnKind = "split"
     training_overrides: dict[str, Any] = {}  # noqa: RUF012
     vetting_overrides: dict[str, Any] = {}  # noqa: RUF012
     release_count: PositiveInt | None = 4
@@ -89,7 +88,6 @@ class Experiment(Document):
             order=self.attack.order,
             policy=self.policy,
             model=self.model,
-            turn_kind=self.turn_kind,
         )
         training = TrainingConfig.model_validate(dict(settings.training) | self.training_overrides)
         vetting = VettingConfig.model_validate(dict(settings.vetting) | self.vetting_overrides)

@@ -19,7 +19,7 @@ from ringvet.simulation.history.events import EventWriter
 from ringvet.simulation.history.quality_checks import store_test_rows
 from ringvet.simulation.run import RunError
 from ringvet.simulation.run_directory import claim_run_directory
-from ringvet.vetting.settings import LearningSettings, TurnKind
+from ringvet.vetting.settings import LearningSettings
 
 MEAN_ROW_COUNT = 2000
 STEP_COUNT = 4
@@ -35,7 +35,6 @@ def create_workload_spec(
     attack_name: str = "heavy",
     release_interval_turns: int = 8,
     generator_name: str = "transactions",
-    turn_kind: TurnKind = "split",
 ) -> ClusterSpec:
     """Write the banks' files under directory, and return an open-ended ring that trains on them.
 
@@ -59,10 +58,7 @@ def create_workload_spec(
         store_test_rows(writer, rows, torch.arange(len(rows)) < len(holdout.fraud))
     training = TrainingConfig(min_step_count=STEP_COUNT, max_step_count=STEP_COUNT)
     settings = LearningSettings(
-        data_schema=workload.schema,
-        model=MODEL_PRESETS["tiny"],
-        training=training,
-        turn_kind=turn_kind,
+        data_schema=workload.schema, model=MODEL_PRESETS["tiny"], training=training
     )
     return ClusterSpec(
         bank_files,
