@@ -68,3 +68,17 @@ def test_level_that_no_value_can_match_is_refused():
     column = CategoricalColumn(name="shop", levels=tuple(TYPOGRAPHIC_VALUES))
     with pytest.raises(ValueError, match=r'"shop": write level "joe.s" with ASCII quotes'):
         Schema(version=3, label="y", columns=(column,))
+
+
+@pytest.mark.parametrize("fields", [{"levels": ("742",)}, {"bucket_count": 4096}])
+@pytest.mark.parametrize("dtype", [pl.String, pl.Decimal(6, 3)])
+def test_missing_value_matches_a_code_with_three_decimals(tmp_path, fields, dtype):
+    expected = read_categories(tmp_path, ["742", None], 3, fields)
+    values = pl.Series(["742.000", "999.000"]).cast(dtype)
+    assert read_categories(tmp_path, values, 3, fields, missing_values=("999",)) == expected
+
+
+def test_listed_level_with_a_thousands_separator_is_not_a_missing_value(tmp_path):
+    fields = {"levels": ("9000",)}
+    expected = read_categories(tmp_path, ["9000", None], 3, fields)
+    assert read_categories(tmp_path, ["9.000", "9"], 3, fields, missing_values=("9",)) == expected

@@ -1,6 +1,7 @@
 """Uncommon but valid files give the right schema and rows, or an error that names the cause."""
 
 from datetime import datetime, timedelta
+from pathlib import Path
 
 import numpy as np
 import polars as pl
@@ -10,7 +11,7 @@ from ringvet.data.errors import DataError
 from ringvet.data.inference import infer_schema
 from ringvet.data.loading import iterate_batches
 from ringvet.data.options import InputOptions
-from ringvet.data.schema import load_schema, save_schema
+from ringvet.data.schema import CategoricalColumn, Schema, load_schema, save_schema
 from ringvet.data.validation import validate_file
 from tests.unit.test_data_times import read_path
 from tests.unit.test_data_whole_rows import AMOUNTS, FRAME, ROW_COUNT, read_amounts
@@ -155,3 +156,16 @@ def test_extra_separator_in_every_line_does_not_hide_stray_quotes(tmp_path, rows
     (tmp_path / "bank.csv").write_text(f"memo,shop,amount\n{rows}")
     with pytest.raises(DataError, match="a quoted field spans"):
         read_amounts(tmp_path / "bank.csv")
+
+
+def test_parquet_interval_column_is_an_error_only_if_it_is_a_feature():
+    """DuckDB wrote the file from `select 'a' shop, to_minutes(1) gap`; pyarrow lacks the type."""
+    path = Path(__file__).with_name("interval.parquet")
+    shop, gap = (CategoricalColumn(name=name, levels=("a",)) for name in ("shop", "gap"))
+
+    ((rows, _),) = iterate_batches(
+        path, Schema(label="y", columns=(shop,)), InputOptions(), require_label=False
+    )
+    assert rows.tolist() == [[shop.encode_value("a")]]
+    with pytest.raises(DataError, match=r"gap.*not a single value"):
+        read_path(path, Schema(label="y", columns=(gap,)))

@@ -275,3 +275,23 @@ def test_one_midnight_in_utc_is_refused_only_if_its_readings_differ(read_times):
         read_times(values, WEEKDAY_SCHEMA, time_zone=ZONE_NAME)
     for options in ({"time_zone": ZONE_NAME, "utc_columns": ["time"]}, {"time_zone": "Asia/Tokyo"}):
         assert read_times(values, WEEKDAY_SCHEMA, **options).tolist() == expected
+
+
+@pytest.mark.parametrize(
+    "date", ["2569-01-17", "17/01/2569", "1404/10/27", "1447-07-28", "0115-01-17"]
+)
+def test_year_of_another_calendar_is_refused_if_the_weekday_is_used(read_times, date):
+    with pytest.raises(DataError, match="Export Gregorian dates"):
+        read_times([f"{date} 14:00"])
+    assert read_times([f"{date} 14:00"], HOUR_SCHEMA).tolist() == [[14]]
+
+
+def test_year_of_another_calendar_is_refused_if_it_decides_a_zones_offset(read_times):
+    with pytest.raises(DataError, match="Export Gregorian dates"):
+        read_times(["1404-10-27T14:00:00Z"], HOUR_SCHEMA, time_zone="Asia/Tehran")
+
+
+@pytest.mark.parametrize("year", [1, 100, 1000, 1601, 1753, 1900, 2099, 2999, 9999])
+def test_placeholder_year_is_not_taken_for_another_calendar(read_times, year):
+    expected = [[datetime(year, 1, 1).isoweekday()]]
+    assert read_times([f"{year:04}-01-01 14:00"], WEEKDAY_SCHEMA).tolist() == expected

@@ -11,10 +11,10 @@ from ringvet.data.encoding import encode_features
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.parsing.numbers import NumberParser
-from ringvet.data.parsing.text import get_values, normalize_punctuation
+from ringvet.data.parsing.text import get_values, mask_decimal_missing_values, normalize_punctuation
 from ringvet.data.parsing.timestamps import TimestampParser
 from ringvet.data.parsing.totals import TotalRowDetector
-from ringvet.data.schema import Schema
+from ringvet.data.schema import CategoricalColumn, Schema
 from ringvet.data.tables import open_table
 from ringvet.data.tables.base import RawBatch, Table
 from ringvet.data.tables.sources import get_source_status, require_unchanged_sources
@@ -45,7 +45,7 @@ class FileReader:
     ) -> Iterator[tuple[pl.DataFrame, NDArray[np.float32] | None]]:
         table, schema = self.table, self._schema
         numeric_names = [column.name for column in schema.columns if column.kind == "numeric"]
-        level_names = [column.name for column in schema.columns if column.kind == "categorical"]
+        level_columns = [column for column in schema.columns if column.kind == "categorical"]
         number_parser = NumberParser(table, numeric_names)
         timestamp_parsers = create_timestamp_parsers(table, schema)
         label_parser = LabelParser(schema.label, table.options)
@@ -58,7 +58,7 @@ class FileReader:
                 [
                     *number_parser.parse_columns(batch),
                     *(parser.parse_column(batch) for parser in timestamp_parsers.values()),
-                    *(self._parse_categories(batch, name) for name in level_names),
+                    *(self._parse_categories(batch, column) for column in level_columns),
                 ]
             )
             totals.add_batch(batch, frame)
@@ -70,9 +70,10 @@ class FileReader:
             name for name, parser in timestamp_parsers.items() if parser.has_assumed_utc
         ]
 
-    def _parse_categories(self, batch: RawBatch, name: str) -> pl.Series:
+    def _parse_categories(self, batch: RawBatch, column: CategoricalColumn) -> pl.Series:
         options = self.table.options
-        values = get_values(batch, name, options)
+        values = get_values(batch, column.name, options)
+        values = mask_decimal_missing_values(values, options, column.levels)
         # Models with an earlier schema were trained on the hashes of the original punctuation.
         return normalize_punctuation(values, options) if self._schema.version >= 3 else values
 

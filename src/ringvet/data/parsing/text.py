@@ -7,7 +7,12 @@ import polars as pl
 from numpy.typing import NDArray
 
 from ringvet.data.encoding import map_distinct_values
-from ringvet.data.names import ASCII_PUNCTUATION, MISSING_SPELLINGS, normalize_level
+from ringvet.data.names import (
+    ASCII_PUNCTUATION,
+    MISSING_SPELLINGS,
+    normalize_decimal_level,
+    normalize_level,
+)
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch
 
@@ -28,6 +33,26 @@ def normalize_punctuation(values: pl.Series, options: InputOptions) -> pl.Series
         values.cast(pl.String).str.replace_many(ASCII_PUNCTUATION),
         [value.translate(table) for value in options.missing_values],
     )
+
+
+def mask_decimal_missing_values(
+    values: pl.Series, options: InputOptions, levels: Sequence[str]
+) -> pl.Series:
+    """Return values with "999.000" as null if 999 is a missing value and 999000 is no level."""
+    if not options.missing_values:
+        return values
+    missing_keys = set(map(normalize_level, options.missing_values))
+    level_keys = set(map(normalize_level, levels))
+
+    def is_missing(text: str) -> bool:
+        return (
+            "000" in text
+            and normalize_decimal_level(text) in missing_keys
+            and normalize_level(text) not in level_keys
+        )
+
+    mask = map_distinct_values(values, lambda texts: [is_missing(text or "") for text in texts])
+    return values.set(pl.Series(mask == 1), None)
 
 
 def _mask_missing_values(values: pl.Series, missing_values: Sequence[str]) -> pl.Series:

@@ -44,6 +44,9 @@ from ringvet.data.tables.base import RawBatch, Table
 _FORMAT_HINT = describe_option("timestamp_format", "%d/%m/%Y %H:%M")
 # Above this share of midnights, a column holds dates. Its other values may be placeholders.
 _MAX_INSTANT_MIDNIGHT_SHARE = 0.5
+# This century in the Minguo, the Persian and Hijri, and the Buddhist calendar. The year 100 is
+# left out, because it is a common placeholder.
+_OTHER_CALENDAR_YEARS = [*range(101, 190), *range(1378, 1525), *range(2543, 2644)]
 
 
 @dataclass(frozen=True)
@@ -107,6 +110,7 @@ class TimestampParser:
             times = times.zip_with(is_date, instants)
             if written.has_date is not None:
                 self._require_dates(batch, written.has_date, is_converted=times != written.times)
+            self._reject_other_calendars(batch, written.times, times)
         elif written.has_date is not None:
             # A constant date keeps schema inference from adding the weekday of an incomplete one.
             undated_times = (times - times.dt.truncate("1d")).cast(pl.Int64).cast(times.dtype)
@@ -245,6 +249,18 @@ class TimestampParser:
             batch.reject_values(self._name, ~has_date, cause)
         cause = f"has no date, so it cannot be converted to another time zone. {advice}"
         batch.reject_values(self._name, ~has_date & is_converted, cause)
+
+    def _reject_other_calendars(
+        self, batch: RawBatch, written: pl.Series, converted: pl.Series
+    ) -> None:
+        """The weekday and a zone's offset depend on the year."""
+        batch.reject_values(
+            self._name,
+            written.dt.year().is_in(_OTHER_CALENDAR_YEARS)
+            & ((converted != written) | ("weekday" in self._parts)),
+            "has a year of the Buddhist, Persian, Hijri or Minguo calendar. Export Gregorian dates "
+            "or, if it is a placeholder, list it in missing_values (flag: --missing-value).",
+        )
 
     def _reject_leading_short_years(self, batch: RawBatch, dates: pl.Series) -> None:
         """Reject YY-MM-DD, which parses as DD-MM-YY. The whole column decides."""

@@ -20,10 +20,14 @@ from ringvet.data.tables.sources import list_source_files
 
 # Without this, polars panics on any file that has a column with a zone such as "+05:30".
 os.environ["POLARS_IGNORE_TIMEZONE_PARSE_ERROR"] = "1"
+# The same holds for a column of type INTERVAL, even if it is not read.
+os.environ["POLARS_IMPORT_INTERVAL_AS_STRUCT"] = "1"
+pl.Config.reload_env_vars()
 
 _BATCH_CELL_COUNT = 3_500_000
 # The years 0 to 10,000, as days since 1970. polars panics when it formats dates far outside them.
 _DAY_RANGE = (-719_528, 2_933_262)
+_INTERVAL_TYPE = pl.Struct({"months": pl.Int32, "days": pl.Int32, "nanoseconds": pl.Duration("ns")})
 _SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata"
 _NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 
@@ -121,6 +125,8 @@ def _simplify_column(column: pl.Expr, dtype: pl.DataType) -> pl.Expr:
     """Reduce the column's type to a number, a datetime, text, null or a nested type."""
     if dtype == pl.Duration:
         return column.dt.total_seconds(fractional=True)
+    if dtype == _INTERVAL_TYPE:  # polars cannot decode its values.
+        return pl.concat_list(pl.repeat("INTERVAL", pl.len()))
     if dtype == pl.Date:
         days = column.to_physical()
         text = pl.when(days.is_between(*_DAY_RANGE)).then(column).cast(pl.String)
