@@ -18,9 +18,10 @@ from ringvet.simulation.planning import (
     load_stored_options,
     override_spec,
     plan_simulation,
+    resolve_options,
 )
 from ringvet.simulation.run import RunError, RunMonitor, run_simulation
-from ringvet.simulation.run_directory import lock_addresses
+from ringvet.simulation.run_directory import claim_run_directory, lock_addresses
 from ringvet.transport.client import RingClient
 from ringvet.vetting.participant import Participant
 from tests.commands import RELEASE_LIMITS_PATH, run_command
@@ -265,17 +266,21 @@ def test_edited_copy_of_the_settings_is_refused(copy, has_digest):
         override_spec(copy / "run", plan_run(copy), path)
 
 
-def test_run_that_needs_an_operator_prints_the_cause(copy, monkeypatch):
+@pytest.mark.parametrize(
+    ("lost_path", "cause"),
+    [("state", "is awaiting a restored backup"), ("state/objects", "the files of checkpoint")],
+)
+def test_run_that_needs_an_operator_prints_the_cause(copy, monkeypatch, lost_path, cause):
     def interrupt(value, **options):
         print(value, **options)
-        if "is awaiting a restored backup" in str(value):
+        if cause in str(value):
             raise KeyboardInterrupt
 
-    shutil.rmtree(copy / "run/replicas/replica-0/state")
+    shutil.rmtree(copy / "run/replicas/replica-0" / lost_path)
     monkeypatch.setattr("ringvet.simulation.run.STALL_WARNING_SECONDS", 0)
     monkeypatch.setattr("ringvet.simulation.run.print", interrupt, raising=False)
     with pytest.raises(RunError, match="interrupted"):
-        run_simulation(copy / "run", plan_run(copy))
+        run_simulation(copy / "run", plan_run(copy, lap_count=2))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
@@ -293,3 +298,37 @@ def test_higher_lap_count_extends_the_run_after_the_clock_stepped_back(copy):
         monitor = RunMonitor(cluster, None)
         monitor._start_unix_seconds -= 3600
         assert asyncio.run(monitor.wait_for_completion()).lap_count == 3
+
+
+def test_flag_is_stored_before_it_is_shown(copy):
+    observations = []
+
+    def observe_outputs(summary):
+        if summary.state.last_flag_index:
+            is_stored = b"flag_banks" in (copy / "run/ledger.jsonl").read_bytes()
+            observations.append(is_stored and not [*copy.glob("run/banks/*/model/*")])
+
+    with LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        monitor = RunMonitor(cluster, observe_outputs, [FlagBanks(names=("b",))])
+        asyncio.run(monitor.wait_for_completion())
+
+    assert observations and all(observations)
+
+
+def test_deleted_bank_configuration_does_not_reset_the_input_options(copy):
+    (path := copy / "run/banks/a/bank.toml").unlink()
+    assert "bank.toml is missing" in simulate(copy, expected_exit_code=1)
+
+    path.write_text('[input]\nmissing_values = ["-999"]\n')
+    simulate(copy)
+    assert "-999" in path.read_text()
+
+
+def test_run_with_model_settings_refuses_another_preset(copy):
+    (path := copy / "model.toml").write_text("[model]\nblock_count = 2\n")
+    claim_run_directory(directory := copy / "other")
+    LocalCluster(directory, override_spec(directory, plan_run(copy), path))
+
+    assert resolve_options(directory, "abcd", SCHEMA, model="tiny") == {"model": "tiny"}
+    with pytest.raises(RunError, match="a different model"):
+        resolve_options(directory, "abcd", SCHEMA, model="small")

@@ -27,9 +27,15 @@ def resolve_input_options(
 ) -> dict[str, InputOptions]:
     """Return each bank's options. Its options file overrides flags; a resumed run keeps its own."""
     options = {}
+    has_charter = (run_directory / CHARTER_FILE).exists()
     for name in data.bank_files:
         config_path = run_directory / "banks" / name / "bank.toml"
-        is_resumed = (run_directory / CHARTER_FILE).exists() and config_path.exists()
+        is_resumed = has_charter and config_path.exists()
+        if config_path.with_name("state").exists() and not config_path.exists() and has_charter:
+            raise RunError(
+                f"{config_path} is missing, so the input options of bank {name!r} are unknown. "
+                "Create it with the bank's [input] table, or empty if it had no options."
+            )
         stored = _load_stored_options(config_path) if is_resumed else DEFAULT_INPUT_OPTIONS
         given = stored.apply_overrides(flags)
         if path := data.option_files.get(name):

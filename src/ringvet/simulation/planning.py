@@ -8,6 +8,7 @@ from itertools import repeat
 from pathlib import Path
 from typing import Any, Literal
 
+from ringvet.consortium.config import read_toml
 from ringvet.consortium.documents import load_document
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.consortium.settings import override_settings
@@ -215,4 +216,21 @@ def resolve_options(
                 f"{directory} holds a run with a different {key}{detail}. Resume it with its own "
                 "options, or choose another --output."
             )
+    if stored and "model" in given and "model" not in stored:
+        _require_original_preset(directory, given["model"])
     return {key: value for key, value in stored.items() if key in options} | given
+
+
+def _require_original_preset(directory: Path, preset: str) -> None:
+    """Compare preset with the sizes that the run's [model] settings did not replace."""
+    path = directory / "settings.toml"
+    overridden_keys = read_toml(path).get("model", {}) if path.exists() else {}
+    charter = load_document(Charter, directory / CHARTER_FILE)
+    model = LearningSettings.model_validate_json(charter.settings).model
+    for key in ("width", "hidden_width", "block_count", "routed_layer_count", "output_width"):
+        stored, value = getattr(model, key), getattr(MODEL_PRESETS[preset], key)
+        if key not in overridden_keys and stored != value:
+            raise RunError(
+                f"{directory} holds a run with a different model ({key} is {stored}, not {value} "
+                f"as in {preset}). Resume it with its own options, or choose another --output."
+            )
