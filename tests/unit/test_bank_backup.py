@@ -10,7 +10,11 @@ from ringvet.bank.accepted_data import DataSummary
 from ringvet.bank.backup import BackupError, back_up_end_layers, restore_end_layers
 from ringvet.bank.data_admission import DataHeldError, admit_data_file
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, SHORT_CHECKSUM_LENGTH, EndLayerStore
-from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model
+from ringvet.bank.local_model_store import (
+    LOCAL_MODEL_FILE,
+    load_local_model,
+    load_or_train_local_model,
+)
 from ringvet.bank.private_seed import (
     derive_private_seed,
     load_private_seed,
@@ -21,6 +25,7 @@ from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore
 from ringvet.consortium.config import BankConfig, ReplicaAddress
 from ringvet.consortium.local import provision_local_consortium
 from ringvet.data.checks.profile import create_file_profile
+from ringvet.data.options import InputOptions
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.rules import RingRules
 from tests.unit.test_bank_data_replacement import (
@@ -255,3 +260,30 @@ def test_restored_bank_compares_its_file_with_one_accepted_after_its_last_turn(
         admit_data_file(config, SETTINGS)
     OLD_ROWS.write_csv(config.data_path)
     admit_data_file(config, SETTINGS)
+
+
+def test_damaged_local_model_is_not_replaced_by_that_of_an_earlier_file(config, tmp_path):
+    accept_rows(config, OLD_ROWS)
+    update_local_model(config)
+    back_up_end_layers(config, tmp_path / "older")
+    accept_rows(config, generate_rows(2000))
+    update_local_model(config)
+    expected = load_local_model(config).source_key
+    damage_file(config.state_directory / LOCAL_MODEL_FILE)
+
+    restore_end_layers(config, tmp_path / "older")
+    assert load_or_train_local_model(config, SCHEMA).source_key == expected
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_restore_fails_and_prints_input_options_that_were_lost(config, tmp_path, has_started):
+    original = config.model_copy(update={"input": InputOptions(missing_values=("-1",))})
+    accept_rows(original, OLD_ROWS)
+    back_up_end_layers(original, tmp_path / "later")
+    shutil.rmtree(config.state_directory)
+    if has_started:
+        accept_rows(config, OLD_ROWS)
+
+    with pytest.raises(BackupError, match=r'\[input\]\s+missing_values = \[\s+"-1"'):
+        restore_end_layers(config, tmp_path / "later")
+    assert restore_end_layers(original, tmp_path / "later").version_count == 0

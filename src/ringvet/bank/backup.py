@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
 
+import tomli_w
 from pydantic import Field, StringConstraints
 
 from ringvet.bank.accepted_data import get_accepted_config, load_accepted_data
@@ -20,6 +21,7 @@ from ringvet.bank.local_model_store import (
     LOCAL_MODEL_FILE,
     LocalModelHeader,
     StoredLocalModel,
+    load_local_model,
     store_local_model,
 )
 from ringvet.bank.privacy_budget import BUDGET_DIRECTORY, ENTRY_PATTERN
@@ -34,6 +36,7 @@ from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore, has_vali
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.documents import load_document, save_document
 from ringvet.consortium.kits import load_settings
+from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.protocol.identity import compute_fingerprint
@@ -51,9 +54,9 @@ class BackupError(RingvetError):
 
 
 class EndLayerBackup(Document):
-    """Version 2 adds profile_digests, and version 3 the fields after it."""
+    """Version 2 adds profile_digests, version 3 the three fields after it, and version 4 input."""
 
-    version: Literal[1, 2, 3] = 3
+    version: Literal[1, 2, 3, 4] = 4
     bank: str
     root_fingerprint: str
     digests: dict[FileName, Digest]
@@ -61,6 +64,7 @@ class EndLayerBackup(Document):
     budget_digests: dict[BudgetName, Digest] = Field(default_factory=dict)
     local_model_digest: Digest | None = None
     private_seed_digest: Digest | None = None
+    input: InputOptions | None = None
 
 
 @dataclass(frozen=True)
@@ -126,6 +130,7 @@ def back_up_end_layers(
         budget_digests=_compute_digests(budget),
         local_model_digest=_compute_digests(local_model).get(LOCAL_MODEL_FILE),
         private_seed_digest=compute_digest(seed) if seed else None,
+        input=get_accepted_config(config).input,
     )
     save_document(manifest, output_directory / _MANIFEST_FILE)
     damaged_seed = [] if seed else list(config.state_directory.glob(PRIVATE_SEED_FILE))
@@ -141,7 +146,8 @@ def back_up_end_layers(
 def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreResult:
     """Add the files that the bank lacks or has damaged.
 
-    If files of the backup are damaged, restore the others and then raise BackupError.
+    If files of the backup are damaged, restore the others and then raise BackupError. Also raise
+    it if config may have lost its input options.
     """
     manifest_path = backup_directory / _MANIFEST_FILE
     if not manifest_path.exists():
@@ -176,13 +182,32 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreRes
     missing_names = [name for name in versions if parse_version(name) not in stored_versions]
     for name in missing_names:
         _write_file(directory / END_LAYER_DIRECTORY / name, versions[name])
+    errors = _list_input_errors(config, manifest)
     if damaged_names:
-        raise BackupError(
+        errors.insert(
+            0,
             f"{backup_directory} has unreadable, damaged or missing files: "
             f"{', '.join(damaged_names)}. Its other files are restored. Restore another backup "
-            "as well."
+            "as well.",
         )
+    if errors:
+        raise BackupError("\n".join(errors))
     return RestoreResult(len(missing_names), is_seed_replaced)
+
+
+def _list_input_errors(config: BankConfig, manifest: EndLayerBackup) -> list[str]:
+    """Options that are set, and with which the bank has accepted a file, count as intended."""
+    if manifest.input is None or manifest.input == config.input:
+        return []
+    accepted = load_accepted_data(config.state_directory)
+    if accepted and accepted.input == config.input != DEFAULT_INPUT_OPTIONS:
+        return []
+    table = tomli_w.dumps({"input": manifest.input.model_dump(mode="json", exclude_defaults=True)})
+    return [
+        "The backup is restored, but its models were trained with other input options than the "
+        "bank's configuration has. Unless you changed them on purpose, put this table in bank.toml "
+        f"before you score or start the bank:\n\n{table}"
+    ]
 
 
 def _read_verified_files(
@@ -220,14 +245,17 @@ def _restore_local_model(
             max((int(name.partition(".")[0]) for name in names), default=0) for names in name_groups
         ]
 
+    directory, accepted_key = config.state_directory, None
+    header = decode_private_file(content, LocalModelHeader)[0]
+    if (accepted := load_accepted_data(directory)) and accepted.has_intact_copy(directory):
+        schema = load_settings(config.kit_directory).data_schema
+        accepted_key = compute_source_key(accepted.create_config(config), schema)
+        if header.source_key != accepted_key and load_local_model(config) is None:
+            return  # Scoring trains an absent model on the accepted copy, but keeps an old one.
+
     def can_replace(stored: StoredLocalModel) -> bool:
-        directory = config.state_directory
-        accepted = load_accepted_data(directory)
-        if accepted and accepted.has_intact_copy(directory):
-            schema = load_settings(config.kit_directory).data_schema
-            if stored.source_key == compute_source_key(get_accepted_config(config), schema):
-                return False  # The bank would train it again.
-        header = decode_private_file(content, LocalModelHeader)[0]
+        if stored.source_key == accepted_key:
+            return False  # The bank would train it again.
         if header.creation_unix_nanoseconds or stored.creation_unix_nanoseconds:
             return header.creation_unix_nanoseconds > stored.creation_unix_nanoseconds
         paths = list_matching_paths(directory / BUDGET_DIRECTORY, ENTRY_PATTERN)
