@@ -210,6 +210,23 @@ async def recover_from_an_earlier_backup(cluster, monkeypatch, clock_error_secon
     await cluster.check_entries("bc")
 
 
+@run_in_event_loop
+async def test_longer_abandoned_backup_does_not_stop_the_majority(tmp_path, monkeypatch):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await recover_from_an_earlier_backup(cluster, monkeypatch, 0)
+        path = StateLayout(cluster.configs["a"].state_directory).ledger_path
+        get_incomplete_marker_path(path).touch()
+
+        for _ in range(2):
+            await cluster.start("a")
+            await cluster.wait_for_reason("a", FORK_TEXT)
+            await asyncio.sleep(1)
+            await cluster.append("b")
+            await cluster.check_entries("bc")
+            await cluster.kill("a")
+        assert list_abandoned_ledgers(cluster) == []
+
+
 @pytest.mark.parametrize("restarted_names", ["", "bc"])
 @run_in_event_loop
 async def test_returning_replica_adopts_a_recovery_from_an_earlier_backup(

@@ -49,6 +49,8 @@ class PeerStatus(Document):
     requested_epoch: int | None = None
     """The epoch that an operator has asked this replica to force."""
     recovery_request: RecoveryRequest | None = None
+    is_log_abandoned: bool = False
+    """The restored ledger contradicts that of epoch, so ledger_length proves nothing about it."""
     is_ledger_restored: bool = False
     """The local log comes from a backup or a repair, and has not been opened since."""
     last_entry_epoch: int | None = None

@@ -148,7 +148,11 @@ class Peers:
         peers = [self._peers[name] for name in self.list_reachable_names()]
         statuses = [item for peer in peers for item in (peer.status, peer.inbound_status) if item]
         return max(
-            (max(s.ledger_length, s.witnessed_length) for s in statuses if s.epoch == epoch),
+            (
+                max(0 if s.is_log_abandoned else s.ledger_length, s.witnessed_length)
+                for s in statuses
+                if s.epoch == epoch
+            ),
             default=0,
         )
 

@@ -104,6 +104,7 @@ class ReplicatedLedger(ReplicaLedger):
         """For how many heartbeat timeouts some replica's writes to etcd have failed."""
         self._fork_reason: str | None = None
         """Set while the local log contradicts the peers', and only an operator may give it up."""
+        self._is_log_abandoned = False
 
     def get_wait_reason(self) -> str | None:
         reason = super().get_wait_reason()
@@ -138,6 +139,7 @@ class ReplicatedLedger(ReplicaLedger):
             requested_epoch=self._find_requested_epoch() if request else None,
             recovery_request=request,
             is_ledger_restored=self._is_ledger_restored(),
+            is_log_abandoned=self._is_log_abandoned,
             last_entry_epoch=self._recovery.last_entry_epoch,
             ledger_length=self._log.length,
             witnessed_length=self._get_witnessed_length(),
@@ -264,6 +266,7 @@ class ReplicatedLedger(ReplicaLedger):
             is_earlier and not self._is_ledger_restored()
         ):
             raise error
+        self._is_log_abandoned |= is_earlier
         self._fork_reason = describe_fork(f"the peers have another ledger ({error})")
         self._close(self._fork_reason)
         logger.error("ledger_forked", error=str(error))
@@ -318,6 +321,7 @@ class ReplicatedLedger(ReplicaLedger):
             raise LedgerAbandonedError(
                 f"epoch {outcome.number} abandoned entries of {self._log.path}"
             )
+        self._is_log_abandoned = outcome.is_log_abandoned
         await self._enter_epoch(outcome.number)
         self._fork_reason = None
         return Start.BOOTSTRAP if self._startup.is_announced else None
