@@ -67,6 +67,12 @@ def test_lost_expert_is_reported_until_it_is_copied_back_or_withdrawn(tmp_path):
         assert_remedied(banks[1])
 
         lose_expert()
+        with path.open("wb") as file:
+            wait_until(path.with_suffix(".corrupt").exists, TIMEOUT_SECONDS)
+            file.write((cache_directory / path.name).read_bytes())
+        assert_remedied(banks[0])
+
+        lose_expert()
         run_as_operator(cluster, "checkpoint", "flag", "--bank", author)
         run_as_operator(cluster, "member", "resume", author)
         wait_for(cluster, "complete")

@@ -64,6 +64,7 @@ async def retry_lost_objects(store: CheckpointStore, peers: RingClient) -> None:
     """Look for the lost objects again, since an operator may put them on any replica's disk."""
     while True:
         await asyncio.sleep(LOST_OBJECT_INTERVAL_SECONDS)
+        await store.recover_completed_copies()
         await repair_objects(store, peers, list(store.lost))
 
 

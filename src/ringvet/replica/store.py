@@ -169,6 +169,11 @@ class CheckpointStore:
                 self.changes.notify()
             raise
 
+    async def recover_completed_copies(self) -> None:
+        for digest in list(self.lost):
+            with suppress(OSError, DiskFullError):
+                await asyncio.to_thread(self._objects.recover_completed_copy, digest)
+
     async def _load_object(self, digest: str) -> Buffer:
         with suppress(ObjectUnavailableError):
             return await self.read_from_disk(digest)

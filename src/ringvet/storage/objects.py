@@ -75,6 +75,13 @@ class ObjectStore:
             raise ObjectUnavailableError(f"the content of {path} does not match its digest")
         return data
 
+    def recover_completed_copy(self, digest: str) -> None:
+        """Store a file that get renamed while another program was still writing it."""
+        path = self.get_path(digest).with_suffix(".corrupt")
+        if path.exists() and hash_object(data := path.read_bytes()) == digest:
+            self.put(data, digest)
+            path.unlink()
+
     def contains(self, digest: str) -> bool:
         """Return whether the file exists, without verifying it."""
         return self.get_path(digest).is_file()
