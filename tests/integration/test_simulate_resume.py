@@ -332,3 +332,19 @@ def test_run_with_model_settings_refuses_another_preset(copy):
     assert resolve_options(directory, "abcd", SCHEMA, model="tiny") == {"model": "tiny"}
     with pytest.raises(RunError, match="a different model"):
         resolve_options(directory, "abcd", SCHEMA, model="small")
+
+
+def test_flag_that_a_forced_recovery_undid_is_repeated_before_the_export(copy):
+    directory = copy / "run/replicas/replica-0"
+    run_command("replica", "backup", copy / "backup", cwd=directory)
+    simulate(copy, "--flag-bank", "b")
+    abandoned_ledger = (copy / "run/ledger.jsonl").read_bytes()
+    shutil.rmtree(directory / "state")
+    run_command("replica", "restore", copy / "backup", cwd=directory)
+    run_command("replica", "recover", "--yes", cwd=directory)
+
+    assert "the ledger has lost FlagBanks" in simulate(copy)
+
+    assert b"flag_banks" in (copy / "run/ledger.jsonl").read_bytes()
+    assert not (copy / "run/banks/b/model").exists()
+    assert (copy / "run/ledger.jsonl.abandoned-1").read_bytes() == abandoned_ledger

@@ -17,6 +17,7 @@ import torch
 
 from ringvet.bank.release_download import select_parts
 from ringvet.bank.serving import export_release
+from ringvet.consortium.acknowledged_commands import list_undone_actions, load_commands, store_entry
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.status import describe_blocked_vote, fetch_status
 from ringvet.dashboard.page import write_report
@@ -24,7 +25,14 @@ from ringvet.errors import RingvetError
 from ringvet.logs import configure_logging
 from ringvet.model.export import MODEL_FILE_NAME, InvalidModelError, load_manifest
 from ringvet.model.threads import count_usable_cores
-from ringvet.protocol.commands import Action, Command, FlagBanks, ResumeRing, SetLapCount
+from ringvet.protocol.commands import (
+    Action,
+    Command,
+    FlagBanks,
+    FlagCheckpoint,
+    ResumeRing,
+    SetLapCount,
+)
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied, RingPaused
@@ -43,7 +51,7 @@ from ringvet.simulation.run_directory import (
 )
 from ringvet.simulation.startup import start_banks_then_replicas
 from ringvet.storage.buffers import retain_freed_memory
-from ringvet.storage.files import write_atomically
+from ringvet.storage.files import choose_archive_path, write_atomically
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -90,6 +98,7 @@ class RunMonitor:
         self._cluster, self._on_progress = cluster, on_progress
         self._entries: list[LedgerEntry] = []
         self._actions = list(actions)
+        self._sent_actions: set[Action] = set()
         self._has_set_lap_count = self._are_outputs_stale = False
         self._start_unix_seconds, self._last_warning = time.time(), ""
         path = cluster.directory / "ledger.jsonl"
@@ -112,6 +121,8 @@ class RunMonitor:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _poll(self, client: RingClient) -> bool:
+        # These are loaded first, so that the state is later than each of them.
+        stored_commands = load_commands(self._cluster.operator_config)
         while entries := await client.read_entries(len(self._entries), timeout_seconds=0):
             for entry in entries:
                 self.summary.add_entry(entry)
@@ -134,16 +145,21 @@ class RunMonitor:
             if self._on_progress:
                 self._on_progress(self.summary)
         if self._actions:
-            await client.submit_command(action := self._actions[0])
+            await self._submit_action(client, action := self._actions[0])
             is_resumed = isinstance(action, FlagBanks) and state.pause_reason is not None
             self._actions[:1] = [ResumeRing()] if is_resumed else []
             return False
+        for action in await list_undone_actions(client, stored_commands, state):
+            if isinstance(action, FlagBanks | FlagCheckpoint) and action not in self._sent_actions:
+                print(f"Warning: the ledger has lost {action!r}. Repeating it.", file=sys.stderr)
+                await self._submit_action(client, action)
+                return False
         extension_path = self._cluster.directory / EXTENSION_FILE
         if lap_count and (state.lap_count or 0) < lap_count and not self._has_set_lap_count:
             if state.lap_count is None:  # A run without a limit keeps the laps that it has planned.
                 lap_count = max(lap_count, state.highest_lap)
             write_atomically(extension_path, RunExtension(lap_count=lap_count).to_bytes())
-            await client.submit_command(SetLapCount(lap_count=lap_count))
+            await self._submit_action(client, SetLapCount(lap_count=lap_count))
             return False
         extension_path.unlink(missing_ok=True)
         self._has_set_lap_count = True
@@ -156,6 +172,11 @@ class RunMonitor:
         if time.monotonic() - self._stall_check_time >= STALL_CHECK_INTERVAL_SECONDS:
             await self._raise_if_votes_are_blocked(client)
         return is_run_complete(state)
+
+    async def _submit_action(self, client: RingClient, action: Action) -> None:
+        await client.submit_command(action)
+        self._sent_actions.add(action)
+        await store_entry(self._cluster.operator_config, client, action)
 
     def _is_new_entry(self, entry: LedgerEntry) -> bool:
         """Neither bound is enough: the clock can step back, and ledger.jsonl can be behind."""
@@ -210,7 +231,10 @@ class RunMonitor:
         """Keep the file of an earlier start if this one has read only a prefix of it."""
         path = self._cluster.directory / "ledger.jsonl"
         lines = b"".join(entry.to_bytes() + b"\n" for entry in self._entries)
-        if not (path.read_bytes() if path.exists() else b"").startswith(lines):
+        stored_lines = path.read_bytes() if path.exists() else b""
+        if not stored_lines.startswith(lines):
+            if not lines.startswith(stored_lines):
+                write_atomically(choose_archive_path(path, "abandoned"), stored_lines)
             write_atomically(path, lines)
 
 
