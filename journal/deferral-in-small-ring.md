@@ -1,4 +1,4 @@
-# A small ring drops a missed turn too early
+# A small ring dropped a missed turn too early
 
 **Found by** an independent test of the ring (T6).
 
@@ -6,6 +6,9 @@
 
 **Cause.** `insert_slot` cannot move a turn beyond the queue, which holds at most two laps.
 
-**Open.** No fix was tried. Planning more laps ahead would publish the order earlier. The bank trains again in the first lap after its return.
+**Fix.** From ledger version 4, a deferred slot keeps the distance that exceeded the queue, and moves on when the next lap is planned.
+Planning more laps ahead was the other option. It would publish the order earlier, and reset the count of automatic rollbacks.
 
-**Test.** `tests/known_issues/test_deferral_distance.py`.
+**Test.** `tests/unit/test_deferral_distance.py`. The find's script lost no turn in an outage of 26 turns.
+
+**Cost.** A bank of a small ring that returns has more turns to catch up. They are consecutive if the run ends first.

@@ -12,7 +12,7 @@ from ringvet.protocol.retention import (
     load_archive,
     update_served_releases,
 )
-from ringvet.protocol.state import Checkpoint, RingState
+from ringvet.protocol.state import Checkpoint, RingState, Slot
 
 
 def find_flag_target(state: RingState, checkpoint: Checkpoint) -> Checkpoint:
@@ -108,8 +108,11 @@ def schedule_retraining(state: RingState, rolled_back: Sequence[Checkpoint]) -> 
     last_lap = max((slot.lap for slot in retraining_slots), default=0)
     slots = [
         # A turn that was deferred stays without a committee seat.
-        slot.model_copy(
-            update={"deferral_count": min(1, slot.deferral_count), "is_retraining": True}
+        Slot(
+            lap=slot.lap,
+            bank=slot.bank,
+            deferral_count=min(1, slot.deferral_count),
+            is_retraining=True,
         )
         for slot in slots
         if slot.lap <= queued_lap

@@ -36,6 +36,8 @@ class Slot(Document):
     lap: int
     bank: str
     deferral_count: int = 0
+    remaining_distance: int = Field(default=0, exclude_if=lambda item: not item)
+    """Turns that a deferred slot has yet to move back, once their laps are planned."""
     is_retraining: bool = False
     """Whether a rollback undid this turn, so that the next release waits for it."""
 

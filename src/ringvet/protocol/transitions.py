@@ -95,6 +95,9 @@ def apply_lap(state: RingState, record: records.LapPlanned) -> None:
     is_retraining = lap <= state.retraining_lap
     state.add_slots(Slot(lap=lap, bank=bank, is_retraining=is_retraining) for bank in banks)
     state.planned_lap = lap
+    for index, slot in reversed(list(enumerate(state.slots))):
+        if slot.remaining_distance:
+            insert_deferred_slot(state, state.slots.pop(index), index + slot.remaining_distance)
     if lap > state.highest_lap:
         state.highest_lap, state.rollback_count = lap, 0
 
@@ -106,7 +109,15 @@ def defer_slot(state: RingState, slot: Slot) -> None:
     distance = (state.rules.committee_size + 1) << slot.deferral_count
     if state.is_scheduled(slot):
         deferred_slot = slot.model_copy(update={"deferral_count": slot.deferral_count + 1})
-        insert_slot(state, deferred_slot, distance)
+        insert_deferred_slot(state, deferred_slot, distance)
+
+
+def insert_deferred_slot(state: RingState, slot: Slot, distance: int) -> None:
+    """Like insert_slot, but apply_lap adds the part of distance that exceeds the queue."""
+    has_unplanned_lap = state.lap_count is None or state.planned_lap < state.lap_count
+    is_extended = state.version >= 4 and has_unplanned_lap
+    remaining_distance = max(0, distance - len(state.slots)) if is_extended else 0
+    insert_slot(state, slot.model_copy(update={"remaining_distance": remaining_distance}), distance)
 
 
 def insert_slot(state: RingState, slot: Slot, distance: int) -> None:
