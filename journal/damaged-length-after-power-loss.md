@@ -19,5 +19,5 @@ leader can have appended at the damaged length, since a claim first copies every
 **Tests.** In `test_etcd_head_damage.py`: `test_ring_resumes_after_a_power_loss_raised_the_length_of_the_snapshot_source`, and
 `test_length_is_not_lowered_if_the_key_of_the_last_entry_is_damaged`.
 
-**Cost.** One more read of etcd after a failed copy of entries. If the last write was a batch of republished entries, or its entry was
-deleted at the quota, nothing proves the length, and the ring still waits for `replica recover`.
+**Cost.** One more read of etcd after a failed copy of entries.
+[A later fix](damaged-length-after-republished-batch.md) covers a batch of republished entries.

@@ -185,6 +185,19 @@ async def test_ring_survives_a_snapshot_from_the_damaged_member(tmp_path, case):
         await cluster.check_entries(cluster.names)
 
 
+async def damage_snapshot_source_during_power_loss(cluster):
+    await cluster.kill("b")
+    await force_snapshot_from(cluster, "a")
+    await cluster.kill("c")
+    with suppress(LedgerUnavailableError):
+        # The longest Raft log wins the next election.
+        await cluster.ledgers["a"]._backend.client.write_barrier()
+    await cluster.kill("a")
+
+    flip_bit(cluster, "a", "higher length")
+    await cluster.start(cluster.names)
+
+
 @pytest.mark.parametrize("is_recovered", [False, True])
 @run_in_event_loop
 async def test_ring_resumes_after_a_power_loss_raised_the_length_of_the_snapshot_source(
@@ -194,19 +207,32 @@ async def test_ring_resumes_after_a_power_loss_raised_the_length_of_the_snapshot
         monkeypatch.setattr(EtcdClient, "read_last_append", AsyncMock(return_value=None))
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         await (await start_term(cluster)).resign()
-        await cluster.kill("b")
-        await force_snapshot_from(cluster, "a")
-        await cluster.kill("c")
-        with suppress(LedgerUnavailableError):
-            # The longest Raft log wins the next election.
-            await cluster.ledgers["a"]._backend.client.write_barrier()
-        await cluster.kill("a")
 
-        flip_bit(cluster, "a", "higher length")
-        await cluster.start(cluster.names)
+        await damage_snapshot_source_during_power_loss(cluster)
         if is_recovered:
             await cluster.wait_for_reason("a", "no reachable replica holds ledger entry 5")
             request_recovery(cluster.configs["a"])
+
+        await cluster.check_entries(cluster.names)
+        await cluster.append("c")
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("is_quota_reached", [False, True])
+@run_in_event_loop
+async def test_raised_length_is_repaired_after_a_republished_batch(tmp_path, is_quota_reached):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await (await start_term(cluster)).resign()
+        ledger = cluster.ledgers["a"]
+        async with connect_etcd(cluster, "a") as channel:
+            await KVStub(channel).Put(PutRequest(key=LENGTH_KEY, value=b"1"))
+        await cluster.wait_until(
+            lambda: any(item._backend.published_length for item in cluster.ledgers.values())
+        )
+        if is_quota_reached:
+            await ledger._quota_guard._reclaim_space()
+
+        await damage_snapshot_source_during_power_loss(cluster)
 
         await cluster.check_entries(cluster.names)
         await cluster.append("c")

@@ -126,7 +126,7 @@ class EtcdClient:
             raise CorruptEntryError(f"etcd's entries do not end at its length {length}")
 
     async def read_last_append(self) -> LastAppend | None:
-        """Return the transaction that last wrote the length, if it wrote one intact entry too.
+        """Return the last entry that was written with the length, if all of those are intact.
 
         A damaged key keeps its revision, so an entry cannot be overlooked because of its key.
         """
@@ -138,9 +138,12 @@ class EtcdClient:
             key=b"\0", range_end=b"\0", min_mod_revision=revision, max_mod_revision=revision
         )
         items = (await _call(self._kv.Range, request, BULK_TIMEOUT_SECONDS)).kvs
-        if len(items) != 2 or not (match := ENTRY_KEY_PATTERN.fullmatch(items[0].key)):
-            return None
-        return LastAppend(revision, int(match[1]), strip_checksum(int(match[1]), items[0].value))
+        append = None
+        for item in (item for item in items if item.key != LENGTH_KEY):
+            if not (match := ENTRY_KEY_PATTERN.fullmatch(item.key)):
+                return None
+            append = LastAppend(revision, int(match[1]), strip_checksum(int(match[1]), item.value))
+        return append
 
     async def repeat_append(self, append: LastAppend) -> bool:
         """Write the entry and the length of append again, unless a later append has followed."""
