@@ -3,7 +3,7 @@
 import asyncio
 import signal
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Container, Coroutine
+from collections.abc import Awaitable, Callable, Container, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, Generic, ParamSpec, TypeVar
@@ -12,6 +12,9 @@ import uvloop
 
 Result = TypeVar("Result")
 Parameters = ParamSpec("Parameters")
+
+CANCEL_INTERVAL_SECONDS = 2.0
+"""Longer than a task's clean-up, which a further cancellation would cut short."""
 
 
 class ChangeNotifier:
@@ -106,15 +109,34 @@ class AsyncCache(Generic[Result]):
             del self._loads[key]
 
 
+async def cancel_tasks(tasks: Sequence[asyncio.Task[Any]]) -> None:
+    """Cancel tasks repeatedly, until all of them have ended.
+
+    A cancellation can be lost: gather, wait_for, TaskGroup and gRPC report a simultaneous result
+    or error in its place, after which a retry loop continues.
+    """
+    timer: asyncio.TimerHandle
+
+    def request_cancellation() -> None:
+        nonlocal timer
+        for task in tasks:
+            task.cancel()
+        timer = asyncio.get_running_loop().call_later(CANCEL_INTERVAL_SECONDS, request_cancellation)
+
+    request_cancellation()
+    try:
+        await asyncio.gather(*tasks, return_exceptions=True)
+    finally:
+        timer.cancel()
+
+
 async def run_until_first_completes(*coroutines: Coroutine[Any, Any, Result]) -> Result:
     """Return the result of the first coroutine to return or raise, and cancel the others."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(tasks)
     return next(task for task in tasks if task in done).result()
 
 

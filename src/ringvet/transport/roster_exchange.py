@@ -8,7 +8,7 @@ import grpc
 import structlog
 from pydantic import ValidationError
 
-from ringvet.concurrency import ChangeNotifier
+from ringvet.concurrency import ChangeNotifier, cancel_tasks
 from ringvet.protocol.identity import Role
 from ringvet.transport.access import AccessControl, Context
 from ringvet.transport.channels import create_channel
@@ -96,6 +96,4 @@ async def follow_roster(
                 await changes.wait_until(is_complete)
         yield
     finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(tasks)

@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, suppress
 
 import grpc
 
+from ringvet.concurrency import cancel_tasks
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.validation import InvalidRecordError
@@ -72,6 +73,4 @@ async def show_entry_continuously(
             await asyncio.wait_for(has_answer.wait(), _FIRST_ANSWER_TIMEOUT_SECONDS)
         yield
     finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(tasks)
