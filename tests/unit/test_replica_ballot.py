@@ -240,3 +240,24 @@ def test_returned_bank_takes_the_seat_of_a_dead_one(bank_count, returned_count):
 
     decision = asyncio.run(decide_attempt(ring, runner, {}, get_delay_seconds))
     assert isinstance(decision, records.CheckpointAccepted)
+
+
+def test_returned_bank_decides_a_split_vote():
+    ring = RingDriver(9)
+    attempt = ring.open_vote()
+    banks = list_eligible_verifiers(ring.state, attempt.opening.bank)
+    votes, dead_banks = {bank: index < 4 for index, bank in enumerate(banks[:6])}, banks[6:]
+    runner, term = create_runner(ring, verdict_timeout_seconds=1000)
+    term.sessions.can_vote = term.sessions.is_alive = lambda bank: bank not in dead_banks
+
+    def list_non_voting_banks():
+        """Restart the bank without a seat once the ballot has passed it over."""
+        non_voting_banks = dead_banks.copy()
+        if runner.ballot.verdicts:
+            del dead_banks[1:]
+        return non_voting_banks
+
+    term.sessions.list_non_voting_banks = list_non_voting_banks
+
+    decision = asyncio.run(decide_attempt(ring, runner, votes, {banks[7]: 0.01}.get))
+    assert isinstance(decision, records.CheckpointAccepted)

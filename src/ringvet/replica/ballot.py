@@ -32,6 +32,8 @@ class Ballot:
         self._term, self._panel_seed = term, panel_seed
         self._attestations: dict[str, tuple[Attestation, str]] = {}
         self._passed_over: set[str] = set()
+        self._reseated_banks: set[str] = set()
+        """Those that returned to a split vote. Silent banks could otherwise alternate for ever."""
         self._minimum_allowance = 2 * term.timeouts.heartbeat_timeout_seconds
         self._seated_at = monotonic()
         self._deadline = self._seated_at + self._get_timeout_seconds()
@@ -150,13 +152,11 @@ class Ballot:
 
     def _list_returned_banks(self, non_voting_banks: set[str]) -> list[str]:
         """Return an unseated bank that can vote for each seat that passed-over banks would fill."""
-        if is_vote_split(self._term.state, self.attempt, self.verdicts):
-            return []  # Silent banks would exchange a seat for ever, and the vote never time out.
         eligible = set(list_eligible_verifiers(self._term.state, self.attempt.opening.bank))
         seats = self.attempt.panel or self.attempt.committee
         vacancy_count = max(0, len(seats) - len(eligible - self._passed_over))
         returned_banks = (eligible & self._passed_over).difference(seats, non_voting_banks)
-        return sorted(returned_banks)[:vacancy_count]
+        return sorted(returned_banks - self._reseated_banks)[:vacancy_count]
 
     async def _seat_verifiers(self, draw_panel: bool) -> bool:
         """Append the verifiers that follow from who is available. Return whether they changed."""
@@ -168,7 +168,12 @@ class Ballot:
         limit = get_max_unavailable_count(state)
         if len(self._passed_over) > limit:
             self._passed_over = set(sorted(non_voting_banks - voters)[:limit])
-        self._passed_over.difference_update(self._list_returned_banks(non_voting_banks))
+        is_split = is_vote_split(state, attempt, self.verdicts)
+        if not is_split:
+            self._reseated_banks.clear()  # Any other vote waits without a timeout.
+        returned_banks = self._list_returned_banks(non_voting_banks)
+        self._passed_over.difference_update(returned_banks)
+        self._reseated_banks.update(returned_banks if is_split else ())
         unavailable = tuple(sorted(self._passed_over))
         panel_seed = attempt.panel_seed
         if draw_panel:
