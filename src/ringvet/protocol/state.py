@@ -124,6 +124,8 @@ class RingState(MutableState):
     """The lap and bank of each turn that was flagged by itself. None is trained again."""
     owed_laps: dict[str, list[int]] = {}
     """By bank, the laps of its rolled-back turns that have not been trained and vetted again."""
+    refused_laps: dict[str, int] = {}
+    """By bank, the highest planned lap whose turn was refused for its content."""
     slots: list[Slot] = []
     attempt: Attempt | None = None
     """The open attempt that may change the lineage: any kind but a release."""

@@ -95,6 +95,7 @@ def apply_lap(state: RingState, record: records.LapPlanned) -> None:
     is_retraining = lap <= state.retraining_lap
     state.add_slots(Slot(lap=lap, bank=bank, is_retraining=is_retraining) for bank in banks)
     state.planned_lap = lap
+    state.refused_laps = {bank: item for bank, item in state.refused_laps.items() if item < lap}
     for index, slot in reversed(list(enumerate(state.slots))):
         if slot.remaining_distance:
             insert_deferred_slot(state, state.slots.pop(index), index + slot.remaining_distance)
@@ -211,6 +212,9 @@ def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
         defer_slot(state, attempt.slot)
     elif attempt.slot and record.reason is not records.RefusalReason.MEMBER_INACTIVE:
         remove_owed_turn(state, attempt.slot.turn)
+        if state.version >= 4:
+            lap, bank = attempt.slot.turn
+            state.refused_laps[bank] = max(lap, state.refused_laps.get(bank, 0))
     close_attempt(state, attempt)
 
 
@@ -324,6 +328,7 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
             } | last_indices
         # Version 1 gave a returning bank a second turn in a lap.
         past_turns = {slot.turn for slot in slots if slot} | set(state.removed_turns)
+        past_turns.add((state.refused_laps.get(name, 0), name))
         settled_lap = state.settled_laps.get(name, 0) if state.version >= 4 else 0
         for lap, index in sorted(last_indices.items(), reverse=True):
             if state.version == 1 or (lap > settled_lap and (lap, name) not in past_turns):
