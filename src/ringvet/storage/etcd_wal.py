@@ -40,6 +40,8 @@ class LogPosition(NamedTuple):
     raft_index: int = 0
     ledger_length: int = 0
     """The length that the newest append in the last segments gives the ledger, or 0."""
+    candidate_term: int = 0
+    """The term in which the member has voted for itself and has no entry yet, or 0."""
 
 
 class RaftEntry(NamedTuple):
@@ -103,8 +105,13 @@ def iterate_records(data_directory: Path) -> Iterator[WalRecord]:
 
 def read_raft_log(data_directory: Path) -> list[RaftEntry]:
     """Return the newest entries that etcd would start with, after a placeholder at index 0."""
+    return _replay_records(data_directory)[0]
+
+
+def _replay_records(data_directory: Path) -> tuple[list[RaftEntry], int]:
+    """Return the result of read_raft_log, and LogPosition.candidate_term."""
     snapshot = RaftEntry(0, 0)
-    entries = [snapshot]
+    entries, member_id, candidate_term = [snapshot], None, 0
     for record in iterate_records(data_directory):
         integers, payloads = parse_message(record.data)
         if record.record_type is RecordType.ENTRY:
@@ -115,16 +122,20 @@ def read_raft_log(data_directory: Path) -> list[RaftEntry]:
             entries.append(RaftEntry(term, raft_index, b"" if entry_type else payloads.get(4, b"")))
         elif record.record_type is RecordType.SNAPSHOT:
             snapshot = max(snapshot, RaftEntry(integers.get(2, 0), integers.get(1, 0)))
+        elif record.record_type is RecordType.METADATA:
+            member_id = integers.get(1)
         elif record.record_type is RecordType.STATE:
+            term, vote, commit_index = (integers.get(number, 0) for number in (1, 2, 3))
+            candidate_term = term if vote == member_id else 0
             # etcd ignores a snapshot until the stored commit index has reached it.
-            commit_index = integers.get(3, 0)
             if snapshot.raft_index <= commit_index and snapshot > entries[-1]:
                 entries[1:] = [snapshot]
-    return entries
+    return entries, candidate_term if candidate_term > entries[-1].term else 0
 
 
 def read_log_position(data_directory: Path) -> LogPosition:
     """Return the member's position, which is all zeros if it has no log."""
-    entries = read_raft_log(data_directory)
+    entries, candidate_term = _replay_records(data_directory)
     indexes = (int(index) for item in entries for index in ENTRY_KEY_PATTERN.findall(item.request))
-    return LogPosition(entries[-1].term, entries[-1].raft_index, max(indexes, default=-1) + 1)
+    ledger_length = max(indexes, default=-1) + 1
+    return LogPosition(entries[-1].term, entries[-1].raft_index, ledger_length, candidate_term)

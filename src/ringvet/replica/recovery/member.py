@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
@@ -22,6 +23,8 @@ STABLE_UPTIME_SECONDS = 5.0
 TRUST_CHECK_INTERVAL_SECONDS = 0.1
 PAUSE_TIMEOUT_FACTOR = 5
 """For how many election timeouts a Raft leader is paused. Each of two rounds may wait for two."""
+CANDIDACY_TIMEOUT_FACTOR = 5
+"""After how many election timeouts a member that stays a candidate in one term is restarted."""
 
 logger = structlog.get_logger()
 
@@ -63,6 +66,8 @@ class Member:
         self._process: EtcdProcess | None = None
         self._is_restarting = False
         self._crash_count = 0
+        self._initial_candidate_term: int | None = None
+        """LogPosition.candidate_term when the process started. None while it is stopped."""
 
     @property
     def is_running(self) -> bool:
@@ -78,9 +83,18 @@ class Member:
     def is_paused(self) -> bool:
         return self._process is not None and self._process.is_paused
 
+    def get_open_election_term(self) -> int:
+        """Return the term in which the running member may still count others' votes, or 0."""
+        if self.position is None or self._initial_candidate_term is None:
+            return 0
+        term = self.position.candidate_term
+        return term if term > self._initial_candidate_term else 0
+
     async def read_position(self) -> None:
+        process = self._process
         try:
-            self.position = await asyncio.to_thread(read_log_position, self.settings.data_directory)
+            position = await asyncio.to_thread(read_log_position, self.settings.data_directory)
+            self.position = position if process is self._process else None
         except OSError:
             self.position = None if self.is_running else LogPosition()
 
@@ -183,15 +197,16 @@ class Member:
             "etcd_starting", mode=start.name.lower(), position=self.position, version=version
         )
         self._process = EtcdProcess(settings, cluster_token, start is Start.BOOTSTRAP)
-        restart_task = asyncio.create_task(self._restart_on_trust_change(settings, cluster_token))
+        self._initial_candidate_term = self.position.candidate_term if self.position else 0
+        restart_task = asyncio.create_task(self._restart_when_due(settings, cluster_token))
         try:
             await asyncio.to_thread(self._process.write_pid_file)
             yield
             exit_code = self._process.exit_code
         finally:
             restart_task.cancel()
+            self.position = self._initial_candidate_term = None
             await self._process.stop()
-            self.position = None
         with suppress(asyncio.InvalidStateError, asyncio.CancelledError):
             restart_task.result()
         # A negative code is a signal from outside, which says nothing about the data.
@@ -200,11 +215,25 @@ class Member:
         elif exit_code is not None:
             logger.warning("etcd_exited", exit_code=exit_code)
 
-    async def _restart_on_trust_change(self, settings: EtcdSettings, cluster_token: str) -> None:
-        """Make etcd drop a rotated key. A member that keeps its Raft log needs no admission."""
+    async def _restart_when_due(self, settings: EtcdSettings, cluster_token: str) -> None:
+        """Make etcd drop a rotated key, or the votes of an election that it has not concluded.
+
+        A member that keeps its Raft log needs no admission.
+        """
+        timeout_seconds = CANDIDACY_TIMEOUT_FACTOR * settings.clamp_election_timeout()
+        term, deadline = 0, 0.0
         while (process := self._process) and process.exit_code is None:
+            reason = None
+            if term != self.get_open_election_term():
+                term, deadline = self.get_open_election_term(), time.monotonic() + timeout_seconds
+            elif term and time.monotonic() >= deadline:
+                await self.read_position()
+                if term == self.get_open_election_term():
+                    reason = f"the election of Raft term {term} did not conclude"
             if settings.get_trusted_pem() != process.trusted_pem:
-                logger.info("etcd_restarting", reason="a replica's certificate changed")
+                reason = "a replica's certificate changed"
+            if reason:
+                logger.info("etcd_restarting", reason=reason)
                 before = await asyncio.to_thread(read_log_position, settings.data_directory)
                 if process.exit_code is not None:
                     return
@@ -215,6 +244,7 @@ class Member:
                     if not before.raft_index or after[:2] < before[:2]:
                         return
                     self._process = EtcdProcess(settings, cluster_token, is_new_cluster=False)
+                    self.position, self._initial_candidate_term = None, after.candidate_term
                 finally:
                     self._is_restarting = False
                 await asyncio.to_thread(self._process.write_pid_file)

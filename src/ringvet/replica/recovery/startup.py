@@ -40,8 +40,13 @@ class MemberStartup:
         self._position_time = self._request_time = time.monotonic()
 
     def get_position(self) -> LogPosition | None:
-        """A joining member is about to lose its log, so no peer may count on it."""
-        return None if self._is_joining else self._member.position
+        """Return None while no peer may start on the strength of this member's position.
+
+        A joining member is about to lose its log. A candidate may hold a vote that the peer's disk
+        has lost, and could then lead without the entries that the peer commits meanwhile.
+        """
+        is_withheld = self._is_joining or self._member.get_open_election_term()
+        return None if is_withheld else self._member.position
 
     def get_position_age_seconds(self) -> float:
         return max(0.0, time.monotonic() - self._position_time)
