@@ -22,9 +22,7 @@ one run each, in checkpoints accepted from 16 s to about 40 s after the fault:
 
 **Cost.** One field in the replicas' statuses. Followers that no majority can call are now shown as not ready while the ring runs.
 
-**Open.** The leader collects the receipts for experts by calling the followers, so experts stay `pending` under such a firewall
-(`tests/known_issues/test_one_way_experts.py`). Receipts that followers send, as for turns, need the batch in the ledger before it is
-stored, and so a new record. That was not built.
+Experts needed [a further fix](one-way-experts.md).
 
 **Random faults after these changes** (`overlapping_faults.py`, 300 padding commands). No violation with 1 replica (seed 9103) or 3
 (seed 9301, before requests named the replies). With 5 (seed 9502), a replica did not exit within 30 s of SIGTERM, on cores so overloaded

@@ -8,7 +8,7 @@ import grpc
 
 from ringvet.protocol.command_effects import ActionRequest
 from ringvet.protocol.commands import Command, ResumeRing
-from ringvet.protocol.experts.documents import ExpertBatch, ExpertSubmission, ExpertVerdict
+from ringvet.protocol.experts.documents import ExpertReceipt, ExpertSubmission, ExpertVerdict
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
@@ -76,7 +76,7 @@ async def create_request_samples(bank, operator):
     votes = ExpertVerdict.create(
         signer, state.run_id, review_id=1, batch_digest=digest, failures={}
     )
-    batch = ExpertBatch(experts=[{"bank": SCRIPTED_BANK, "generation": 1, "digest": digest}])
+    receipt = ExpertReceipt.create(signer, state.run_id, batch_digest=digest)
     samples = {
         "Follow": [hello, messages.FollowRequest(ready_row_count=5)],
         "Train": [messages.TrainRequest(attempt_id=5), messages.TrainRequest(frame=b"frame")],
@@ -91,7 +91,7 @@ async def create_request_samples(bank, operator):
         "ListEndLayerVersions": [messages.CheckpointId(id=state.tip.id)],
         "SubmitExpert": [messages.ExpertUpload(submission=submission.to_bytes(), data=b"x")],
         "SubmitExpertVerdict": [messages.Json(data=votes.to_bytes())],
-        "StoreExperts": [messages.Json(data=batch.to_bytes())],
+        "ExchangeExpertReceipt": [messages.Json(data=receipt.to_bytes())],
         "FetchExperts": [messages.ExpertDigests(digests=[digest])],
     }
     assert set(samples) == set(messages.DESCRIPTOR.services_by_name["Ring"].methods_by_name)

@@ -55,7 +55,7 @@ PERMITTED_ROLES = {
     "ListEndLayerVersions": {Role.BANK},
     "SubmitExpert": {Role.BANK},
     "SubmitExpertVerdict": {Role.BANK},
-    "StoreExperts": {Role.REPLICA},
+    "ExchangeExpertReceipt": {Role.REPLICA},
     "FetchExperts": {Role.BANK},
 }
 

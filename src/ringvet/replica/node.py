@@ -188,6 +188,7 @@ class Replica:
         await run_until_first_completes(
             self._campaign(ledger),
             receipts.run(),
+            self.expert_replicator.attest_continuously(lambda: self.coordinator is not None),
             repair_continuously(self.store, self.peers),
             retry_lost_objects(self.store, self.peers),
             scrub_continuously(self.store),

@@ -42,11 +42,13 @@ class ExpertClient(ReplicaPool):
             lambda stub: stub.SubmitExpertVerdict(request, timeout=CALL_TIMEOUT_SECONDS), 0
         )
 
-    async def store_experts(self, replica: str, batch: ExpertBatch) -> ExpertReceipt:
-        """Return the receipt of replica. Raises grpc.aio.AioRpcError if it gives none."""
-        request = messages.Json(data=batch.to_bytes())
-        reply = await self.get_stub(replica).StoreExperts(request, timeout=TRANSFER_TIMEOUT_SECONDS)
-        return ExpertReceipt.model_validate_json(reply.data)
+    async def exchange_expert_receipt(self, receipt: ExpertReceipt | None) -> ExpertBatch | None:
+        """Give receipt to the leader, and return the batch that awaits this replica's receipt."""
+        request = messages.Json(data=receipt.to_bytes() if receipt else b"")
+        reply = await self._call(
+            lambda stub: stub.ExchangeExpertReceipt(request, timeout=CALL_TIMEOUT_SECONDS), 0
+        )
+        return ExpertBatch.model_validate_json(reply.data) if reply.data else None
 
     async def fetch_expert_page(self, digests: Sequence[str]) -> dict[str, bytes]:
         """Return a prefix of the experts. Raises RequestRefusedError if one is not served."""

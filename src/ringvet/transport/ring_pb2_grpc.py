@@ -99,8 +99,8 @@ class RingStub:
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
-        self.StoreExperts = channel.unary_unary(
-                '/ringvet.v3.Ring/StoreExperts',
+        self.ExchangeExpertReceipt = channel.unary_unary(
+                '/ringvet.v3.Ring/ExchangeExpertReceipt',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
@@ -200,8 +200,8 @@ class RingServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
-    def StoreExperts(self, request, context):
-        """The leader asks a peer to store a batch of experts, and gets its receipt.
+    def ExchangeExpertReceipt(self, request, context):
+        """A follower sends its receipt, if it has one, and gets the batch of experts that awaits one.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -282,8 +282,8 @@ def add_RingServicer_to_server(servicer, server):
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
             ),
-            'StoreExperts': grpc.unary_unary_rpc_method_handler(
-                    servicer.StoreExperts,
+            'ExchangeExpertReceipt': grpc.unary_unary_rpc_method_handler(
+                    servicer.ExchangeExpertReceipt,
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ),
@@ -655,7 +655,7 @@ class Ring:
             _registered_method=True)
 
     @staticmethod
-    def StoreExperts(request,
+    def ExchangeExpertReceipt(request,
             target,
             options=(),
             channel_credentials=None,
@@ -668,7 +668,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/StoreExperts',
+            '/ringvet.v3.Ring/ExchangeExpertReceipt',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,

@@ -53,8 +53,8 @@ class RingStub:
     SubmitExpert: _grpc.UnaryUnaryMultiCallable[_ring_pb2.ExpertUpload, _ring_pb2.Json]
     """Repeated by a bank, on the leader, until the answer holds a decision on its expert."""
     SubmitExpertVerdict: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]
-    StoreExperts: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]
-    """The leader asks a peer to store a batch of experts, and gets its receipt."""
+    ExchangeExpertReceipt: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]
+    """A follower sends its receipt, if it has one, and gets the batch of experts that awaits one."""
     FetchExperts: _grpc.UnaryUnaryMultiCallable[_ring_pb2.ExpertDigests, _ring_pb2.ExpertPage]
     """Experts that are accepted, listed by a served release, or in review."""
 
@@ -83,8 +83,8 @@ class RingAsyncStub(RingStub):
     SubmitExpert: _aio.UnaryUnaryMultiCallable[_ring_pb2.ExpertUpload, _ring_pb2.Json]  # type: ignore[assignment]
     """Repeated by a bank, on the leader, until the answer holds a decision on its expert."""
     SubmitExpertVerdict: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]  # type: ignore[assignment]
-    StoreExperts: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]  # type: ignore[assignment]
-    """The leader asks a peer to store a batch of experts, and gets its receipt."""
+    ExchangeExpertReceipt: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]  # type: ignore[assignment]
+    """A follower sends its receipt, if it has one, and gets the batch of experts that awaits one."""
     FetchExperts: _aio.UnaryUnaryMultiCallable[_ring_pb2.ExpertDigests, _ring_pb2.ExpertPage]  # type: ignore[assignment]
     """Experts that are accepted, listed by a served release, or in review."""
 
@@ -190,12 +190,12 @@ class RingServicer(metaclass=_abc_1.ABCMeta):
     ) -> _typing.Union[_ring_pb2.Empty, _abc.Awaitable[_ring_pb2.Empty]]: ...
 
     @_abc_1.abstractmethod
-    def StoreExperts(
+    def ExchangeExpertReceipt(
         self,
         request: _ring_pb2.Json,
         context: _ServicerContext,
     ) -> _typing.Union[_ring_pb2.Json, _abc.Awaitable[_ring_pb2.Json]]:
-        """The leader asks a peer to store a batch of experts, and gets its receipt."""
+        """A follower sends its receipt, if it has one, and gets the batch of experts that awaits one."""
 
     @_abc_1.abstractmethod
     def FetchExperts(

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 from ringvet.protocol.experts.decisions import list_servable_experts
 from ringvet.protocol.experts.documents import (
-    ExpertBatch,
     ExpertProgress,
+    ExpertReceipt,
     ExpertSubmission,
     ExpertVerdict,
 )
@@ -77,12 +77,16 @@ class ExpertService(BaseService):
                 await self._confirm_leadership()
         return messages.Empty()
 
-    async def StoreExperts(self, request: messages.Json, context: Context) -> messages.Json:
-        async with self._serve(context, Role.REPLICA):
-            batch = ExpertBatch.model_validate_json(limit_size(request.data))
-            await self._catch_up()
-            receipt = await self._replica.expert_replicator.create_receipt(batch)
-        return messages.Json(data=receipt.to_bytes())
+    async def ExchangeExpertReceipt(
+        self, request: messages.Json, context: Context
+    ) -> messages.Json:
+        async with self._serve(context, Role.REPLICA) as identity:
+            self._get_reviewer()
+            replicator = self._replica.expert_replicator
+            if data := limit_size(request.data):
+                replicator.add_receipt(ExpertReceipt.model_validate_json(data))
+            batch = replicator.get_awaited_batch(identity.name)
+        return messages.Json(data=batch.to_bytes() if batch else b"")
 
     async def FetchExperts(
         self, request: messages.ExpertDigests, context: Context

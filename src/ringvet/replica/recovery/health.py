@@ -58,7 +58,7 @@ class HealthMonitor:
         return Severity.NONE, None
 
     def has_caller_quorum(self) -> bool:
-        """A turn needs calls only from the followers to the leader. An expert needs both ways."""
+        """The receipts for turns and experts need calls only from the followers to the leader."""
         return 1 + self._peers.count_callers(self._timeout_seconds) >= self._quorum
 
     def find_storage_outage(self) -> str | None:
