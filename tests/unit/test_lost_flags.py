@@ -188,3 +188,20 @@ async def test_repetition_after_a_second_recovery_keeps_a_later_command_listed(t
 
     commands = acknowledged_commands.load_commands(operator.config)
     assert await acknowledged_commands.list_undone_actions(None, commands, ring.state) == (second,)
+
+
+@run_in_event_loop
+async def test_second_run_of_a_repeated_command_keeps_a_later_lost_one(tmp_path):
+    operator, first, second = Operator(tmp_path), SetLapCount(lap_count=2), SetLapCount(lap_count=3)
+    for epoch, actions in enumerate([(first, second), (first,)], start=1):
+        ring = copy.deepcopy(operator.ring)
+        ring.append_entry(ring.build_entry(LedgerRecovered(), epoch=epoch))
+        for action in actions:
+            ring.append_entry(ring.build_entry(operator.ring.build_command(action), epoch=epoch))
+            for _ in range(2):
+                await acknowledged_commands.store_entry(
+                    operator.config, create_client(ring), action
+                )
+
+    commands = acknowledged_commands.load_commands(operator.config)
+    assert await acknowledged_commands.list_undone_actions(None, commands, ring.state) == (second,)

@@ -100,11 +100,18 @@ def _find_lost_commands(
 
 
 async def _delete_superseded_commands(
-    config: ClientConfig, client: RingClient, state: RingState, action: Action
+    config: ClientConfig,
+    client: RingClient,
+    state: RingState,
+    action: Action,
+    applied_entry: LedgerEntry,
 ) -> None:
     """Delete the lost commands that would undo action. A repetition keeps its original order."""
     commands = load_commands(config)
     for index, entry in enumerate(command.entry for command in commands):
+        if entry == applied_entry:  # It may be a repetition, and was compared with those before it.
+            commands = commands[index:]
+            break
         is_same = isinstance(entry.record, CommandApplied) and entry.record.command.action == action
         if is_same and entry not in await client.read_entries(entry.index, 1):
             # entry may be a repetition too, which says nothing about earlier epochs.
@@ -133,7 +140,7 @@ async def store_entry(config: ClientConfig, client: RingClient, action: Action) 
         if entries := entries[-1:]:
             if isinstance(action, FlagCheckpoint):
                 entries += await _fetch_target_entries(client, state, action.checkpoint_id)
-            await _delete_superseded_commands(config, client, state, action)
+            await _delete_superseded_commands(config, client, state, action, entries[0])
             write_atomically(path, b"\n".join(entry.to_bytes() for entry in entries))
     except (RingvetError, OSError) as error:
         print(f"Warning: the command is applied, but {path} lacks it: {error}", file=sys.stderr)
