@@ -316,3 +316,21 @@ async def test_returning_replica_rewinds_before_its_member_starts(tmp_path, monk
             await cluster.append("b")
 
         await cluster.check_entries(cluster.names)
+
+
+@run_in_event_loop
+async def test_request_outlasts_the_adoption_of_an_earlier_recovery(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 2)
+        await force_recovery(cluster, "a")
+        await cluster.append("a", 2)
+        await cluster.check_entries(cluster.names)
+        await replace_replicas(cluster, "ab")
+        await cluster.start("b")
+        await cluster.wait_for_reason("b", "replica recover")
+        await cluster.wait_until(cluster.ledgers["c"].get_wait_reason)
+
+        request_recovery(cluster.configs["a"])
+        await cluster.start("a")
+
+        await cluster.check_entries(cluster.names)

@@ -133,11 +133,12 @@ class ReplicaLedger(ABC):
     def _is_ledger_restored(self) -> bool:
         return get_incomplete_marker_path(self._log.path).exists()
 
-    async def _enter_epoch(self, epoch: int) -> None:
+    async def _enter_epoch(self, epoch: int, keeps_request: bool = False) -> None:
         logger.warning("epoch_changed", epoch=epoch, ledger_length=self._log.length)
         await asyncio.to_thread(self._layout.save_epoch, epoch)
         self.epoch, self._requested_epoch = epoch, 0
-        await self._remove_request()
+        if not keeps_request:
+            await self._remove_request()
 
     async def _remove_request(self) -> None:
         self._layout.recovery_request_path.unlink(missing_ok=True)

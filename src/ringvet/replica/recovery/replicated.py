@@ -322,7 +322,11 @@ class ReplicatedLedger(ReplicaLedger):
                 f"epoch {outcome.number} abandoned entries of {self._log.path}"
             )
         self._is_log_abandoned = outcome.is_log_abandoned
-        await self._enter_epoch(outcome.number)
+        # The epoch may predate a request. With every replica present, a needless one loses nothing.
+        stopped_count = sum(not peer.has_quorum for peer in self.peers.list_statuses())
+        is_founder = self._startup.process_nonce in outcome.founder_nonces
+        keeps_request = not is_founder and stopped_count + 1 == len(self._replica_names)
+        await self._enter_epoch(outcome.number, keeps_request)
         self._fork_reason = None
         return Start.BOOTSTRAP if self._startup.is_announced else None
 
