@@ -1,6 +1,7 @@
 """Which replica a bank follows while a deposed leader and its successor both send events."""
 
 import asyncio
+import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -79,3 +80,15 @@ def test_snapshot_of_a_deposed_leader_does_not_redirect_calls(bank):
     bank.receive_snapshots(DEPOSED)
 
     bank.view._client.prefer_replica.assert_called_with(SUCCESSOR)
+
+
+def test_first_snapshot_of_a_successor_redirects_calls_from_a_silent_leader(bank, monkeypatch):
+    frozen, successor = SUCCESSOR, DEPOSED
+    bank.receive_event(frozen, messages.FollowEvent(heartbeat_interval_seconds=0.5))
+    bank.receive_snapshots(frozen)
+    bank.receive_opening(frozen)
+    monkeypatch.setattr("ringvet.bank.view.monotonic", lambda: time.monotonic() + 2, raising=False)
+
+    bank.receive_snapshots(successor)
+
+    bank.view._client.prefer_replica.assert_called_with(successor)

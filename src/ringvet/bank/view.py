@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterable, Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
+from time import monotonic
 
 import grpc
 import structlog
@@ -74,6 +75,7 @@ class RingView:
         """The replicas that have sent a snapshot and may still lead. Their terms are unordered."""
         self._heartbeat_intervals: dict[str, float] = {}
         """The seconds between unprompted heartbeats, by the replica that asked. 0 means none."""
+        self._event_times: dict[str, float] = {}
         self._client = client
         self._data_status = messages.FollowRequest()
         self._has_data, self._data_changes = asyncio.Event(), ChangeNotifier()
@@ -203,6 +205,7 @@ class RingView:
         self, replica: str, events: AsyncIterable[messages.FollowEvent], send_request: RequestSender
     ) -> None:
         async for event in events:
+            self._event_times[replica] = monotonic()
             match event.WhichOneof("kind"):
                 case "heartbeat":
                     if self.leader is None and replica in self._senders:
@@ -269,7 +272,10 @@ class RingView:
         # A deposed leader sends snapshots for a moment, even with its successor's entries.
         self.leader = last_entry.signer if last_entry.signer in self._senders else replica
         self.snapshot_count += 1
-        self._client.prefer_replica(self.leader)
+        # A successor's first snapshot ends with an entry of its predecessor, which may be frozen.
+        interval = self._heartbeat_intervals.get(self.leader)
+        is_silent = interval and monotonic() - self._event_times[self.leader] > 3 * interval
+        self._client.prefer_replica(replica if is_silent else self.leader)
         self._guard.record_admission()
         self._advance(state, last_entry)
 
