@@ -3,6 +3,7 @@
 import asyncio
 import json
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -109,3 +110,36 @@ def test_ring_runs_on_if_only_one_etcd_member_reaches_the_raft_leader(tmp_path):
 
             wait_for_state(cluster, lambda state: state.length > len(entries) + 100)
             assert read_ledger(cluster)[: len(entries)] == entries
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_outages_of_the_leaders_link_cost_no_bank_its_turn(tmp_path, replica_count):
+    """No turn can end, so each outage meets one."""
+    with LinkEmulator() as emulator:
+        route_address = FaultNetwork(emulator, []).route_address
+        spec = create_procedure_spec(tmp_path, replica_count, 4, route_address=route_address)
+        steps = dict.fromkeys(("min_step_count", "max_step_count"), 100_000)
+        training = spec.settings.training.model_copy(update=steps)
+        spec = replace(spec, settings=spec.settings.model_copy(update={"training": training}))
+        with LocalCluster(tmp_path, spec) as cluster:
+            leader = wait_for(cluster, "healthy")["leader"]
+
+            def get_training_attempt():
+                status = json.loads(run_as_operator(cluster, "status", "--json"))
+                return not status["disconnected_banks"] and get_state(cluster).attempt
+
+            def list_refusal_reasons(attempt_id):
+                records = (entry["record"] for entry in read_ledger(cluster))
+                return [item["reason"] for item in records if item.get("attempt_id") == attempt_id]
+
+            for _ in range(2):
+                attempt_id = wait_until(get_training_attempt, TIMEOUT_SECONDS).id
+                for bank in cluster.bank_configs:
+                    emulator.set_conditions(f"{bank}>{leader}", BLOCKED)
+                reasons = wait_until(partial(list_refusal_reasons, attempt_id), TIMEOUT_SECONDS)
+                assert reasons == ["interrupted"]
+                for bank in cluster.bank_configs:
+                    emulator.set_conditions(f"{bank}>{leader}", LinkConditions())
+
+            if replica_count > 1:
+                wait_until(lambda: get_leader(cluster) not in (None, leader), TIMEOUT_SECONDS)

@@ -95,7 +95,13 @@ class AttemptRunner:
             else:
                 await term.append(await self._builder.derive(term.state, attempt, coefficients))
         except AttemptFailedError as error:
-            await self._refuse(attempt, error.reason, error.detail)
+            reason, detail = error.reason, error.detail
+            if reason is RefusalReason.DISCONNECTED:
+                # If every connection was reset, the other banks' sessions close meanwhile.
+                await asyncio.sleep(term.timeouts.heartbeat_interval_seconds / 4)
+                if term.sessions.has_link_outage():
+                    reason, detail = RefusalReason.INTERRUPTED, "the leader lost most banks at once"
+            await self._refuse(attempt, reason, detail)
             return
         except STORAGE_ERRORS as error:
             await asyncio.sleep(0 if attempt.candidate else STORAGE_RETRY_SECONDS)

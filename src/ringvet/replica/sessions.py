@@ -12,6 +12,7 @@ from ringvet.protocol.decisions import can_appeal
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.order import get_max_unavailable_count, iterate_successors
+from ringvet.protocol.records import CandidateSealed
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.voting import get_decisive_count, get_majority
@@ -21,6 +22,8 @@ from ringvet.transport import ring_pb2 as messages
 logger = structlog.get_logger()
 
 MAX_QUEUED_EVENT_COUNT = 256
+LINK_OUTAGE_TIMEOUT_FACTOR = 5
+"""For how many heartbeat timeouts an outage counts. A takeover needs IMPAIRMENT_TIMEOUT_FACTOR."""
 IDLE_EVENT = messages.FollowEvent(idle=messages.Empty())
 HEARTBEAT_EVENT = messages.FollowEvent(heartbeat=messages.Empty())
 
@@ -92,6 +95,9 @@ class SessionRegistry:
         self._is_leading = False
         self._started_at = monotonic()
         self._lost_at: dict[str, float] = {}
+        self._subscriber_lost_at: dict[str, float] = {}
+        self._outage_times: list[float] = []
+        """The first and last loss of most subscribed banks since a turn was last sealed."""
         # Counting heartbeats, not seconds, keeps a stall of this process from condemning banks.
         self._missed_limit = ceil(
             timeouts.heartbeat_timeout_seconds / timeouts.heartbeat_interval_seconds
@@ -111,8 +117,7 @@ class SessionRegistry:
     def close_session(self, session: BankSession) -> None:
         if self._sessions.get(session.bank) is session:
             del self._sessions[session.bank]
-            self._lost_at[session.bank] = monotonic()
-            self._update_liveness(session.bank)
+            self._record_loss(session.bank)
 
     def record_heartbeat(self, session: BankSession) -> None:
         session.missed_heartbeat_count = 0
@@ -161,13 +166,22 @@ class SessionRegistry:
         """Return whether enough banks are connected to this replica for the turns to go on.
 
         Missed heartbeats are ignored: only the leader sends any, so followers would seem healthier.
+        A second link outage without a turn between the two does count.
         """
-        if not self._log.length:
+        times, timeout_seconds = self._outage_times, self._timeouts.heartbeat_timeout_seconds
+        if not self._log.length or (
+            self.has_link_outage() and times[-1] - times[0] > timeout_seconds
+        ):
             return False
         sessions = map(self._sessions.get, self.list_non_voting_banks())
         absent_count = sum(session is None or self._is_responsive(session) for session in sessions)
         state = self._log.state
         return len(state.active_names[Role.BANK]) - absent_count >= count_required_banks(state)
+
+    def has_link_outage(self) -> bool:
+        """Return whether most banks were just lost together, which no single bank can cause."""
+        seconds = LINK_OUTAGE_TIMEOUT_FACTOR * self._timeouts.heartbeat_timeout_seconds
+        return any(monotonic() - time < seconds for time in self._outage_times)
 
     def list_banks_without_rows(self) -> list[str]:
         """Return the connected banks that cannot vote on turns and releases."""
@@ -220,8 +234,22 @@ class SessionRegistry:
             session.missed_heartbeat_count += 1
             if session.missed_heartbeat_count == self._missed_limit:
                 logger.warning("bank_unresponsive", bank=bank)
-                self._lost_at[bank] = monotonic()
-                self._update_liveness(bank)
+                self._record_loss(bank)
+
+    def _record_loss(self, bank: str) -> None:
+        now = self._lost_at[bank] = monotonic()
+        if bank in self._subscribed:
+            self._subscriber_lost_at[bank] = now
+            start = now - self._timeouts.heartbeat_timeout_seconds
+            silent_banks = {name for name, time in self._subscriber_lost_at.items() if time > start}
+            silent_banks.update(
+                name
+                for name, session in self._subscribed.items()
+                if session.missed_heartbeat_count > self._missed_limit // 2
+            )
+            if len(silent_banks) > max(1, len(silent_banks | self._subscribed.keys()) // 2):
+                self._outage_times = [*self._outage_times[:1], now]
+        self._update_liveness(bank)
 
     def _is_responsive(self, session: BankSession) -> bool:
         return session.missed_heartbeat_count < self._missed_limit
@@ -238,6 +266,8 @@ class SessionRegistry:
         self._log.changes.notify()
 
     def _observe(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:
+        if isinstance(entry.record, CandidateSealed) and entry.record.completion:
+            self._outage_times.clear()
         if self._log.state.last_flag_index == entry.index:
             # A flag reads the archive, which banks lack, so they get a new snapshot instead.
             stale_sessions, self._subscribed = self._subscribed, {}

@@ -81,6 +81,9 @@ class MemorySessions:
     def get_row_count(self, bank: str) -> int:
         return self.row_counts[bank]
 
+    def has_link_outage(self) -> bool:
+        return False
+
     def subscribe_standby(self) -> None:
         return
 
