@@ -1,15 +1,20 @@
-# The accepted copy holds ignored columns (open)
+# The accepted copy held ignored columns
 
-Known from [data-replacement.md](data-replacement.md). `accepted-data/` is a byte copy, so it has the personal columns that the
-schema ignores. It is owner-only, is in no backup, and is deleted when the next file is accepted.
+**Found by** a review of [data-replacement.md](data-replacement.md) (K50). `accepted-data/` was a byte copy, so it had the personal
+columns that the schema ignores.
 
-A fix is possible, and was designed but not built: store only the parsed columns, as Parquet. Three things read the bytes today.
-The test for a truncated file compares them, the copy's digest is the source's, and the budget's key is the copy's input options.
-A copy that parsed differently from its source would give every row a new privacy budget, so the change needs a migration and a
-comparison on every kind of input.
+**Fix.** The copy holds the label and the schema's columns, as one Parquet part for each batch. The values are not parsed, so the same
+input options and parsers apply, and no row gets a new hash or privacy budget. An earlier design stored parsed values, and would have needed a
+migration of the budget. The record has the copy's own digest, and a truncated file is recognised by its values instead of its bytes.
+A byte copy of 0.3.0 loads until the bank accepts a file, which it tries at its first start.
 
-The rest of the same known bug has no fix of this kind. `member remove` keeps an expert by design, and
-`checkpoint flag --bank` withdraws it and retrains without that bank. Rows cannot be erased from experts, checkpoints or exports that
-other banks already hold.
+**Checks.** All 554 labelled reads in the tests of the readers gave equal frames through such a copy. A copy of 895,187 Sparkov rows
+that 0.3.0 stored was replaced, and gave the same row hashes.
 
-**Test.** `test_state_directory_holds_no_value_of_an_ignored_column` is an expected failure.
+**Cost.** A first load of that file took 9.5 to 9.7 s, against 7.8 to 9.8 (three alternating runs, 4 cores of a shared machine). The copy
+has 13 MiB instead of 90. A change of an input option now writes a new copy. A later fix to the splitting of CSV fields needs the original file.
+
+**Tests.** `test_bank_accepted_copy.py`.
+
+**Not changed.** `member remove` keeps an expert by design, and `checkpoint flag --bank` withdraws it and retrains without that bank.
+Rows cannot be erased from experts, checkpoints or exports that other banks already hold.

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import shutil
 import threading
 from types import SimpleNamespace
 
@@ -30,6 +31,7 @@ from ringvet.bank.profile_store import ProfileStore
 from ringvet.data.errors import DataError
 from ringvet.model.weights import create_initial_weights
 from ringvet.protocol.document import Document
+from tests.unit.test_bank_accepted_copy import store_byte_copy
 from tests.unit.test_bank_data_watcher import (
     SCHEMA,
     SETTINGS,
@@ -200,6 +202,7 @@ def test_copy_that_only_an_earlier_reader_accepted_does_not_block_its_replacemen
         )
         patch.setattr("ringvet.data.cache._READER_DIGEST", b"earlier")
         assert run_watcher(config) == (OLD_ROWS.height - 10, False)
+    store_byte_copy(config)
 
     replace_file(config, OLD_ROWS.head(500).write_csv())
     with pytest.raises(DataHeldError):
@@ -244,7 +247,7 @@ def test_local_model_of_an_earlier_reader_is_trained_again_or_causes_a_warning(
     downgrade_local_model(config)
     old_digest = load_local_model(config).file_digest
     if copy_state == "absent":
-        get_accepted_config(config).data_path.unlink()
+        shutil.rmtree(get_accepted_config(config).data_path)
     elif copy_state == "invalid":
         monkeypatch.setattr(local_model_store, "open_bank_dataset", refuse_file)
 

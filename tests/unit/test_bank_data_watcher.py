@@ -219,10 +219,10 @@ def test_only_one_private_copy_is_kept(config, tmp_path):
 
 def test_damaged_copy_is_repaired_and_never_loaded(config):
     run_watcher(config)
-    NEW_ROWS.write_csv(copy_path := get_accepted_config(config).data_path)
+    NEW_ROWS.write_parquet(copy_path := get_accepted_config(config).data_path / "0.parquet")
     assert run_watcher(config) == (1000, False)
 
-    NEW_ROWS.write_csv(copy_path)
+    NEW_ROWS.write_parquet(copy_path)
     config.data_path.unlink()
     with pytest.raises(DataError, match="no such file"):
         run_watcher(config)

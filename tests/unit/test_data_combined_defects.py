@@ -1,5 +1,7 @@
 """A second defect never makes the verdict milder, in scoring or for a replaced data file."""
 
+import shutil
+
 import numpy as np
 import polars as pl
 import pytest
@@ -275,7 +277,7 @@ def test_released_profile_without_a_valid_copy_holds_only_an_emptied_column(
     update = {"summary": summary, "input": InputOptions(fraud_values=("x",))}
     store_accepted_data(config.state_directory, accepted.model_copy(update=update))
     if not has_copy:
-        accepted.get_copy_path(config.state_directory).unlink()
+        shutil.rmtree(accepted.get_copy_path(config.state_directory))
 
     assert list_hold_reasons(config, create_file_rows(2)) == []
     (reason,) = list_hold_reasons(config, create_file_rows(2).with_columns(BALANCE * None))

@@ -48,9 +48,9 @@ def admit_data_file(config: BankConfig, settings: LearningSettings) -> None:
         if accepted and is_unchanged and accepted.has_intact_copy(directory):
             return
         candidate = validate_replacement(config, settings)
-        copy_data_file(config, candidate)
-        # Encoding precedes the commit, so that the accepted rows always open on a full disk.
         with convert_unexpected_errors(config.data_path):
+            candidate = copy_data_file(config, schema, candidate)
+            # Encoding precedes the commit, so that the accepted rows always open on a full disk.
             open_bank_dataset(candidate.create_config(config), schema)
         # A confirmation waives a comparison with the accepted rows, so it must not outlive them.
         if not _is_confirmed(config, candidate):

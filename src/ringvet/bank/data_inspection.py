@@ -1,5 +1,6 @@
 """Compares a bank's data file with the one that it accepted last. Nothing is written."""
 
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -7,7 +8,13 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from ringvet.bank.accepted_data import AcceptedData, DataSummary, load_accepted_data
+from ringvet.bank.accepted_data import (
+    AcceptedData,
+    DataSummary,
+    compute_copy_name,
+    iterate_unparsed_frames,
+    load_accepted_data,
+)
 from ringvet.bank.data_file import compute_source_key
 from ringvet.bank.profile_store import ProfileStore
 from ringvet.bank.row_fingerprints import MAX_COLUMN_COUNT, RowFingerprints, quantize_rows
@@ -25,13 +32,12 @@ from ringvet.data.reading import FileReader
 from ringvet.data.reading_errors import convert_unexpected_errors
 from ringvet.data.schema import Schema
 from ringvet.data.split import hash_rows, mask_first_copies
-from ringvet.data.tables.sources import compute_source_digest
+from ringvet.data.tables.sources import compute_source_digest, is_parquet_file
 from ringvet.vetting.settings import LearningSettings
 
 # Of the previous file's rows. A monthly export shrinks to 28/31 in February.
 MIN_ROW_FRACTION = 0.85
 MIN_CLASS_FRACTION = 0.5
-_CHUNK_BYTES = 1 << 20
 # A second defect turns another unit into one of the others.
 _UNIT_CAUSES = ("unit", "range", "swap")
 # A sentinel that is accepted enters the profile, which weakens every later check for it.
@@ -63,7 +69,7 @@ def _compare_with_accepted_data(
         fraud_count=fraud_count,
     )
     candidate = AcceptedData(
-        file_name=f"rows{path.suffix}",
+        file_name=compute_copy_name(schema, config.input),
         content_digest=content_digest,
         input=config.input,
         summary=summary,
@@ -82,9 +88,9 @@ def _compare_with_accepted_data(
             # The labels show that a defect which resembles fraud is not fraud.
             legitimate_findings = check_batch(legitimate_rows, expected.exclude_fraud())
             reasons += _list_gross_messages(reader.list_findings(expected), legitimate_findings)
-    if accepted and _is_proper_prefix(path, accepted.get_copy_path(config.state_directory)):
-        reasons.append("it is a truncated copy of the previous file")
     if accepted and accepted.has_intact_copy(config.state_directory):
+        if _is_truncated_copy(config, schema, accepted, legitimate_count + fraud_count):
+            reasons.append("it is a truncated copy of the previous file")
         reasons += _compare_added_units(config, schema, accepted)
     return candidate, reasons
 
@@ -177,11 +183,31 @@ def _compare_row_counts(summary: DataSummary, previous: DataSummary) -> Iterator
                 yield f"it has {count:,} {name} rows, against {previous_count:,} before"
 
 
-def _is_proper_prefix(path: Path, other_path: Path) -> bool:
-    if not (path.is_file() and other_path.is_file()):
+def _is_truncated_copy(
+    config: BankConfig, schema: Schema, accepted: AcceptedData, row_count: int
+) -> bool:
+    """Return whether the file has the first row_count accepted rows, the last possibly cut."""
+    previous_row_count = accepted.summary.legitimate_count + accepted.summary.fraud_count
+    # A truncated Parquet file is invalid.
+    is_text = config.data_path.is_file() and not is_parquet_file(config.data_path)
+    if row_count > previous_row_count or not is_text:
         return False
-    with path.open("rb") as file, other_path.open("rb") as other_file:
-        while chunk := file.read(_CHUNK_BYTES):
-            if chunk != other_file.read(len(chunk)):
-                return False
-        return bool(other_file.read(_CHUNK_BYTES).strip())
+    with config.data_path.open("rb") as file:
+        file.seek(-1, os.SEEK_END)
+        incomplete_row_number = None if file.read() in b"\r\n" else row_count
+    rows, previous_rows = (
+        (row for frame in iterate_unparsed_frames(item, schema) for row in frame.iter_rows())
+        for item in (config, accepted.create_config(config))
+    )
+    try:
+        for row_number, (row, previous_row) in enumerate(zip(rows, previous_rows, strict=False), 1):
+            if row != previous_row:
+                return row_number == incomplete_row_number and all(
+                    str(previous_value or "").startswith(value or "")
+                    for value, previous_value in zip(row, previous_row, strict=True)
+                )
+    except DataError as error:
+        if isinstance(error.__cause__, OSError):
+            raise
+        return False  # An earlier release may have accepted a file that this one refuses.
+    return row_count < previous_row_count

@@ -13,6 +13,7 @@ _STATE_PATTERNS = (
     *("bank.toml", "replica.toml", "operator.toml", "auditor.toml"),
     *("charter.json", "backup.json", "manifest.json", "*.grant.json"),
     *("kit/*", "profiles/*.json", "privacy-budget/*", "accepted-data/*.bin", "accepted-data/*/*"),
+    "accepted-data/*/*/*",
     *("witness.txt", "expert-source.txt", "trained-data.json", "extension.json"),
     *("member/wal/*", "member/snap/*", "[0-9a-f]" * 64),
 )
