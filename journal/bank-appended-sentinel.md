@@ -12,5 +12,4 @@ placeholder (-998 or less, and not round) now follows the rule for an empty colu
 **Tests.** `test_added_rows_with_a_sentinel_are_held` and `test_column_full_of_a_sentinel_is_refused_if_that_was_rare_in_training`.
 None of 320 clean replacements of the 40 Sparkov and Handbook banks was held.
 
-**Still open.** An emptied, zeroed or recoded column in the added rows alone is loaded. New customers bring new codes and empty
-histories, and erasing a customer's values looks the same. `test_added_rows_with_an_emptied_or_recoded_column_are_held` is an expected failure.
+Emptied and recoded columns in the added rows have [their own entry](added-rows-emptied-column.md).

@@ -89,9 +89,38 @@ def test_column_full_of_a_sentinel_is_refused_if_that_was_rare_in_training(
     assert any(finding.is_gross for finding in findings) == is_refused
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="valid added rows can look the same")
-@pytest.mark.parametrize("defect", [{"balance": None}, {"balance": 0.0}, {"shop": pl.lit("0001")}])
-def test_added_rows_with_an_emptied_or_recoded_column_are_held(config, defect):
-    rows = pl.concat([OLD_ROWS, generate_rows(500).with_columns(**defect)], how="vertical_relaxed")
+@pytest.mark.parametrize("removed_count", [0, 100])
+@pytest.mark.parametrize("value", [None, 0.0])
+def test_added_rows_with_an_emptied_column_are_held(config, value, removed_count):
+    added_rows = generate_rows(500).with_columns(balance=pl.lit(value, pl.Float64))
 
-    assert list_reasons(config, OLD_ROWS, rows)
+    (reason,) = list_reasons(config, OLD_ROWS, pl.concat([OLD_ROWS[removed_count:], added_rows]))
+    assert reason.startswith('in its added rows, column "balance": 100% of the values are')
+
+
+@pytest.mark.parametrize("value", [None, 0.0])
+@pytest.mark.parametrize("change", ["erased", "one_customer", "recurring"])
+def test_valid_rows_with_an_empty_column_are_loaded(config, change, value):
+    def empty_column(rows):
+        return rows.with_columns(balance=pl.lit(value, pl.Float64))
+
+    partly_empty = pl.concat([empty_column(OLD_ROWS[:500]), OLD_ROWS[500:]])
+    old_rows, parts = {
+        "erased": (OLD_ROWS, [partly_empty]),
+        "one_customer": (OLD_ROWS, [OLD_ROWS, empty_column(generate_rows(150))]),
+        "recurring": (partly_empty, [partly_empty, empty_column(generate_rows(500))]),
+    }[change]
+
+    assert list_reasons(config, old_rows, pl.concat(parts)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="valid added rows can look the same")
+@pytest.mark.parametrize(
+    ("defect", "removed_count"), [({"balance": None}, 500), ({"shop": pl.lit("0001")}, 0)]
+)
+def test_recoded_added_rows_and_emptied_ones_in_a_rolling_window_are_held(
+    config, defect, removed_count
+):
+    parts = OLD_ROWS[removed_count:], generate_rows(500).with_columns(**defect)
+
+    assert list_reasons(config, OLD_ROWS, pl.concat(parts, how="vertical_relaxed"))

@@ -20,7 +20,8 @@ from ringvet.bank.profile_store import ProfileStore
 from ringvet.bank.row_fingerprints import MAX_COLUMN_COUNT, RowFingerprints, quantize_rows
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks import check_batch
-from ringvet.data.checks.findings import Finding
+from ringvet.data.checks.empty_columns import is_newly_empty
+from ringvet.data.checks.findings import LARGE_ROW_COUNT, Finding
 from ringvet.data.checks.profile import MIN_CLASS_ROW_COUNT, TrainingProfile, read_profile
 from ringvet.data.checks.reader import CheckedReader
 from ringvet.data.checks.sampling import RowSampler
@@ -109,14 +110,16 @@ def _compare_added_units(config: BankConfig, schema: Schema, accepted: AcceptedD
     hashes, codes = _fingerprint_file(config.data_path, schema, config.input)
     if not (is_added := ~np.isin(hashes, old_hashes)).any():
         return []
-    messages = _check_selected_rows(config, schema, profile, is_added)
+    # Erasing a customer's values empties edited rows, and a few new rows may be one customer's.
+    is_mostly_new = len(hashes) - len(old_hashes) >= max(LARGE_ROW_COUNT, int(is_added.sum()) / 2)
+    messages = _check_selected_rows(config, schema, profile, is_added, is_mostly_new)
     is_removed = ~np.isin(old_hashes, hashes) & mask_first_copies(old_hashes)
     if not messages and is_removed.any():
         # Old rows with a rounded or recomputed column hide the added rows as unchanged ones do.
         is_edited = RowFingerprints.from_codes(old_codes[is_removed]).mask_matches(codes[is_added])
         if is_edited.any() and not is_edited.all():
             is_added[np.flatnonzero(is_added)[is_edited]] = False
-            messages = _check_selected_rows(config, schema, profile, is_added)
+            messages = _check_selected_rows(config, schema, profile, is_added, is_mostly_new)
     return messages
 
 
@@ -140,7 +143,11 @@ def _fingerprint_file(
 
 
 def _check_selected_rows(
-    config: BankConfig, schema: Schema, profile: TrainingProfile, mask: NDArray[np.bool_]
+    config: BankConfig,
+    schema: Schema,
+    profile: TrainingProfile,
+    mask: NDArray[np.bool_],
+    is_mostly_new: bool,
 ) -> list[str]:
     """Describe the gross findings of the data file's rows at which mask is true."""
     sampler, legitimate_sampler = RowSampler(), RowSampler()
@@ -153,6 +160,7 @@ def _check_selected_rows(
             finding
             for finding in check_batch(compute_statistics(rows.sample, schema), expected)
             if finding.cause in _ADDED_ROW_CAUSES
+            or (is_mostly_new and is_newly_empty(finding, profile))
         ]
         for rows, expected in ((sampler, profile), (legitimate_sampler, profile.exclude_fraud()))
     ]

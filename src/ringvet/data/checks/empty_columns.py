@@ -41,6 +41,14 @@ def find_empty_columns(
             yield finding
 
 
+def is_newly_empty(finding: Finding, profile: TrainingProfile) -> bool:
+    """Return whether finding reports missing values or zeros in a column that had none."""
+    column = profile.columns.get(finding.column or "")
+    if column and finding.cause == "zeros" and isinstance(column.values, NumberProfile):
+        return not any(ZERO_BIN in histogram for histogram in column.values.histograms)
+    return column is not None and finding.cause == "missing" and not column.max_missing_share
+
+
 def _compare_fuller_class(
     name: str, batch: BatchStatistics, profile: TrainingProfile
 ) -> Finding | None:
