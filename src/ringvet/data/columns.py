@@ -21,6 +21,7 @@ from ringvet.data.names import (
     BOOLEAN_SPELLINGS,
     MISSING_SPELLINGS,
     escape_column_name,
+    find_conflicting_letters,
     normalize_decimal_level,
     normalize_level,
 )
@@ -113,11 +114,18 @@ class CategoricalColumn(Document):
     def index_count(self) -> int:
         return self.first_bucket_index + (self.bucket_count or 0)
 
+    @property
+    def has_truth_levels(self) -> bool:
+        """Whether each level is a truth value, and so matches every spelling of that value."""
+        keys = set(map(normalize_level, self.levels))
+        is_boolean = bool(keys) and keys <= BOOLEAN_SPELLINGS.keys()
+        return is_boolean and not find_conflicting_letters(keys)
+
     def encode_values(self, raw_values: Iterable[object]) -> list[float]:
         """Return the index of each value. A listed level overrides a missing spelling."""
         indexes = dict.fromkeys(MISSING_SPELLINGS, MISSING_INDEX)
         levels = dict(zip(map(normalize_level, self.levels), count(FIRST_LEVEL_INDEX)))
-        if levels.keys() <= BOOLEAN_SPELLINGS.keys():
+        if self.has_truth_levels:
             truth_indexes = {BOOLEAN_SPELLINGS[level]: index for level, index in levels.items()}
             for spelling, truth in BOOLEAN_SPELLINGS.items():
                 if truth in truth_indexes:

@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections.abc import Set
 
 MISSING_SPELLINGS = frozenset(
     {"", "na", "n/a", "n.a", "n.a.", "#n/a", "<na>", "nan", "nat", "null", "(null)", "none", "\\n"}
@@ -23,6 +24,7 @@ ASCII_PUNCTUATION = {
 }
 """The ASCII form of each typographic quote and dash, and of what NFKC maps to one."""
 
+_TRUTH_CHARACTER_PAIRS = ("01", "ft", "ny")
 _INVISIBLE_CHARACTERS = re.compile("[\u00ad\u200b-\u200f\u2060\ufeff]")
 _NAME_SEPARATORS = re.compile(r"[ _-]+")
 _GROUPED_CODE = re.compile(r"([1-9]\d{0,2}(?:[,.' ]\d{3})+)(?:[.,]0{1,2})?")
@@ -59,6 +61,23 @@ def normalize_decimal_level(value: object) -> str:
     """Return normalize_level(value), but read "742.000" as 742 instead of 742000."""
     match = _INTEGER_CODE.fullmatch(_normalize_text(str(value)))
     return match[1] + match[2] if match else normalize_level(value)
+
+
+def find_conflicting_codes(keys: Set[str]) -> list[str]:
+    """Return one-character keys, such as f and n, that spell one truth value but may be codes.
+
+    Complete pairs, such as y/n beside t/f, are two spellings of a flag and do not conflict.
+    """
+    pairs = [pair for pair in _TRUTH_CHARACTER_PAIRS if not keys.isdisjoint(pair)]
+    if all(set(pair) <= keys for pair in pairs):
+        return []
+    groups = ([key for key in group if key in keys] for group in zip(*pairs, strict=True))
+    return next((group for group in groups if len(group) > 1), [])
+
+
+def find_conflicting_letters(keys: Set[str]) -> list[str]:
+    """Like find_conflicting_codes, for a known flag, in which 0 and 1 are unambiguous."""
+    return find_conflicting_codes(keys - {"0", "1"})
 
 
 def _normalize_text(text: str) -> str:

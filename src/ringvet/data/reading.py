@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.labels import LabelParser
+from ringvet.data.parsing.letter_codes import LetterCodeValidator
 from ringvet.data.parsing.numbers import NumberParser
 from ringvet.data.parsing.text import get_values, mask_decimal_missing_values, normalize_punctuation
 from ringvet.data.parsing.timestamps import TimestampParser
@@ -47,6 +48,9 @@ class FileReader:
         numeric_names = [column.name for column in schema.columns if column.kind == "numeric"]
         level_columns = [column for column in schema.columns if column.kind == "categorical"]
         number_parser = NumberParser(table, numeric_names)
+        letter_code_validators = [
+            LetterCodeValidator(table, item.name) for item in level_columns if item.has_truth_levels
+        ]
         timestamp_parsers = create_timestamp_parsers(table, schema)
         label_parser = LabelParser(schema.label, table.options)
         totals = TotalRowDetector(numeric_names)
@@ -54,6 +58,8 @@ class FileReader:
         # Without a label or an identifier, a row of empty fields may be a real transaction.
         keep_empty_rows = not require_label and len(table.header) == len(names)
         for batch in table.iterate_batches(names, keep_empty_rows):
+            for validator in letter_code_validators:
+                validator.reject_conflicts(batch)
             frame = pl.DataFrame(
                 [
                     *number_parser.parse_columns(batch),

@@ -83,7 +83,7 @@ class FeatureFitter:
             timestamps = self._parse_timestamps(name)
             result = _fit_time_columns(name, timestamps.drop_nulls())
             values = timestamps.is_null().alias(name)
-        if not is_required and kind is not Kind.TIMESTAMP and _is_constant(values):
+        if not is_required and kind is not Kind.TIMESTAMP and _is_constant(values, self._samples):
             return self._resolve_constant(name, result)
         if isinstance(result, Omission) or not (match := self._detector.find_match(values)):
             return result
@@ -123,7 +123,7 @@ class FeatureFitter:
     def _fit_levels(
         self, values: pl.Series, is_required: bool, is_shared: bool
     ) -> Features | Omission:
-        counts = count_levels(values)
+        counts = count_levels(values, self._samples)
         if not is_required and (omission := counts.find_omission()):
             return omission
         column, origin = fit_categorical_column(
@@ -140,10 +140,10 @@ class FeatureFitter:
         )
 
 
-def _is_constant(values: pl.Series) -> bool:
+def _is_constant(values: pl.Series, samples: Sequence[FileSample]) -> bool:
     if values.dtype.is_numeric():
         return values.n_unique() == 1
-    return list(count_levels(values).counts.values()) == [len(values)]
+    return list(count_levels(values, samples).counts.values()) == [len(values)]
 
 
 def _fit_time_columns(name: str, timestamps: pl.Series) -> Features | Omission:

@@ -8,7 +8,7 @@ import polars as pl
 from ringvet.data.inference.choices import Kind, Omission
 from ringvet.data.inference.column_names import ColumnName
 from ringvet.data.inference.public_codes import is_merchant_category_code
-from ringvet.data.inference.samples import FileSample
+from ringvet.data.inference.samples import FileSample, has_conflicting_codes
 from ringvet.data.inference.times import is_timestamp
 from ringvet.data.names import BOOLEAN_SPELLINGS, normalize_level
 from ringvet.data.parsing.currency import CURRENCY_SYMBOL_PATTERN
@@ -68,8 +68,10 @@ def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission
         return _PERSONAL_DETAIL
     distinct_values = values.unique()
     is_varied = len(distinct_values) > min(_MAX_CODE_COUNT, len(values) / 2)
-    if not is_varied and all(
-        normalize_level(item) in BOOLEAN_SPELLINGS for item in distinct_values
+    if (
+        not is_varied
+        and all(normalize_level(item) in BOOLEAN_SPELLINGS for item in distinct_values)
+        and not has_conflicting_codes(name, samples)
     ):
         is_identifier = column_name.is_owner and column_name.has_identifier_suffix
         return _IDENTIFIER if is_identifier else Kind.NUMERIC

@@ -7,7 +7,9 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from ringvet.data.names import find_conflicting_codes
 from ringvet.data.parsing.labels import LabelParser
+from ringvet.data.parsing.letter_codes import collect_character_codes
 from ringvet.data.parsing.text import get_values
 from ringvet.data.tables.base import RawBatch, Table
 from ringvet.data.tables.parquet import ParquetTable
@@ -30,6 +32,14 @@ class FileSample:
 
     def get_values(self, name: str) -> pl.Series:
         return get_values(self.batch, name, self.table.options)
+
+
+def has_conflicting_codes(name: str, samples: Sequence[FileSample]) -> bool:
+    """Test each file alone, since each bank may have its own spelling of a truth value."""
+    return any(
+        find_conflicting_codes(collect_character_codes(sample.get_values(name)))
+        for sample in samples
+    )
 
 
 def sample_file(table: Table, names: Sequence[str], label: str, quota: int) -> FileSample | None:

@@ -10,6 +10,7 @@ import polars as pl
 from ringvet.data.columns import HASH_BYTES, HASH_SEED_COUNT, CategoricalColumn, hash_level
 from ringvet.data.inference.choices import Omission
 from ringvet.data.inference.public_codes import find_public_vocabulary
+from ringvet.data.inference.samples import FileSample, has_conflicting_codes
 from ringvet.data.names import (
     BOOLEAN_SPELLINGS,
     MISSING_SPELLINGS,
@@ -59,6 +60,7 @@ class LevelCounts:
     name: str
     counts: Counter[str]
     is_title_case: bool
+    has_conflicting_codes: bool
 
     def find_omission(self) -> Omission | None:
         if not has_repeated_values(list(self.counts.values())):
@@ -73,8 +75,8 @@ def has_repeated_values(row_counts: Sequence[int]) -> bool:
     return repeated_count >= _MIN_REPEATED_SHARE * sum(row_counts)
 
 
-def count_levels(values: pl.Series) -> LevelCounts:
-    """Count text values under the keys by which CategoricalColumn looks them up."""
+def count_levels(values: pl.Series, samples: Sequence[FileSample]) -> LevelCounts:
+    """Count values, one text column of samples, under the keys that CategoricalColumn looks up."""
     spellings = values.alias("value").value_counts()
     has_decimals = spellings["value"].str.contains(r"[0-9][.,]000\s*$")
     normalize = normalize_decimal_level if has_decimals.all() else normalize_level
@@ -87,12 +89,14 @@ def count_levels(values: pl.Series) -> LevelCounts:
         if vocabulary and vocabulary.contains("na"):
             missing_spellings -= {"na"}
     counts = Counter({key: count for key, count in counts.items() if key not in missing_spellings})
-    if counts.keys() <= BOOLEAN_SPELLINGS.keys() and len(counts) > 2:
+    truth_count = len(counts.keys() & BOOLEAN_SPELLINGS.keys())
+    has_codes = truth_count > 1 and has_conflicting_codes(values.name, samples)
+    if truth_count == len(counts) > 2 and not has_codes:
         spelling_counts, counts = counts, Counter()
         for spelling, count in spelling_counts.items():
             counts["true" if BOOLEAN_SPELLINGS[spelling] else "false"] += count
     is_title_case = spellings["value"].str.contains(r"^\s*\p{Lu}\p{Ll}{1,2}\s*$").any()
-    return LevelCounts(values.name, counts, is_title_case)
+    return LevelCounts(values.name, counts, is_title_case, has_codes)
 
 
 def fit_categorical_column(
@@ -127,6 +131,9 @@ def fit_categorical_column(
     listed = {*levels[:level_limit], *(_POSSIBLE_LEVELS & counts.keys())}
     # The levels are sorted, so that their order does not reveal their frequency.
     column = CategoricalColumn(name=sample.name, levels=tuple(sorted(listed)))
+    if sample.has_conflicting_codes and column.has_truth_levels and counts.keys() - listed:
+        # An unlisted code would be read as another spelling of a level, so all codes are hashed.
+        column, listed = CategoricalColumn(name=sample.name), set()
     if levels and sum(counts[level] for level in listed) >= _MIN_LISTED_SHARE * counts.total():
         return column, origin
     unlisted = {level: counts[level] for level in ranked if level not in listed}

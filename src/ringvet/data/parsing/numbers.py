@@ -9,6 +9,7 @@ from ringvet.data.errors import describe_option
 from ringvet.data.names import BOOLEAN_SPELLINGS
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.currency import CURRENCY_SYMBOL_PATTERN, CurrencyRemover
+from ringvet.data.parsing.letter_codes import LetterCodeValidator
 from ringvet.data.parsing.text import get_values, map_spellings, strip_text
 from ringvet.data.tables.base import RawBatch, Table
 
@@ -49,6 +50,7 @@ class NumberParser:
         given = table.options.decimal_separator
         self._separators: dict[str, str] = dict.fromkeys(names, given) if given else {}
         self._currencies = {name: CurrencyRemover() for name in names}
+        self._letter_codes = {name: LetterCodeValidator(table, name) for name in names}
         stated = strip_text(pl.Series(table.options.missing_values, dtype=pl.String)).drop_nulls()
         self._missing_texts = stated.to_list()
         # As a code, 9.999 equals 9999. So such text is compared as it is written, or as a number.
@@ -140,6 +142,7 @@ class NumberParser:
         if is_invalid.any():
             truths = map_spellings(text, BOOLEAN_SPELLINGS)
             if np.isnan(truths).sum() == text.null_count():
+                self._letter_codes[name].reject_conflicts(batch)
                 return pl.Series(name, truths, dtype=pl.Float64)
             value = text.filter(is_invalid).head(1)
             raise batch.create_error(name, is_invalid, _explain_invalid_number(value, separator))
