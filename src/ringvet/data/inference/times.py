@@ -54,7 +54,8 @@ def is_timestamp(name: ColumnName, values: pl.Series, options: InputOptions) -> 
             is_match |= dates.is_not_null() if name.is_date else match_plausible_times(dates)
     else:
         # Any ten digits may be a Unix time, so that format applies only to the name of a time.
-        is_calendar = options.timestamp_format != UNIX_TIME_FORMAT and not name.is_quantity
+        is_unix_format = UNIX_TIME_FORMAT in (options.timestamp_format or "")
+        is_calendar = not is_unix_format and not name.is_quantity
         is_long = text.str.len_bytes() >= _MIN_DISTINCTIVE_LENGTH
         is_match &= ~is_number | (is_stated & is_long & is_calendar)
     return bool(is_match.sum() >= _MIN_MATCHING_SHARE * len(values))

@@ -40,6 +40,10 @@ _MIN_CALENDAR_SHARE = 0.8
 _MIN_TRANSACTION_YEAR = 2000
 # Placeholders and scheduled payments put a minority of real Unix times after next year.
 _MIN_FUTURE_SHARE = 0.5
+# Six significant digits leave multiples of this. So is 1 in 25 whole hours or whole days.
+_ROUNDING_STEP_SECONDS = 10_000
+_MIN_ROUND_VALUE_COUNT = 8
+_MIN_ROUND_SHARE = 0.5
 
 
 def convert_epoch_times(text: pl.Series) -> pl.Series:
@@ -114,10 +118,16 @@ class UnixTimeValidator:
 
     def reject_rounded_numbers(self, batch: RawBatch, text: pl.Series) -> None:
         """Raise DataError for text such as 1.76764E+09, whose hour a spreadsheet rounded off."""
+        cause = "has lost the digits that give the time of day. Export the number in full."
         is_text = batch.frame[self._name].dtype == pl.String
         if is_text and self._reaches_share("rounded", _match_rounded_numbers, 1, text):
-            cause = "has lost the digits that give the time of day. Export the number in full."
             batch.reject_values(self._name, _match_rounded_numbers(text), cause)
+        # A later program may have written the rounded numbers out, or appended exact ones.
+        is_round = _match_round_seconds(text)
+        if text.filter(is_round).n_unique() >= _MIN_ROUND_VALUE_COUNT and self._reaches_share(
+            "round_seconds", _match_round_seconds, _MIN_ROUND_SHARE, text
+        ):
+            raise batch.create_error(self._name, is_round, cause)
 
     def _reaches_share(
         self,
@@ -153,6 +163,10 @@ def _match_future_times(text: pl.Series) -> pl.Series:
 
 def _match_implausible_times(text: pl.Series) -> pl.Series:
     return ~match_plausible_times(convert_epoch_times(text))
+
+
+def _match_round_seconds(text: pl.Series) -> pl.Series:
+    return convert_epoch_times(text).dt.epoch("s") % _ROUNDING_STEP_SECONDS == 0
 
 
 def _match_rounded_numbers(text: pl.Series) -> pl.Series:

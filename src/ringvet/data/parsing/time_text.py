@@ -18,6 +18,10 @@ from ringvet.data.parsing.time_zones import (
 
 _ISO_FORMATS = ("%Y-%m-%d %H:%M:%S", "%Y-%m-%dT%H:%M:%S")
 _ISO_LENGTH = 19
+# The end of the year 9999 in every time zone.
+_MAX_UNIX_SECONDS = 253_402_387_200
+# Seconds from 1973 on.
+_EARLY_UNIX_DIGIT_COUNT = 9
 # A date matches the first format of an order that parses it, so two-digit years come first.
 _DATE_FORMATS_BY_ORDER = {
     "day first": ("%d-%m-%y", "%d-%m-%Y"),
@@ -115,6 +119,8 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
         digit_count = sum(map(_DIGIT_COUNTS.__getitem__, directives))
         text = text.str.replace(r"\.0$", "")
         text = text.str.zfill(digit_count).zip_with(text.str.contains("^[0-9]+$"), text)
+    if UNIX_TIME_FORMAT in directives:
+        text = _convert_to_unix_seconds(text, pattern)
     if "%H" in directives and "%M" not in directives:
         text, pattern = text + " 00", f"{pattern} %M"
     try:
@@ -134,12 +140,48 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     # %Y would read the year 26 in 05/01/26.
     if "%Y" in directives:
         times = times.set((times.dt.year() < 100).fill_null(False), None)
+    elif re.search("%[-_0]?[YGFv]", pattern):  # The year 0001 is a common placeholder.
+        is_short = (times.dt.year() < 100) & ~text.str.contains("0001")
+        times = times.set(is_short.fill_null(False), None)
+    # %Z matches any word, and would discard PM.
+    if "%Z" in directives and not re.search("%[pP]", pattern):
+        times = times.set(text.str.contains(r"(?i)[0-9]\s*p\.?m\b").fill_null(False), None)
     return times, offsets
+
+
+def _convert_to_unix_seconds(text: pl.Series, pattern: str) -> pl.Series:
+    """Return text with the number at pattern's %s in seconds, or null if its unit is unknown."""
+    before, _, after = map(_create_format_regex, pattern.partition(UNIX_TIME_FORMAT))
+    groups = text.str.extract_groups(rf"^({before}\s*)([+-]?[0-9]+)({after})$")
+    prefix, number, suffix = groups.struct.unnest()
+    written = number.cast(pl.Int64, strict=False)
+    seconds = convert_epoch_times(number).dt.epoch("s")
+    # Plain numbers that are never Unix times, such as day numbers, are not the format's target.
+    has_unix_times = seconds.count() or (number.str.len_bytes() == _EARLY_UNIX_DIGIT_COUNT).any()
+    if has_unix_times or not text.cast(pl.Float64, strict=False).count():
+        # Outside the years in which its magnitude gives the unit, a number follows the others.
+        limit = _MAX_UNIX_SECONDS if (seconds == written).all() else 0
+        seconds = seconds.fill_null(written.set((written.abs() > limit).fill_null(False), None))
+    return prefix + seconds.cast(pl.String) + suffix
+
+
+def _create_format_regex(pattern: str) -> str:
+    """Return a regular expression without groups, in which a directive matches any word."""
+    return "".join(
+        r"\s*\S*?" if index % 2 else r"\s*".join(map(pl.escape_regex, token.split(" ")))
+        for index, token in enumerate(_DIRECTIVE_PATTERN.split(pattern))
+    )
 
 
 def has_date_directives(timestamp_format: str) -> bool:
     """Return whether timestamp_format gives a whole date. polars fills in 1 for an absent field."""
     return set(_list_fields(timestamp_format.replace("%m-01", "%m-%d"))) >= set("ymd")
+
+
+def find_stated_date_order(timestamp_format: str) -> str | None:
+    """Return the order of day and month, unless timestamp_format starts with the year."""
+    fields = re.sub("[HMS]", "", _list_fields(timestamp_format.replace("%D", "%m/%d/%y")))
+    return {"dmy": "day first", "mdy": "month first"}.get(fields)
 
 
 def _list_fields(timestamp_format: str) -> str:
@@ -179,12 +221,8 @@ def _read_stated_offsets(text: pl.Series, times: pl.Series, pattern: str) -> pl.
     """Take the zone from its position in pattern, since the -15 of a date looks like an offset."""
     tokens = _DIRECTIVE_PATTERN.split(pattern)
     if directive := next((item for item in _ZONE_PATTERNS if item in tokens), None):
-        parts = [
-            r"\s*\S*?" if index % 2 else r"\s*".join(map(pl.escape_regex, token.split(" ")))
-            for index, token in enumerate(tokens)
-        ]
-        parts[tokens.index(directive)] = _ZONE_PATTERNS[directive]
-        return extract_offsets(text.str.extract(f"^{''.join(parts)}$"))
+        before, _, after = map(_create_format_regex, pattern.partition(directive))
+        return extract_offsets(text.str.extract(f"^{before}{_ZONE_PATTERNS[directive]}{after}$"))
     if UNIX_TIME_FORMAT in tokens:
         return create_offsets(text, 0)
     if zone := find_literal_zone(pattern):

@@ -22,6 +22,7 @@ from ringvet.data.parsing.time_text import (
     combine_fields,
     detect_date_order,
     find_literal_zone,
+    find_stated_date_order,
     has_date_directives,
     has_zone_abbreviation,
     may_start_with_year,
@@ -194,15 +195,24 @@ class TimestampParser:
         self._has_matched_format = self._has_matched_format or bool(times.count())
         if not self._has_matched_format:
             return None
+        text = strip_text(values)
         batch.reject_values(
             self._name,
-            strip_text(values).is_not_null() & times.is_null(),
+            text.is_not_null() & times.is_null(),
             f'does not match timestamp_format "{timestamp_format}".',
         )
+        if self._date_order and find_stated_date_order(timestamp_format) not in (
+            None,
+            self._date_order,
+        ):
+            cause = f'matches timestamp_format "{timestamp_format}", but earlier rows are'
+            batch.reject_values(self._name, times.is_not_null(), f"{cause} {self._date_order}.")
+        if UNIX_TIME_FORMAT in timestamp_format:
+            self._unix_times.reject_rounded_numbers(batch, text)
         if has_zone_abbreviation(timestamp_format) and self._parts:
             reject_foreign_abbreviations(batch, self._name, times, offsets, self._table.options)
         has_date = times.is_null() | has_date_directives(timestamp_format)
-        has_time = times.is_not_null() & bool(re.search("%-?[HIklTRrXcs+]", timestamp_format))
+        has_time = times.is_not_null() & bool(re.search("%[-_0]?[HIklTRrXcs+]", timestamp_format))
         return _WrittenTimes(
             times,
             offsets,
