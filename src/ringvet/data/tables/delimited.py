@@ -19,8 +19,10 @@ from ringvet.data.tables.layout import SEPARATORS, detect_layout
 from ringvet.data.tables.lines import END_OF_FILE_MARK, LineClassifier
 from ringvet.data.tables.text_file import (
     MAX_LINE_CHARACTER_COUNT,
+    is_utf8,
     iterate_lines,
     open_text,
+    reject_mislabelled_utf8,
     validate_line_length,
 )
 
@@ -37,6 +39,7 @@ class DelimitedTable(Table):
     def __init__(self, path: Path, options: InputOptions, expected_names: Collection[str]) -> None:
         self.path = path
         self.options = options
+        self._has_valid_encoding = is_utf8(options.encoding)
         with open_text(path, options.encoding) as file:
             lines = list(islice(iterate_lines(file, path), _LAYOUT_LINE_COUNT))
         separators = [options.separator] if options.separator else SEPARATORS
@@ -70,7 +73,16 @@ class DelimitedTable(Table):
         self, names: Sequence[str], keep_empty_rows: bool = False
     ) -> Iterator[RawBatch]:
         indexes = dict(zip(names, self.find_columns(names), strict=True))
-        return self._iterate_blocks(indexes, keep_empty_rows)
+        return map(self._validate_encoding, self._iterate_blocks(indexes, keep_empty_rows))
+
+    def _validate_encoding(self, batch: RawBatch) -> RawBatch:
+        """Return batch. A wrong encoding matters only once a requested value is not ASCII."""
+        if not self._has_valid_encoding and any(
+            (values.str.len_bytes() != values.str.len_chars()).any() for values in batch.frame
+        ):
+            reject_mislabelled_utf8(self.path, self.options.encoding)
+            self._has_valid_encoding = True
+        return batch
 
     def _iterate_blocks(self, indexes: dict[str, int], keep_empty_rows: bool) -> Iterator[RawBatch]:
         with open_text(self.path, self.options.encoding) as file:
