@@ -67,7 +67,7 @@ def test_values_outside_the_public_vocabularies_are_hashed(infer_column, values)
 @pytest.mark.parametrize(
     ("values", "levels"),
     [
-        (["US", "DE", "NA"], ("de", "na", "us")),
+        (["US", "DE", "NA", None], ("de", "na", "us")),
         (["EU", "NA", "APAC"], ("apac", "eu", "na")),
         (["usd", "eur"], ("eur", "usd")),
         (["TX", "NY", "OR"], ("ny", "or", "tx")),

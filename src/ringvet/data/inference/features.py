@@ -17,6 +17,7 @@ from ringvet.data.inference.scaling import fit_numeric_column
 from ringvet.data.inference.vocabulary import (
     VocabularyLimits,
     count_levels,
+    find_null_spellings,
     fit_categorical_column,
     has_repeated_values,
 )
@@ -59,6 +60,8 @@ class FeatureFitter:
             pl.DataFrame(NumberParser(sample.table, numeric_names).parse_columns(sample.batch))
             for sample in samples
         )
+        typed_names = [name for name, kind in kinds.items() if kind is not Kind.CATEGORICAL]
+        self._null_spellings = [find_null_spellings(sample, typed_names) for sample in samples]
         self._weak_names = find_weak_columns(self._numbers, self._is_fraud)
 
     def fit_features(self, name: str) -> Features | Omission:
@@ -83,7 +86,7 @@ class FeatureFitter:
             timestamps = self._parse_timestamps(name)
             result = _fit_time_columns(name, timestamps.drop_nulls())
             values = timestamps.is_null().alias(name)
-        if not is_required and kind is not Kind.TIMESTAMP and _is_constant(values, self._samples):
+        if not is_required and kind is not Kind.TIMESTAMP and self._is_constant(values):
             return self._resolve_constant(name, result)
         if isinstance(result, Omission) or not (match := self._detector.find_match(values)):
             return result
@@ -123,13 +126,19 @@ class FeatureFitter:
     def _fit_levels(
         self, values: pl.Series, is_required: bool, is_shared: bool
     ) -> Features | Omission:
-        counts = count_levels(values, self._samples)
+        counts = count_levels(values, self._samples, self._null_spellings)
         if not is_required and (omission := counts.find_omission()):
             return omission
         column, origin = fit_categorical_column(
             counts, self._level_limit, self._limits.min_level_row_count, is_shared
         )
-        return Features([column], level_origin=origin)
+        return Features([column], counts.warnings, origin)
+
+    def _is_constant(self, values: pl.Series) -> bool:
+        if values.dtype.is_numeric():
+            return values.n_unique() == 1
+        counts = count_levels(values, self._samples, self._null_spellings).counts
+        return list(counts.values()) == [len(values)]
 
     def _parse_timestamps(self, name: str) -> pl.Series:
         return pl.concat(
@@ -138,12 +147,6 @@ class FeatureFitter:
             .dt.cast_time_unit("ms")
             for sample in self._samples
         )
-
-
-def _is_constant(values: pl.Series, samples: Sequence[FileSample]) -> bool:
-    if values.dtype.is_numeric():
-        return values.n_unique() == 1
-    return list(count_levels(values, samples).counts.values()) == [len(values)]
 
 
 def _fit_time_columns(name: str, timestamps: pl.Series) -> Features | Omission:

@@ -1,7 +1,7 @@
 """Choosing the levels and the hash buckets of a categorical column (journal/schema-privacy.md)."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,6 +17,7 @@ from ringvet.data.names import (
     normalize_decimal_level,
     normalize_level,
 )
+from ringvet.data.parsing.text import strip_text
 from ringvet.data.schema import MAX_BUCKET_COUNT
 
 # Without max_level_count, the limit is the first of these at which all columns together have at
@@ -33,6 +34,8 @@ _MIN_LISTED_SHARE = 0.95
 _MAX_SEPARATED_VALUE_COUNT = 1024
 # Also real categories (North America, no authentication), if the column has other missing values.
 _POSSIBLE_LEVELS = frozenset({"na", "none"})
+# Beside one of these, NA is North America.
+_WORLD_REGIONS = frozenset({"eu", "emea", "apac", "latam"})
 _POSSIBLE_LEVEL_ORIGIN = "spellings of no value"
 
 
@@ -61,6 +64,7 @@ class LevelCounts:
     counts: Counter[str]
     is_title_case: bool
     has_conflicting_codes: bool
+    warnings: Sequence[str]
 
     def find_omission(self) -> Omission | None:
         if not has_repeated_values(list(self.counts.values())):
@@ -75,19 +79,28 @@ def has_repeated_values(row_counts: Sequence[int]) -> bool:
     return repeated_count >= _MIN_REPEATED_SHARE * sum(row_counts)
 
 
-def count_levels(values: pl.Series, samples: Sequence[FileSample]) -> LevelCounts:
-    """Count values, one text column of samples, under the keys that CategoricalColumn looks up."""
+def count_levels(
+    values: pl.Series, samples: Sequence[FileSample], null_spellings: Sequence[Set[str]]
+) -> LevelCounts:
+    """Count values, one text column of samples, under the keys that CategoricalColumn looks up.
+
+    null_spellings holds the result of find_null_spellings for each of samples.
+    """
     spellings = values.alias("value").value_counts()
     has_decimals = spellings["value"].str.contains(r"[0-9][.,]000\s*$")
     normalize = normalize_decimal_level if has_decimals.all() else normalize_level
     counts: Counter[str] = Counter()
     for value, count in spellings.iter_rows():
         counts[normalize(value or "")] += count
-    missing_spellings = MISSING_SPELLINGS - _POSSIBLE_LEVELS if "" in counts else MISSING_SPELLINGS
-    if "na" in counts:
-        vocabulary = find_public_vocabulary(counts.keys() - MISSING_SPELLINGS)
-        if vocabulary and vocabulary.contains("na"):
-            missing_spellings -= {"na"}
+    candidates = _POSSIBLE_LEVELS & counts.keys()
+    levels = _select_real_levels(values.name, candidates, samples, null_spellings)
+    missing_spellings = MISSING_SPELLINGS - levels
+    warnings = [
+        f'"{key}" is read as a missing value; if it is a category, add it to the column\'s levels '
+        "in the schema"
+        for key in sorted(candidates - levels)
+        if "" in counts or _is_public_code(key, counts.keys() - MISSING_SPELLINGS)
+    ]
     counts = Counter({key: count for key, count in counts.items() if key not in missing_spellings})
     truth_count = len(counts.keys() & BOOLEAN_SPELLINGS.keys())
     has_codes = truth_count > 1 and has_conflicting_codes(values.name, samples)
@@ -96,7 +109,43 @@ def count_levels(values: pl.Series, samples: Sequence[FileSample]) -> LevelCount
         for spelling, count in spelling_counts.items():
             counts["true" if BOOLEAN_SPELLINGS[spelling] else "false"] += count
     is_title_case = spellings["value"].str.contains(r"^\s*\p{Lu}\p{Ll}{1,2}\s*$").any()
-    return LevelCounts(values.name, counts, is_title_case, has_codes)
+    return LevelCounts(values.name, counts, is_title_case, has_codes, warnings)
+
+
+def find_null_spellings(sample: FileSample, names: Sequence[str]) -> set[str]:
+    """Return how sample spells a missing value in the columns names, which are no categories."""
+    columns = (sample.batch.frame[name] for name in names)
+    texts = (item.cast(pl.String) for item in columns if not item.dtype.is_nested())
+    return {key for text in texts for key in _collect_keys(text.filter(strip_text(text).is_null()))}
+
+
+def _select_real_levels(
+    name: str,
+    candidates: Set[str],
+    samples: Sequence[FileSample],
+    null_spellings: Sequence[Set[str]],
+) -> set[str]:
+    """Return the candidates that some file uses as a category, and no file as its null."""
+    levels: set[str] = set()
+    nulls: set[str] = set()
+    for sample, spellings in zip(samples, null_spellings, strict=True) if candidates else ():
+        keys = _collect_keys(sample.get_values(name))
+        if "" not in spellings:
+            nulls |= keys & spellings
+        if "" in keys:
+            levels |= keys & candidates
+        elif any(_is_public_code(key, keys - MISSING_SPELLINGS) for key in keys & _WORLD_REGIONS):
+            levels |= keys & {"na"}
+    return levels - nulls
+
+
+def _collect_keys(values: pl.Series) -> set[str]:
+    return {normalize_level(value or "") for value in values.cast(pl.String).unique()}
+
+
+def _is_public_code(key: str, other_keys: Set[str]) -> bool:
+    vocabulary = find_public_vocabulary(other_keys)
+    return vocabulary is not None and vocabulary.contains(key)
 
 
 def fit_categorical_column(
