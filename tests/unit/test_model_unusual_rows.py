@@ -26,7 +26,7 @@ def test_unencoded_rows_are_rejected(method, row):
     model = ScoringModel(MODEL_PRESETS["tiny"], SCHEMA, {}, None, None, ensemble=ensemble)
 
     assert model.compute_scores(torch.tensor([[4, torch.nan, -4, 51]])).isfinite().all()
-    with pytest.raises(ValueError, match="encode_frame"):
+    with pytest.raises(ValueError, match=r"iterate_batches\(.*model\.input_options"):
         method(model, torch.tensor([row], dtype=torch.float32))
 
 

@@ -150,7 +150,18 @@ class Dataset:
 
 
 def encode_frame(frame: pl.DataFrame, schema: Schema) -> tuple[Tensor, Tensor]:
-    """Return the encoded rows and float32 labels of a typed frame, such as a generator's."""
+    """Return the encoded rows and float32 labels of an already parsed frame, such as a generator's.
+
+    No InputOptions apply: times must be local and without a zone, and missing values null.
+    Read a bank's rows with loading.iterate_batches instead.
+    """
+    for name in schema.source_names:
+        if time_zone := getattr(frame[name].dtype, "time_zone", None):
+            raise ValueError(
+                f'column "{name}" has the time zone {time_zone}, and encode_frame applies no input '
+                "options. Write frame to a file, and pass ringvet.data.loading.iterate_batches "
+                "its path and the model's input_options."
+            )
     labels = frame[schema.label].to_numpy().astype(np.float32)
     frame = frame.with_columns(
         normalize_punctuation(frame[column.source], DEFAULT_INPUT_OPTIONS)

@@ -22,6 +22,10 @@ from ringvet.model.weights import compute_weights_digest, count_active_parameter
 _MAX_BATCH_ROW_COUNT = 9000
 _MAX_BATCH_MULTIPLICATION_COUNT = 60_000_000_000
 _LINEAR_LOGIT_LIMIT = 12.0
+_ENCODING_ADVICE = (
+    "Read the rows from a CSV or Parquet file with ringvet.data.loading.iterate_batches(path, "
+    "model.schema, model.input_options, require_label=False)."
+)
 
 
 class PartScores(NamedTuple):
@@ -113,7 +117,7 @@ class ScoringModel:
         )
 
     def _validate_rows(self, rows: Tensor) -> None:
-        columns, advice = self.schema.columns, "Encode it with ringvet.data.dataset.encode_frame."
+        columns, advice = self.schema.columns, _ENCODING_ADVICE
         if rows.shape[1:] != (len(columns),):
             raise ValueError(
                 f"rows has shape {list(rows.shape)}, expected [row_count, {len(columns)}]. {advice}"
