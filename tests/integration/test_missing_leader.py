@@ -133,7 +133,8 @@ def test_outages_of_the_leaders_link_cost_no_bank_its_turn(tmp_path, replica_cou
                 return [item["reason"] for item in records if item.get("attempt_id") == attempt_id]
 
             for _ in range(2):
-                attempt_id = wait_until(get_training_attempt, TIMEOUT_SECONDS).id
+                wait_until(get_training_attempt, TIMEOUT_SECONDS)
+                attempt_id = get_state(cluster).attempt.id
                 for bank in cluster.bank_configs:
                     emulator.set_conditions(f"{bank}>{leader}", BLOCKED)
                 reasons = wait_until(partial(list_refusal_reasons, attempt_id), TIMEOUT_SECONDS)
