@@ -60,6 +60,34 @@ def test_adjacent_colluders_cannot_pass_their_own_poison(colluder_count):
     assert ring.state.lineage == [0]
 
 
+@pytest.mark.parametrize("bank_count", [41, 70, 240])
+def test_committee_in_fixed_order_decides_nothing_if_colluders_could_fill_it(bank_count):
+    ring = RingDriver(bank_count)
+    attempt = ring.open_vote()
+    failing_verdicts = ring.build_verdicts(failing=attempt.committee)
+    refusal = ring.build_refusal(RefusalReason.COMMITTEE_VOTE_FAILED, failing_verdicts)
+    for record in (ring.build_acceptance(), refusal):
+        with pytest.raises(InvalidRecordError, match="the vote is contested"):
+            ring.append(record)
+
+    ring.append(ring.build_seating(panel=True))
+    ring.append(ring.build_acceptance(ring.build_verdicts(failing=attempt.committee)))
+
+    assert ring.state.lineage == [0, attempt.id]
+
+
+@pytest.mark.parametrize(
+    ("bank_count", "version", "order"), [(40, 4, "fixed"), (70, 4, "shuffled"), (70, 3, "fixed")]
+)
+def test_committee_decides_in_smaller_or_shuffled_rings_and_old_ledgers(bank_count, version, order):
+    ring = RingDriver(bank_count, version, order=order)
+    attempt = ring.open_vote()
+
+    ring.append(ring.build_acceptance())
+
+    assert ring.state.lineage == [0, attempt.id]
+
+
 def test_verifiers_that_are_overruled_twice_can_force_no_further_panel():
     ring = RingDriver(40)
     liars = ring.banks[6:8]
@@ -81,7 +109,7 @@ def test_panel_capture_is_rarer_than_one_in_a_million(bank_count):
 
 @pytest.mark.parametrize(("bank_count", "expected_size"), [(6, 6), (20, 15), (40, 31), (100, 63)])
 def test_only_the_panel_of_a_release_is_enlarged(bank_count, expected_size):
-    ring = RingDriver(bank_count, minimum_audit_panel_size=63)
+    ring = RingDriver(bank_count, order="shuffled", minimum_audit_panel_size=63)
     ring.open_vote()
     turn_panel = ring.build_seating(panel=True).verifiers
     ring.append(ring.build_acceptance())

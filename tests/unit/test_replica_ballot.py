@@ -93,7 +93,7 @@ def test_only_a_split_majority_makes_a_vote_undecided(pass_count, fail_count):
 
 
 def test_replacement_verifiers_get_time_to_download_and_score():
-    ring = RingDriver(240)
+    ring = RingDriver(240, order="shuffled")
     seats = ring.open_vote().committee
     runner, _ = create_runner(ring, 600)
     votes = dict.fromkeys(seats[:4], True)
@@ -150,7 +150,7 @@ def test_objectors_that_pass_their_own_review_lose_standing():
 
 
 def test_objections_raised_in_advance_end_with_the_standing_of_their_banks():
-    ring = RingDriver(240)
+    ring = RingDriver(240, order="shuffled")
     assert object_to_checkpoints(ring, ring.banks[-2:], ring.accept_attempts(7)) <= 3
 
 

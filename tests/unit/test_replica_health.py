@@ -222,13 +222,14 @@ def can_pass_vote(ring, absent_banks, is_panel):
 @pytest.mark.parametrize("bank_count", [*range(2, 18), 40])
 @pytest.mark.parametrize("committee_size", [4, 7])
 def test_bank_quorum_holds_exactly_if_the_vote_on_a_turn_can_pass(bank_count, committee_size):
-    ring = RingDriver(bank_count, committee_size=committee_size)
+    ring = RingDriver(bank_count, order="shuffled", committee_size=committee_size)
+    banks = [slot.bank for slot in ring.state.slots[:bank_count]]
     ring.open_vote()
     expected = dict.fromkeys(range(1, bank_count + 1), True)
     for is_panel in (False, True):  # Beside a panel, the next turn still needs its committee.
         for count in expected:
-            expected[count] &= can_pass_vote(ring, ring.banks[count:], is_panel)
-            assert has_bank_quorum(ring, ring.banks[:count]) == expected[count], (count, is_panel)
+            expected[count] &= can_pass_vote(ring, banks[count:], is_panel)
+            assert has_bank_quorum(ring, banks[:count]) == expected[count], (count, is_panel)
 
 
 @pytest.mark.parametrize("is_last_release", [False, True])

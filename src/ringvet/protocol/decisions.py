@@ -14,6 +14,7 @@ from ringvet.protocol.voting import (
     compute_panel_size,
     count_committee_vote,
     count_majority_vote,
+    get_decisive_count,
     get_majority,
     has_standing,
 )
@@ -31,6 +32,20 @@ def can_appeal(state: RingState, author: str | None) -> bool:
     is_author_active = author is not None and state.is_active(author)
     eligible_count = len(state.active_names[Role.BANK]) - is_author_active
     return compute_panel_size(state.rules, eligible_count) > state.rules.committee_size
+
+
+def is_panel_required(state: RingState) -> bool:
+    """Return whether adjacent malicious banks could decide a committee's vote in every lap.
+
+    Ledger versions below 4 let such a committee decide.
+    """
+    rules = state.rules
+    malicious_count = rules.count_malicious_banks(len(state.active_names[Role.BANK]))
+    return (
+        state.version >= 4
+        and rules.order == "fixed"
+        and malicious_count >= get_decisive_count(rules.committee_size)
+    )
 
 
 def can_reach_quorum(state: RingState, non_voting_count: int) -> bool:
@@ -52,6 +67,8 @@ def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict])
     elif not attempt.committee:
         return Outcome.UNDECIDED
     elif can_appeal(state, attempt.opening.bank):
+        if is_panel_required(state):
+            return Outcome.CONTESTED
         without_standing = {name for name in votes if not has_standing(state.members[name].penalty)}
         outcome = count_committee_vote(attempt.committee, votes, without_standing)
     else:
