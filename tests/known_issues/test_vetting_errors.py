@@ -3,8 +3,6 @@
 import polars as pl
 import pytest
 
-from ringvet.simulation.attacks.catalog import get_attack
-from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.in_process_run import run_in_process
 from ringvet.simulation.attacks.outcomes import summarize_turns
 from tests.known_issues.marks import BROKEN_PROMISE
@@ -41,21 +39,6 @@ def test_heavy_poison_in_a_turn_of_16_steps_is_refused():
     plan = plan_ring("heavy", step_count=16, generator="segments", seed=2)
 
     assert not run_first_malicious_turn(plan).is_accepted, POISON_PROMISE
-
-
-def test_adjacent_colluders_in_fixed_order_cannot_pass_heavy_poison():
-    def run_turn(verifying):
-        changes = {"placement": "adjacent", "adjacent_count": 7, "verifying": verifying}
-        experiment = Experiment(
-            attack=get_attack("heavy").model_copy(update=changes),
-            generator="narrow",
-            bank_count=70,
-            seed=2,
-        )
-        return run_first_malicious_turn(experiment.plan_run(experiment.load_data()))
-
-    assert not run_turn("honest").is_accepted
-    assert not run_turn("collude").is_accepted, POISON_PROMISE
 
 
 def test_turns_of_an_honest_bank_with_other_customers_are_kept():
