@@ -1,9 +1,12 @@
 """Background jobs, each scenario in a new process, since the worker forks."""
 
 import asyncio
+import json
 import multiprocessing
 import os
 import signal
+import subprocess
+import sys
 from functools import partial
 
 import polars as pl
@@ -115,3 +118,23 @@ def test_a_running_job_ends_with_its_bank(tmp_path, has_library_threads, signal_
     assert (process.exitcode, len(descendants)) == (exit_code, 2)
     assert is_forked != has_library_threads
     wait_until(lambda: not any(map(is_running, descendants)))
+
+
+LOGGING_PROGRAM = """
+import asyncio, functools, polars
+from ringvet.bank.background import BackgroundWorker
+
+polars.Series([2, 1]).to_frame().lazy().sort("").collect()  # Its threads make the worker spawn.
+job = functools.partial(exec, "import structlog; structlog.get_logger().error('job_event')")
+with BackgroundWorker() as worker:
+    asyncio.run(worker.run_job(job))
+"""
+
+
+def test_job_logs_json_to_standard_error():
+    result = subprocess.run(
+        [sys.executable, "-c", LOGGING_PROGRAM], capture_output=True, check=True
+    )
+
+    assert result.stdout == b""
+    assert json.loads(result.stderr.splitlines()[0])["event"] == "job_event"

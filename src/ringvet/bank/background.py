@@ -21,6 +21,7 @@ import torch
 
 from ringvet.concurrency import ComputeThread
 from ringvet.errors import RingvetError
+from ringvet.logs import configure_logging
 from ringvet.storage.exec_child import bind_to_parent
 from ringvet.storage.failpoints import set_failpoint_hook
 
@@ -93,6 +94,7 @@ def _serve_jobs(parent_pid: int, connection: Connection, limit_job: JobLimiter) 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # The exit ends the daemonic job too.
     set_failpoint_hook(None)
+    configure_logging("bank-job")
     gc.freeze()  # A collection would copy every page that is shared with the parent.
     while bind_to_parent(parent_pid):
         job = connection.recv()
