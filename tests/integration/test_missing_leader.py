@@ -137,8 +137,8 @@ def test_outages_of_the_leaders_link_cost_no_bank_its_turn(tmp_path, replica_cou
                 attempt_id = get_state(cluster).attempt.id
                 for bank in cluster.bank_configs:
                     emulator.set_conditions(f"{bank}>{leader}", BLOCKED)
-                reasons = wait_until(partial(list_refusal_reasons, attempt_id), TIMEOUT_SECONDS)
-                assert reasons == ["interrupted"]
+                wait_until(partial(list_refusal_reasons, attempt_id), TIMEOUT_SECONDS)
+                assert list_refusal_reasons(attempt_id) == ["interrupted"]
                 for bank in cluster.bank_configs:
                     emulator.set_conditions(f"{bank}>{leader}", LinkConditions())
 

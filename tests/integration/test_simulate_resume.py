@@ -348,3 +348,19 @@ def test_flag_that_a_forced_recovery_undid_is_repeated_before_the_export(copy):
     assert b"flag_banks" in (copy / "run/ledger.jsonl").read_bytes()
     assert not (copy / "run/banks/b/model").exists()
     assert (copy / "run/ledger.jsonl.abandoned-1").read_bytes() == abandoned_ledger
+
+
+def test_stopped_bank_exports_nothing_from_a_ledger_that_lacks_its_newest_entry(copy):
+    state_directory = copy / "run/replicas/replica-0/state"
+    shutil.copytree(state_directory, copy / "old-disk")
+    simulate(copy, "--flag-bank", "b")
+    shutil.rmtree(state_directory)
+    (copy / "old-disk").rename(state_directory)
+
+    with LocalCluster(copy / "run", plan_run(copy), starts_processes=False) as cluster:
+        cluster.start("replica-0")
+        run_command("status", "--wait", "healthy", cwd=copy / "run/operator")
+        arguments = ("bank", "export", "--output", copy / "export")
+        output = run_command(*arguments, cwd=copy / "run/banks/a", expected_exit_code=1)
+
+    assert "the ledger lacks entry" in output

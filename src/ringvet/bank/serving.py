@@ -21,6 +21,7 @@ from ringvet.bank.release_download import (
     select_parts,
 )
 from ringvet.bank.version_finder import VersionFinder
+from ringvet.bank.view import require_witnessed_entry
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import load_end_layer_seed, load_settings
@@ -87,6 +88,7 @@ async def load_release(
     settings = load_settings(config.kit_directory)
     async with create_client(config) as client:
         state = await client.get_state()
+        await require_witnessed_entry(client, config.state_directory)
         while True:  # Downloading and calibrating may take minutes, so the check follows them.
             selection = select_parts(state, release_id)
             try:

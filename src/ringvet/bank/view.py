@@ -27,6 +27,7 @@ logger = structlog.get_logger()
 
 RequestSender = Callable[[messages.FollowRequest], Awaitable[None]]
 
+WITNESS_FILE = "witness.txt"
 DIGEST_LENGTH = 64
 RECONNECT_INTERVAL_SECONDS = 0.2
 LOCKED_OUT_INTERVAL_SECONDS = 2.0
@@ -49,6 +50,19 @@ def load_witness(path: Path) -> LedgerEntry | None:
         pass
     logger.error("witness_damaged", path=str(path))
     return None
+
+
+async def require_witnessed_entry(client: RingClient, state_directory: Path) -> None:
+    """Raise ForkedLedgerError unless the ledger has the bank's newest entry, or a later epoch."""
+    witness = load_witness(path := state_directory / WITNESS_FILE)
+    if witness is None or witness in await client.read_entries(witness.index, 1):
+        return
+    last_entries = await client.read_entries((await client.get_state()).length - 1, 1)
+    if not any(entry.epoch > witness.epoch for entry in last_entries):
+        raise ForkedLedgerError(
+            f"the ledger lacks entry {witness.index} in {path}, so it may lack a flag too. Start "
+            "the bank, which tells the replicas, and ask an operator to check `ringvet status`."
+        )
 
 
 class RingView:
@@ -80,7 +94,7 @@ class RingView:
         self._data_status = messages.FollowRequest()
         self._has_data, self._data_changes = asyncio.Event(), ChangeNotifier()
         self._guard, self._is_ready = DuplicateGuard(state_directory), asyncio.Event()
-        self._witness_path = state_directory / "witness.txt"
+        self._witness_path = state_directory / WITNESS_FILE
         self._witness = load_witness(self._witness_path)
         self._stored_witness = self._witness
         self._witness_lock = asyncio.Lock()
