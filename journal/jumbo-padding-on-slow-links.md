@@ -24,4 +24,4 @@ traffic to a healthy ring.
 | The ring's leader as a Raft follower, all ports, outgoing or both directions | No stall over 4 s |
 | The ring's leader, the replica port alone, outgoing | 6 turns in 53 s and no takeover; `status` said `running` and awaited storage receipts |
 
-**Open.** The last row: `tests/known_issues/test_jumbo_frame_mtu.py`, which passes with the padding.
+[A later fix](jumbo-frames-on-replica-port.md) detects the last row.

@@ -1,16 +1,11 @@
 """A leader whose jumbo frames, and so its deltas, are dropped while its statuses pass."""
 
-import asyncio
 from types import SimpleNamespace
 
 from tests.integration.test_impaired_leader import run_campaign, run_cluster_with_mtu_fault
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.ledger_cluster import run_in_event_loop
 
-TAKEOVER_TIMEOUT_SECONDS = 20
 
-
-@BROKEN_PROMISE
 @run_in_event_loop
 async def test_follower_replaces_leader_whose_jumbo_frames_are_dropped(tmp_path, monkeypatch):
     interfaces = {"eth0": SimpleNamespace(mtu=9000, isup=True)}
@@ -19,9 +14,6 @@ async def test_follower_replaces_leader_whose_jumbo_frames_are_dropped(tmp_path,
         run_cluster_with_mtu_fault(tmp_path, 4000) as (cluster, _),
         run_campaign(cluster, "b") as campaign,
     ):
-        await asyncio.sleep(TAKEOVER_TIMEOUT_SECONDS)
+        await cluster.wait_until(campaign.done)
         # A scheduling delay can cause a takeover too, but not this wait reason.
-        is_reported = "connections" in (cluster.ledgers["a"].get_wait_reason() or "")
-        is_replaced = campaign.done() and is_reported
-
-    assert is_replaced, "promise: a majority keeps the ring running"
+        await cluster.wait_for_reason("a", "connections")

@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 import grpc
+import psutil
 import structlog
 from pydantic import NonNegativeInt, ValidationError
 
@@ -31,10 +32,17 @@ POLL_INTERVAL_SECONDS = 0.2
 MAX_FAILURE_COUNT = 3
 MIN_MESSAGE_BYTES = 1500
 """Fills an Ethernet packet, so that a path with too small an MTU fails these calls too."""
+MAX_JUMBO_MTU_BYTES = 9216
+"""Excludes the loopback interface."""
+JUMBO_PROBE_INTERVAL_SECONDS = 5.0
+"""One dropped packet blocks its TCP connection. Padding every status would saturate slow links."""
 
 
-def _encode_padded(document: Document) -> bytes:
-    return document.to_bytes().ljust(MIN_MESSAGE_BYTES)
+def _read_largest_mtu() -> int:
+    with suppress(OSError):
+        sizes = [item.mtu for item in psutil.net_if_stats().values() if item.isup]
+        return max([MIN_MESSAGE_BYTES, *(size for size in sizes if size <= MAX_JUMBO_MTU_BYTES)])
+    return MIN_MESSAGE_BYTES
 
 
 class EntryRange(Document):
@@ -76,11 +84,11 @@ class _Peer:
             return self.status.model_copy(update={"position": None})
         return self.status
 
-    async def call(self, method_name: str, request: Document, timeout_seconds: float) -> bytes:
+    async def call(self, method_name: str, request: bytes, timeout_seconds: float) -> bytes:
         method: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(
             f"/{SERVICE_NAME}/{method_name}"
         )
-        return await method(_encode_padded(request), timeout=timeout_seconds)
+        return await method(request, timeout=timeout_seconds)
 
 
 class Peers:
@@ -167,22 +175,22 @@ class Peers:
         return lost_count >= compute_quorum(len(self._peers) + 1)
 
     def add_to_server(self, server: grpc.aio.Server, access: AccessControl) -> None:
-        async def exchange_status(request: bytes, context: Context) -> PeerStatus:
+        async def exchange_status(request: bytes, context: Context) -> bytes:
             async with access.authorize(context, Role.REPLICA) as identity:
                 if peer := self._peers.get(identity.name):
                     peer.record_request(PeerStatus.model_validate_json(request), self._own_name)
-                return self._get_own_status()
+                return self._get_own_status().to_bytes().ljust(len(request))
 
-        async def read_entries(request: bytes, context: Context) -> EntryPage:
+        async def read_entries(request: bytes, context: Context) -> bytes:
             async with access.authorize(context, Role.REPLICA):
                 span = EntryRange.model_validate_json(request)
                 entries = await self._log.read(span.start, max(0, span.stop - span.start))
                 while sum(map(len, entries)) > MAX_PAGE_BYTES:
                     entries.pop()
-                return EntryPage(epoch=self._get_own_status().epoch, entries=entries)
+                return EntryPage(epoch=self._get_own_status().epoch, entries=entries).to_bytes()
 
-        handlers: dict[str, grpc.RpcMethodHandler[bytes, Document]] = {
-            name: grpc.unary_unary_rpc_method_handler(method, response_serializer=_encode_padded)
+        handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
+            name: grpc.unary_unary_rpc_method_handler(method)
             for name, method in (("ExchangeStatus", exchange_status), ("ReadEntries", read_entries))
         }
         service = grpc.method_handlers_generic_handler(SERVICE_NAME, handlers)
@@ -199,7 +207,7 @@ class Peers:
 
     async def read_page(self, name: str, start: int, stop: int) -> EntryPage:
         """Return at least one entry of the range from the local log of the peer name."""
-        request = EntryRange(start=start, stop=stop)
+        request = EntryRange(start=start, stop=stop).to_bytes()
         with suppress(grpc.aio.AioRpcError):
             reply = await self._peers[name].call("ReadEntries", request, READ_TIMEOUT_SECONDS)
             if (page := EntryPage.model_validate_json(reply)).entries:
@@ -210,13 +218,15 @@ class Peers:
         await run_until_first_completes(*map(self._poll_peer, self._peers, self._peers.values()))
 
     async def _poll_peer(self, name: str, peer: _Peer) -> None:
-        previous_code = None
+        previous_code, probe_time = None, 0.0
         while True:
-            request_time = time.monotonic()
+            request_time, byte_count = time.monotonic(), MIN_MESSAGE_BYTES
+            if request_time >= probe_time:
+                byte_count = _read_largest_mtu()
+                probe_time = request_time + JUMBO_PROBE_INTERVAL_SECONDS
             try:
-                reply = await peer.call(
-                    "ExchangeStatus", self._get_own_status(), self._call_timeout_seconds
-                )
+                request = self._get_own_status().to_bytes().ljust(byte_count)
+                reply = await peer.call("ExchangeStatus", request, self._call_timeout_seconds)
                 peer.status = PeerStatus.model_validate_json(reply)
                 peer.request_time, peer.failure_count = request_time, 0
             except ValidationError:
@@ -225,6 +235,8 @@ class Peers:
                 peer.failure_count += 1
                 if error.code() is grpc.StatusCode.UNIMPLEMENTED and error.code() != previous_code:
                     logger.error("peer_incompatible", peer=name, error=describe_call_error(error))
+                if error.code() is grpc.StatusCode.UNAVAILABLE:
+                    probe_time = 0.0  # The next connection is probed by its first call.
                 previous_code = error.code()
             peer.attempt_time = request_time
             await asyncio.sleep(max(0, request_time + POLL_INTERVAL_SECONDS - time.monotonic()))
