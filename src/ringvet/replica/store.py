@@ -69,6 +69,7 @@ class CheckpointStore:
             self._load_object,
             self._find_derivation,
             self._list_pinned_digests,
+            lambda digest: digest in self.missing,
         )
         log.observers.append(self._observe)
 

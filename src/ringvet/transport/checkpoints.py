@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Container
+from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
@@ -11,6 +12,7 @@ from ringvet.model.delta import Delta, apply_delta
 from ringvet.model.weights import Weights, compute_weights_digest, deserialize_weights
 from ringvet.storage.buffers import release_free_buffers
 from ringvet.storage.files import Buffer
+from ringvet.storage.objects import ObjectUnavailableError
 
 Derivation = tuple[str, str]
 """The digests of a checkpoint's parent and delta."""
@@ -36,7 +38,8 @@ class CheckpointCache:
     """Verified weights and deltas, by digest.
 
     load_object returns the verified bytes of a digest. find_derivation returns None for a
-    checkpoint that is cheaper to load whole than to rebuild.
+    checkpoint that is cheaper to load whole than to rebuild. One for which is_downloadable is true
+    is rebuilt only if its parent is cached, or load_object raises ObjectUnavailableError.
     """
 
     def __init__(
@@ -46,12 +49,13 @@ class CheckpointCache:
         load_object: Callable[[str], Awaitable[Buffer]],
         find_derivation: Callable[[str], Derivation | None],
         list_pinned_digests: Callable[[], Container[str]] = tuple,
+        is_downloadable: Callable[[str], bool] = lambda _: False,
     ) -> None:
         self.weights = AsyncCache[Weights](capacity, list_pinned_digests)
         self.deltas = AsyncCache[Delta](capacity, list_pinned_digests)
         self.parameter_count = parameter_count
         self._load_object = load_object
-        self._find_derivation = find_derivation
+        self._find_derivation, self._is_downloadable = find_derivation, is_downloadable
 
     async def get_weights(self, digest: str) -> Weights:
         return await self.weights.get(digest, self._load_weights)
@@ -72,12 +76,18 @@ class CheckpointCache:
         data = await self._load_object(digest)
         return await asyncio.to_thread(Delta.from_bytes, data, self.parameter_count)
 
+    async def _load_whole_weights(self, digest: str) -> Weights:
+        data = await self._load_object(digest)
+        return await asyncio.to_thread(deserialize_weights, data, self.parameter_count)
+
     async def _load_weights(self, digest: str, is_ancestor: bool = False) -> Weights:
         derivation = self._find_derivation(digest)
         if derivation is None:
-            data = await self._load_object(digest)
-            return await asyncio.to_thread(deserialize_weights, data, self.parameter_count)
+            return await self._load_whole_weights(digest)
         parent_digest, delta_digest = derivation
+        if self._is_downloadable(digest) and parent_digest not in self.weights:
+            with suppress(ObjectUnavailableError):
+                return await self._load_whole_weights(digest)
         # The parent comes first, so that a long chain holds one delta in memory at a time.
         parent = await self.weights.read(
             parent_digest, partial(self._load_weights, is_ancestor=True)
