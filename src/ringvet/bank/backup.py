@@ -40,7 +40,12 @@ from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.protocol.identity import compute_fingerprint
-from ringvet.storage.files import create_directory, list_matching_paths, write_atomically
+from ringvet.storage.files import (
+    create_directory,
+    list_matching_paths,
+    refuse_root_in_foreign_directory,
+    write_atomically,
+)
 from ringvet.transport.credentials import PRIVATE_FILE_MODE
 
 _MANIFEST_FILE = "manifest.json"
@@ -164,6 +169,7 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreRes
     files, damaged_names = _read_verified_files(backup_directory, manifest)
     versions = {name: files[name] for name in manifest.digests if name in files}
     directory = config.state_directory
+    refuse_root_in_foreign_directory(directory)
     create_directory(directory, 0o700)
     stored_stems = set(map(get_stem, _read_versions(directory / END_LAYER_DIRECTORY)[0]))
     is_seed_replaced = False

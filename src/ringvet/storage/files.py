@@ -66,6 +66,17 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         sync_directory(directory.parent)
 
 
+def refuse_root_in_foreign_directory(directory: Path) -> None:
+    """Raise RingvetError if root would create files in directory that its owner cannot use."""
+    directory = directory.absolute()
+    path = next(item for item in (directory, *directory.parents) if item.exists())
+    if os.geteuid() == 0 and (owner_id := path.stat().st_uid):
+        raise RingvetError(
+            f"{path} belongs to user id {owner_id}, who could not use files that root creates. "
+            f"Run this command as that user, for example with `sudo -u '#{owner_id}'`."
+        )
+
+
 def resolve_output_path(path: Path) -> Path:
     """Return the directory entry that a write to path must replace, after symbolic links."""
     with suppress(FileNotFoundError):

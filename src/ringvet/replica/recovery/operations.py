@@ -39,6 +39,7 @@ from ringvet.storage.files import (
     choose_archive_path,
     create_directory,
     open_atomically,
+    refuse_root_in_foreign_directory,
     sync_directory,
     write_atomically,
 )
@@ -356,6 +357,7 @@ def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManif
     manifest, layout = load_manifest(backup_directory), StateLayout(config.state_directory)
     if manifest.run_id != (run_id := load_charter(config.kit_directory).run_id):
         raise BackupError(f"{backup_directory} is a backup of run {manifest.run_id}, not {run_id}")
+    refuse_root_in_foreign_directory(layout.directory)
     with layout.lock(), (backup_directory / LEDGER_FILE).open("rb") as file:
         fold = _fold_backup(file, manifest)
         try:
