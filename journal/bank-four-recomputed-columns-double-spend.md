@@ -1,4 +1,4 @@
-# Four recomputed columns gave spent rows a second budget (open)
+# Four recomputed columns gave spent rows a second budget (partly open)
 
 **Found by** an independent test of the privacy budget on real processes. With 20,000 Handbook rows added, the second expert
 trained on 20,030 after the amount and its averages were restated in 100 rows, and on 21,000 after six counts were in 1,000.
@@ -56,7 +56,21 @@ In the last, misses fell from 8,477 to 23 on Sparkov and from 467 to 0 on Handbo
 | A rolling window with month and day columns: of 10,000 new rows, trained | 10,000 | 5,307 |
 | A rolling window with 50 filled rows: spent twice | 0 | 50 |
 
-Both versions lose new rows that share calendar values with the removed rows alone: 7 days of Handbook moved by 4 trained no expert
-on 3,555 new rows. The retained rows are then no control for chance matches.
+**Fix.** The comparison of removed with retained rows also uses 128 random subsets of 8 columns and 128 of 6. Above 195,000 spent and
+added rows their number falls in proportion, to 9 each at 2.7 million. 100 rows a bank were edited, at three Handbook banks that were
+not used for tuning. Edited rows missed / added rows taken as spent:
 
-**Tests.** `tests/known_issues/test_spent_rows.py` has the expected failures.
+| Recomputed | Edited | Before | After |
+|---|---:|---:|---:|
+| The amount and its three averages | 300 | 100 / 93 | 0 / 93 |
+| Five random columns | 900 | 100 / 565 | 0 / 565 |
+| Six random columns | 1,200 | 500 / 335 | 0 / 337 |
+| The customer's six columns | 300 | 300 / 0 | 0 / 0 |
+| The six counts | 300 | 100 / 10 | **100** / 10 |
+
+Sparkov missed none in either version. Appending rows does not run this comparison. With 12,000 spent rows, half of them removed,
+all comparisons take about 1.1 s instead of 0.5. With 700,000 of 2 million rows of 26 columns replaced, this one took 122 s instead of 104 (one run each).
+
+**Still open.** Edits that leave no identifying subset among those drawn.
+
+**Tests.** `test_rows_with_six_recomputed_columns_get_no_new_budget`. `tests/known_issues/test_spent_rows.py` has the expected failure.

@@ -1,4 +1,4 @@
-# Filling a text placeholder gave spent rows a second budget (open)
+# Filling a text placeholder gave spent rows a second budget (partly open)
 
 **Found by** an independent test of [the fix for emptied cells](bank-emptied-cells-spend-again.md). After 0 and "unknown" in 30% of
 the cells of 16,000 Sparkov rows were filled and 9,000 rows added, the second expert trained on 9,405.
@@ -23,4 +23,17 @@ is sought, and none is missed.
 | Values replaced by placeholders | 1,173 / 1,135 | 1 / 1,136 | 817 / 6,216 | 1 / 6,203 |
 | Missing values filled | 5 / 235 | 0 / 170 | 8 / 1,136 | 2 / 1,054 |
 
-**Test.** The expected failure `test_rows_whose_text_placeholders_are_filled_get_no_new_budget`.
+**Fix.** A level that became rare now counts as a placeholder too, in a second pass, so no match of the first is lost.
+Edited rows missed / added rows taken as spent, of 36,000 each, at three Sparkov banks that were not used for tuning:
+
+| 0 and "unknown" in 30% of the cells are filled | Before | After |
+|---|---:|---:|
+| In all rows | 2,359 / 284 | 8 / 285 |
+| In 300 rows a bank | 55 / 284 | 0 / 284 |
+| In 50 rows a bank, and the older half is removed | 103 / 0 | **103** / 0 |
+
+**Still open.** In the last case the placeholders are under 1% of the rows that left the file. Handbook, which has no text, still misses
+645 of 33,363 (733 before).
+
+**Tests.** `test_rows_whose_text_placeholders_are_filled_get_no_new_budget`, and the expected failure
+`test_few_filled_rows_in_a_rolling_window_get_no_new_budget`.

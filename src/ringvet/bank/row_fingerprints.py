@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import combinations, product
+from itertools import chain, combinations, product
 from math import comb
 from typing import Self
 
@@ -17,6 +17,9 @@ MAX_COLUMN_COUNT = 16
 SUBSET_SIZES = (8, 6, 4, 3, 2, 1)
 MAX_ENUMERATED_SUBSET_COUNT = 70
 """Every subset of a size is compared if there are at most so many, as with up to 8 columns."""
+RANDOM_SUBSET_SIZES, RANDOM_SUBSET_COUNT = (8, 6), 128
+MAX_RANDOM_KEY_COUNT = 25_000_000
+"""Of rows times random subsets of one size. It bounds the time that they add for a large file."""
 STEPS_PER_UNIT = 4096
 DROPPED_BIT_COUNTS = (0, 7, 10)
 """Encoded numbers are compared in steps of 1/4096, 1/32 and 1/4."""
@@ -30,6 +33,8 @@ MIN_MATCH_RATE_RATIO = 50
 """Of removed to retained rows. Drift, or the removal of one class, can cause a lower ratio."""
 MIN_PLACEHOLDER_SHARE = 0.01
 """Of the spent rows that left the file."""
+MIN_PERIODIC_SHARE = 0.02
+"""Of the new rows, for one value of a calendar column. A day of the month has 0.03."""
 _MISSING_VALUE = -6.0
 _LEVEL_MULTIPLIER = 40503
 """Spreads level indexes over 16 bits, so that they differ after low bits are dropped."""
@@ -127,7 +132,7 @@ class RowFingerprints:
         """Return whether each row of codes equals a fingerprinted row but for missing values.
 
         Filling or emptying edits other columns in each row, so no fixed subset matches them all.
-        A frequent number that became rare, such as 0 or -999, may have meant missing too.
+        A frequent value that became rare, such as -999 or "unknown", may have meant missing too.
         """
         indexes, old_columns = self.column_indexes[:MAX_COLUMN_COUNT], self.codes[:MAX_COLUMN_COUNT]
         is_numeric, columns = np.equal(level_counts, 0), codes.T[indexes]
@@ -136,14 +141,16 @@ class RowFingerprints:
         is_present = old_columns != missing_codes
         _, is_match = _match_present_values(old_columns, is_present, columns, is_old=True)
         is_match |= _match_present_values(columns, columns != missing_codes, old_columns, False)[0]
-        is_placeholder = is_present & is_numeric[indexes, None]
+        is_placeholder = is_present.copy()
         shares = zip(_compute_code_shares(old_columns), _compute_code_shares(columns), strict=True)
         for index, (old_shares, new_shares) in enumerate(shares):
             is_vanished = old_shares >= np.maximum(MIN_PLACEHOLDER_SHARE, 2 * new_shares)
             is_placeholder[index] &= is_vanished[old_columns[index]]
-        if is_placeholder.any():
-            is_present &= ~is_placeholder
-            is_match |= _match_present_values(old_columns, is_present, columns, is_old=True)[1]
+        # Numbers come first: a level that became rare may also be a real one that identifies rows.
+        for is_selected in (is_numeric[indexes, None], ~is_numeric[indexes, None]):
+            if (is_excluded := is_placeholder & is_selected).any():
+                is_present &= ~is_excluded
+                is_match |= _match_present_values(old_columns, is_present, columns, is_old=True)[1]
         return is_match
 
     def mask_replacements(
@@ -157,8 +164,13 @@ class RowFingerprints:
         is_match, columns = np.zeros(len(codes), np.bool_), codes.T[self.column_indexes]
         removed_share = is_removed.mean()
         large_size = _compute_large_size(len(columns))
-        for subset, dropped_bit_count in _iterate_projections(len(columns), large_size):
-            if dropped_bit_count:
+        is_periodic = _mask_periodic_columns(self.codes, columns, is_removed)
+        for indexes, dropped_bit_count in chain(
+            _iterate_projections(len(columns), large_size),
+            _draw_projections(len(columns), len(codes) + len(is_removed)),
+        ):
+            subset = [index for index in indexes if not is_periodic[index]]
+            if dropped_bit_count or not subset:
                 continue
             old_keys, new_keys = (
                 _hash_projection(item, subset, 0) for item in (self.codes, columns)
@@ -172,6 +184,22 @@ class RowFingerprints:
             ):
                 is_match |= np.isin(new_keys, old_keys[has_match & is_removed])
         return is_match
+
+
+def _mask_periodic_columns(
+    old_columns: NDArray[np.uint16], columns: NDArray[np.uint16], is_removed: NDArray[np.bool_]
+) -> list[bool]:
+    """Return in which columns the new rows have frequent values of the removed rows alone.
+
+    A rolling window's weekday is one. The retained rows cannot measure chance matches in it.
+    """
+    shares = (
+        item[old] for item, old in zip(_compute_code_shares(columns), old_columns, strict=True)
+    )
+    return [
+        item[is_removed].mean() >= max(MIN_PERIODIC_SHARE, 2 * item[~is_removed].mean())
+        for item in shares
+    ]
 
 
 def _match_present_values(
@@ -235,6 +263,15 @@ def _iterate_projections(column_count: int, large_size: int) -> Iterator[tuple[l
                 continue
             for offset in range(group_size if size < group_size else 1):
                 yield np.roll(order, offset)[:size].tolist(), dropped_bit_count
+
+
+def _draw_projections(column_count: int, row_count: int) -> Iterator[tuple[list[int], int]]:
+    """Yield random projections of the first group, since an edit can affect every fixed one."""
+    generator, group_size = np.random.default_rng(0), min(column_count, MAX_COLUMN_COUNT)
+    for size in RANDOM_SUBSET_SIZES:
+        if comb(group_size, size) > MAX_ENUMERATED_SUBSET_COUNT:
+            for _ in range(min(RANDOM_SUBSET_COUNT, MAX_RANDOM_KEY_COUNT // row_count)):
+                yield generator.permutation(group_size)[:size].tolist(), 0
 
 
 def _hash_projection(
