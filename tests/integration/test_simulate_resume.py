@@ -359,7 +359,7 @@ def test_stopped_bank_exports_nothing_from_a_ledger_that_lacks_its_newest_entry(
 
     with LocalCluster(copy / "run", plan_run(copy), starts_processes=False) as cluster:
         cluster.start("replica-0")
-        run_command("status", "--wait", "healthy", cwd=copy / "run/operator")
+        run_command("status", "--wait", "healthy", cwd=copy / "run/banks/a")
         arguments = ("bank", "export", "--output", copy / "export")
         output = run_command(*arguments, cwd=copy / "run/banks/a", expected_exit_code=1)
 
