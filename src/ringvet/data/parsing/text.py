@@ -1,6 +1,7 @@
 """Missing values and fixed spellings."""
 
 from collections.abc import Mapping, Sequence
+from decimal import Decimal
 
 import numpy as np
 import polars as pl
@@ -16,6 +17,11 @@ from ringvet.data.names import (
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch
 
+# Without a decimal mark or the exponent's sign, 4E05 is an alphanumeric code.
+_EXPONENT_PATTERN = r"^\s*-?[0-9](?:[.,][0-9]{1,20}[eE]\+?|[eE]\+)[0-9]{1,3}\s*$"
+# Spreadsheets round longer integers, so zeros that only the exponent gives are not real digits.
+_MAX_UNROUNDED_DIGIT_COUNT = 11
+
 
 def get_values(batch: RawBatch, name: str, options: InputOptions) -> pl.Series:
     """Return column name with options.missing_values as null; reject lists and structs."""
@@ -27,12 +33,25 @@ def get_values(batch: RawBatch, name: str, options: InputOptions) -> pl.Series:
 
 
 def normalize_punctuation(values: pl.Series, options: InputOptions) -> pl.Series:
-    """Return values as text with ASCII quotes and dashes, and options.missing_values as null."""
+    """Return values as text with ASCII quotes and dashes, and options.missing_values as null.
+
+    Integers in scientific notation are written in full.
+    """
     table = str.maketrans(ASCII_PUNCTUATION)
     return _mask_missing_values(
-        values.cast(pl.String).str.replace_many(ASCII_PUNCTUATION),
+        _expand_exponents(values.cast(pl.String)).str.replace_many(ASCII_PUNCTUATION),
         [value.translate(table) for value in options.missing_values],
     )
+
+
+def _expand_exponents(text: pl.Series) -> pl.Series:
+    integers = {}
+    for value in text.filter(text.str.contains(_EXPONENT_PATTERN)).unique():
+        number = Decimal(value.replace(",", "."))
+        exact_digit_count = max(_MAX_UNROUNDED_DIGIT_COUNT, len(number.as_tuple().digits))
+        if number.adjusted() < exact_digit_count and number == int(number):
+            integers[value] = str(int(number))
+    return text.replace(integers) if integers else text
 
 
 def mask_decimal_missing_values(

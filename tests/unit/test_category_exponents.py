@@ -1,0 +1,41 @@
+"""An integer code is one category, with or without an exponent."""
+
+import pytest
+
+from ringvet.data.inference import infer_schema
+from ringvet.data.schema import CategoricalColumn, Schema
+from tests.unit.test_letter_codes import read_first_column, write_codes
+
+COLUMN = CategoricalColumn(name="scope", bucket_count=10_000)
+
+
+def read_codes(tmp_path, codes, version=3, **options):
+    schema = Schema(version=version, label="y", columns=(COLUMN,))
+    return read_first_column(write_codes(tmp_path / "bank.csv", codes), schema, **options)
+
+
+@pytest.mark.parametrize(
+    ("code", "digits"),
+    [
+        ("4e+05", "400000"),
+        ("4,1e+07", "41000000"),
+        ("4.111111E7", "41111110"),
+        ("5.411000000000000000e+03", "5411"),
+        ("1.23456789012E11", "123456789012"),
+    ],
+)
+def test_exponent_is_expanded_from_version_3(tmp_path, code, digits):
+    assert read_codes(tmp_path, [code]) == COLUMN.encode_values([digits])
+    assert read_codes(tmp_path, [code], missing_values=[digits]) == COLUMN.encode_values([None])
+    assert read_codes(tmp_path, [code], version=2) == COLUMN.encode_values([code])
+
+
+def test_alphanumeric_and_rounded_codes_are_kept(tmp_path):
+    codes = ["4E05", "1.23457E+11", "1.25e+01", "9e+999"]
+    assert read_codes(tmp_path, codes) == COLUMN.encode_values(codes)
+
+
+def test_inference_counts_both_spellings_as_one_level(tmp_path):
+    path = write_codes(tmp_path / "bank.csv", ["4e+05", "400000", "411111"] * 20)
+    schema = infer_schema([path], "y", categorical=["scope"], shared=["scope"]).schema
+    assert schema.columns[0].levels == ("400000", "411111")
