@@ -15,7 +15,12 @@ from ringvet.replica.recovery import ledger as replica_ledger
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
 from ringvet.simulation.cluster import find_free_address
-from ringvet.storage.entry_log import connect_database, get_incomplete_marker_path, insert_entries
+from ringvet.storage.entry_log import (
+    connect_database,
+    get_incomplete_marker_path,
+    insert_entries,
+    iterate_entries,
+)
 from ringvet.storage.ledger import LedgerRewoundError
 from tests.ledger_cluster import LedgerCluster, run_in_event_loop, run_ledger_cluster
 
@@ -334,3 +339,18 @@ async def test_request_outlasts_the_adoption_of_an_earlier_recovery(tmp_path):
         await cluster.start("a")
 
         await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("pattern", ["ledger.sqlite*", "ledger.sqlite", "ledger.sqlite-wal"])
+@run_in_event_loop
+async def test_running_replica_rewrites_a_deleted_ledger_file(tmp_path, pattern):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 3)
+        path = StateLayout(cluster.configs["a"].state_directory).ledger_path
+        for deleted_path in (deleted_paths := list(path.parent.glob(pattern))):
+            deleted_path.unlink()
+
+        await cluster.wait_until(lambda: all(item.exists() for item in deleted_paths))
+
+        await cluster.append("a", 2)
+        assert deleted_paths and list(iterate_entries(path)) == cluster.entries

@@ -157,17 +157,24 @@ def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
             raise
 
 
-def _replace_database(path: Path, cause: str) -> int:
-    """Replace the closed, corrupt database at path by its intact prefix, and return its length."""
+@contextmanager
+def _create_temporary_database(path: Path, entries: Iterable[bytes]) -> Iterator[tuple[Path, int]]:
+    """Yield a closed database that can be renamed to path, and its number of entries."""
     for stale_directory in path.parent.glob(".repair-*"):
         rmtree(stale_directory)
     with TemporaryDirectory(prefix=".repair-", dir=path.parent) as directory:
-        # The copy comes first, so that a full disk or a crash leaves the intact entries at path.
         copy_path = Path(directory) / path.name
         with closing(connect_database(copy_path)) as connection:
             connection.execute("PRAGMA journal_mode = DELETE")  # No entry may stay in a WAL file.
-            insert_entries(connection, 0, _iterate_intact_prefix(path))
+            insert_entries(connection, 0, entries)
             entry_count = connection.total_changes
+        yield copy_path, entry_count
+
+
+def _replace_database(path: Path, cause: str) -> int:
+    """Replace the closed, corrupt database at path by its intact prefix, and return its length."""
+    # The copy comes first, so that a full disk or a crash leaves the intact entries at path.
+    with _create_temporary_database(path, _iterate_intact_prefix(path)) as (copy_path, entry_count):
         write_atomically(get_incomplete_marker_path(path), b"")
         archive_path = choose_archive_path(path, "corrupt")
         archive_path.hardlink_to(path)  # A rename would leave a moment without a database.
@@ -213,6 +220,7 @@ class EntryLog:
         self.repair_error: RepairFailedError | None = None
         """Set when the log has closed without repairing the corruption that it found."""
         self._corruption_cause = ""
+        self._is_unlinked = False
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="entry-log")
         self._connection: sqlite3.Connection
         self._changes = ChangeNotifier()
@@ -266,6 +274,31 @@ class EntryLog:
 
         if self.write_error:
             await self._run(write_probe_file)
+
+    async def rewrite_deleted_files(self) -> None:
+        """Copy the database from the open connection if its file or its WAL was deleted."""
+
+        def rewrite_database() -> None:
+            wal_path = Path(f"{self.path}-wal")
+            self._is_unlinked |= not (self.path.exists() and wal_path.exists())
+            if not self._is_unlinked:
+                return
+            create_directory(self.path.parent, 0o700)
+            entries = select_entries(self._connection, 0)
+            with _create_temporary_database(self.path, entries) as (copy_path, _):
+                wal_path.unlink(missing_ok=True)
+                Path(f"{self.path}-shm").unlink(missing_ok=True)
+                copy_path.rename(self.path)
+            sync_directory(self.path.parent)
+            old_connection, self._connection = self._connection, connect_database(self.path)
+            old_connection.close()
+            self._is_unlinked = False
+            logger.error("ledger_file_rewritten", path=str(self.path))
+
+        try:
+            await self._run(rewrite_database)
+        except (EntryLogError, DiskFullError, OSError) as error:
+            logger.error("ledger_file_not_rewritten", error=str(error))
 
     async def flush(self) -> None:
         """Wait for earlier appends, including those whose callers were cancelled."""

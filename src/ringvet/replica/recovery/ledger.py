@@ -20,6 +20,7 @@ from ringvet.storage.files import sync_directory
 from ringvet.storage.ledger import Leadership, Ledger, LedgerUnavailableError
 
 CHECK_INTERVAL_SECONDS = 0.2
+DELETION_CHECK_INTERVAL_SECONDS = 1.0
 START_CHECK_INTERVAL_SECONDS = 0.05
 MAX_EPOCH_INCREMENT = 1 << 20
 
@@ -97,7 +98,14 @@ class ReplicaLedger(ABC):
     async def supervise(self) -> None:
         """Open and close the ledger as the evidence changes. Runs until cancelled."""
         self.epoch = max(self.epoch, await read_last_epoch(self._log))
-        await run_until_first_completes(self._supervise_backend(), self._detect_corruption())
+        await run_until_first_completes(
+            self._supervise_backend(), self._detect_corruption(), self._detect_deletion()
+        )
+
+    async def _detect_deletion(self) -> None:
+        while True:
+            await asyncio.sleep(DELETION_CHECK_INTERVAL_SECONDS)
+            await self._log.rewrite_deleted_files()
 
     async def _detect_corruption(self) -> None:
         await self._log.verify_old_entries()
