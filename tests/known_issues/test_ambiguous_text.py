@@ -1,0 +1,35 @@
+"""Text that has a second valid reading, which the reader takes."""
+
+from datetime import UTC, datetime
+
+from ringvet.data.inference import infer_schema
+from tests.known_issues.marks import BROKEN_PROMISE
+from tests.unit.test_category_exponents import read_codes
+from tests.unit.test_data_text_encodings import read_merchants
+from tests.unit.test_letter_codes import read_first_column, write_codes
+from tests.unit.test_time_stated_unix_format import read_values
+
+pytestmark = BROKEN_PROMISE
+
+
+def test_utf8_rows_appended_to_legacy_rows_are_read(tmp_path):
+    content = "id,merchant\n1,Müller\n".encode("cp1252") + "2,Müller\n".encode()
+    merchants = read_merchants(tmp_path, content, "cp1252")
+    assert merchants == ["Müller"] * 2, "promise: a file gives the rows of its clean equivalent"
+
+
+def test_version_2_schema_reads_an_exponent_as_digits(tmp_path):
+    indexes = read_codes(tmp_path, ["4e+05", "400000"], version=2)
+    assert indexes[0] == indexes[1], "promise: each spelling of an integer code is one level"
+
+
+def test_four_letter_codes_that_are_two_truth_pairs_stay_apart(tmp_path):
+    path = write_codes(tmp_path / "bank.csv", "TFYN" * 50)
+    values = read_first_column(path, infer_schema([path], "y").schema)
+    assert len(set(values)) == 4, "promise: different codes are different categories"
+
+
+def test_embedded_milliseconds_before_1978_are_read(tmp_path):
+    seconds = int(datetime(1975, 6, 2, 13, 30, tzinfo=UTC).timestamp())
+    expected, actual = (read_values(tmp_path, [f"@{seconds * unit}"], "@%s") for unit in (1, 1000))
+    assert (actual == expected).all(), "promise: Unix time is read in any unit"
