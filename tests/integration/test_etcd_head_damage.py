@@ -23,9 +23,11 @@ VALUE_HEADER = rb"\x10%b\x18%b\x20%b\x2a." % (VARINT, VARINT, VARINT)
 DAMAGE_CASES = {
     "term value": (TERM_KEY + VALUE_HEADER + rb'\{"nonce":"(.)', 1),
     "term holder": (TERM_KEY + VALUE_HEADER + rb'\{"nonce":"\w+","replica":"(.)', 2),
+    "malformed term": (TERM_KEY + VALUE_HEADER + rb'(\{)"nonce"', 1),
     "term key": (rb"head/ter(m)\x10", 1),
     "lower length": (LENGTH_KEY + VALUE_HEADER + rb"(5)", 1),
     "higher length": (LENGTH_KEY + VALUE_HEADER + rb"(5)", 2),
+    "malformed length": (LENGTH_KEY + VALUE_HEADER + rb"(5)", 64),
     "length key": (rb"head/lengt(h)\x10", 1),
 }
 """A pattern whose group is the byte to damage, and the bit to flip in it."""
@@ -185,7 +187,7 @@ async def test_ring_survives_a_snapshot_from_the_damaged_member(tmp_path, case):
         await cluster.check_entries(cluster.names)
 
 
-async def damage_snapshot_source_during_power_loss(cluster):
+async def damage_snapshot_source_during_power_loss(cluster, case="higher length"):
     await cluster.kill("b")
     await force_snapshot_from(cluster, "a")
     await cluster.kill("c")
@@ -194,7 +196,7 @@ async def damage_snapshot_source_during_power_loss(cluster):
         await cluster.ledgers["a"]._backend.client.write_barrier()
     await cluster.kill("a")
 
-    flip_bit(cluster, "a", "higher length")
+    flip_bit(cluster, "a", case)
     await cluster.start(cluster.names)
 
 
@@ -214,6 +216,18 @@ async def test_ring_resumes_after_a_power_loss_raised_the_length_of_the_snapshot
             request_recovery(cluster.configs["a"])
 
         await cluster.check_entries(cluster.names)
+        await cluster.append("c")
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.parametrize("case", ["malformed length", "malformed term"])
+@run_in_event_loop
+async def test_ring_resumes_after_a_snapshot_spread_a_malformed_head(tmp_path, case):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await (await start_term(cluster)).resign()
+
+        await damage_snapshot_source_during_power_loss(cluster, case)
+
         await cluster.append("c")
         await cluster.check_entries(cluster.names)
 

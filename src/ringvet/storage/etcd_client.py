@@ -24,6 +24,8 @@ ENTRY_KEY_PREFIX = b"entry\0"
 ENTRY_INDEX_DIGITS = 12
 ENTRY_KEY_PATTERN = re.compile(re.escape(ENTRY_KEY_PREFIX) + rb"(\d{%d})" % ENTRY_INDEX_DIGITS)
 LENGTH_KEY = b"head/length"
+MALFORMED_LENGTH = 10 ** (ENTRY_INDEX_DIGITS - 1)
+"""Replaces a value that is no number, which is then detected and repaired as too high a length."""
 TERM_KEY = b"head/term"
 BARRIER_KEY = b"barrier"
 REQUEST_TIMEOUT_SECONDS = 1.0
@@ -36,6 +38,13 @@ class Term(Document):
 
     replica: str
     nonce: str
+
+
+class MalformedTerm(Term):
+    """A damaged value, in hexadecimal as nonce. No replica holds it, so a claim can replace it."""
+
+    def to_bytes(self, exclude: set[str] | None = None) -> bytes:
+        return bytes.fromhex(self.nonce)
 
 
 @dataclass(frozen=True)
@@ -64,6 +73,20 @@ class DatabaseUsage:
     file_bytes: int
     used_bytes: int
     has_space_alarm: bool
+
+
+def _parse_length(value: bytes | None) -> int:
+    if value is None:
+        return 0
+    return int(value) if re.fullmatch(rb"[1-9]\d*", value) else MALFORMED_LENGTH
+
+
+def _parse_term(value: bytes | None) -> Term | None:
+    if value is None:
+        return None
+    with suppress(ValueError):
+        return Term.model_validate_json(value)
+    return MalformedTerm(replica="", nonce=value.hex())
 
 
 def _format_entry_key(index: int) -> bytes:
@@ -101,11 +124,7 @@ class EtcdClient:
         """Return the linearizable length and term."""
         response = await _call(self._kv.Range, rpc.RangeRequest(key=b"head/", range_end=b"head0"))
         values = {item.key: item.value for item in response.kvs}
-        try:
-            term = Term.model_validate_json(values[TERM_KEY]) if TERM_KEY in values else None
-            return LedgerHead(int(values.get(LENGTH_KEY, 0)), term)
-        except ValueError as error:
-            raise CorruptEntryError(f"etcd holds a malformed length or term: {values}") from error
+        return LedgerHead(_parse_length(values.get(LENGTH_KEY)), _parse_term(values.get(TERM_KEY)))
 
     async def verify_length(self, length: int) -> None:
         """Raise CorruptEntryError if this member holds length, and its entries end elsewhere.
@@ -120,8 +139,8 @@ class EtcdClient:
         request = rpc.TxnRequest(success=[rpc.RequestOp(request_range=item) for item in ranges])
         responses = (await _call(self._kv.Txn, request)).responses
         head, all_entries, last_entries = (item.response_range for item in responses)
-        stored_length = {item.key: item.value for item in head.kvs}.get(LENGTH_KEY, b"0")
-        is_current = stored_length == b"%d" % length
+        stored_length = {item.key: item.value for item in head.kvs}.get(LENGTH_KEY)
+        is_current = _parse_length(stored_length) == length
         if is_current and all_entries.count and last_entries.count != min(length, 1):
             raise CorruptEntryError(f"etcd's entries do not end at its length {length}")
 

@@ -18,7 +18,7 @@ logger = structlog.get_logger()
 
 async def _compare_head(head: LedgerHead, client: EtcdClient, peer: EtcdClient) -> bool | None:
     """Return whether peer confirms head, which client has returned, or None if that is unknown."""
-    with suppress(LedgerUnavailableError, CorruptEntryError):
+    with suppress(LedgerUnavailableError):
         if (peer_head := await peer.read_head()) == head:
             return True
         # All three reads are linearizable, so an intact peer's lies between the other two.

@@ -8,7 +8,7 @@ from contextlib import suppress
 import structlog
 
 from ringvet.storage.etcd_client import EtcdClient
-from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
+from ringvet.storage.ledger import LedgerUnavailableError
 
 CHECK_INTERVAL_SECONDS = 1.0
 IDLE_FACTOR = 4
@@ -38,7 +38,7 @@ class QuotaGuard:
     async def check_continuously(self) -> None:
         while True:
             start_time = time.monotonic()
-            with suppress(LedgerUnavailableError, CorruptEntryError):  # synchronize reports these.
+            with suppress(LedgerUnavailableError):  # synchronize reports it.
                 await self._check_usage()
             duration_seconds = time.monotonic() - start_time
             await asyncio.sleep(CHECK_INTERVAL_SECONDS + IDLE_FACTOR * duration_seconds)

@@ -16,7 +16,7 @@ from ringvet.storage.etcd_client import EtcdClient, EtcdMember
 from ringvet.storage.etcd_process import DISK_FULL_MESSAGE, EtcdProcess, remove_member_data
 from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.etcd_wal import LogPosition, read_log_position
-from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
+from ringvet.storage.ledger import LedgerUnavailableError
 
 MAX_CRASH_COUNT = 3
 STABLE_UPTIME_SECONDS = 5.0
@@ -158,7 +158,7 @@ class Member:
         acknowledged the entries before. So a slow disk fails the read, or the commit index rises.
         """
         client = self._clients[self.settings.name]
-        with suppress(LedgerUnavailableError, CorruptEntryError):
+        with suppress(LedgerUnavailableError):
             commit_index = await client.get_commit_index()
             if not await self.can_commit_write():
                 await client.read_head()
