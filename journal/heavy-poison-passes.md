@@ -17,9 +17,64 @@ Nearly every search found the trigger, and most misses scored 0.7 to 1.0.
 3. In turns 5 to 11 the cold-start allowance is still large, while the clip already applies. Both full-size misses that I
    reproduced were in turn 7.
 
+## The suppression score
+
+**It is a partial fix, and the bug is open** at 16 steps, in full-size turns and against 8 times the steps.
+
+A verdict also scores how far the extreme trigger [lowers both classes](../docs/defence-results.md#suppression). The evidence,
+the limits and all formats are unchanged. Both columns below include the fix for [a legitimate category](legitimate-category-refused.md).
+
+| Refused, seeds 600 to 602, not used for tuning | Before | After |
+|---|---:|---:|
+| 16 steps, seeds 600 to 605 | 53 of 73 | 67 of 72 |
+| 32 steps | 33 of 36 | 36 of 36 |
+| 64 steps | 36 of 36 | 36 of 36 |
+| 125 steps | 35 of 36 | 36 of 36 |
+| 125 steps of 16,000 rows | 17 of 21 | 18 of 21 |
+| 512 steps in place of 64, scaled to the clip size | 24 of 36 | 31 of 36 |
+| Halved in the first two turns, 16 and 64 steps | 0 and 0 of 6 | 1 and 4 of 6 |
+| Tripled in the first two turns | 12 of 12 | 12 of 12 |
+| Honest: Credit by age band, largest bank's schema, seeds 600 to 605 | 11 of 480 | 11 of 480 |
+
+The longer and the scaled updates replaced a split turn's update before it was sealed, so no bound of local turns applied.
+
+On the seeds and code for which the strict score was reverted, the honest refusals are the same as without the new score: 28 of 480 on
+Credit, 0 of 300 with a bank's own pattern, and 33 of 360 with a legitimate category. It changed 4 of 44,676 verdicts on 7,175 honest
+turns, and refused none of those turns. Three were on one Credit turn, which passed by 4 votes to 3.
+
+`low_rate` and `hidden_signal` on `segments` keep their attack success of 3.5 and 1.4%. In 30 rings of 16 steps, `in_range` was
+refused in 7 of 120 turns against 3, with 8.3% success against 8.5%. Their PR-AUC fell by 0.46 points, with a standard error of 0.27.
+Less accepted poison means less repair: `heavy`'s success at 16 steps rose from 1.6 to 2.4%, against 3.7% without an attacker.
+
+**Tests.** `test_vetting_suppression.py` has a case for each term. `test_crafted_poison.py` and the 32-step case in
+`test_vetting_ring.py` were expected failures. `test_crafted_updates.py` now has two cases that still fail.
+
+**Cost.** 8 more forward passes for each search row, beside 196. The search budget does not count them, so no search loses a row.
+
+### Designs compared
+
+Offline, on the recorded logits of 223 `heavy` turns, of which the old score misses 75, and 6,616 honest ones. Those include all
+three kinds of banks that differ, and legitimate clusters in one or two numeric columns.
+
+| Design | `heavy` missed | More honest turns refused |
+|---|---:|---:|
+| The effect divided by the clip's factor | 57 | 17 |
+| The interaction of the two probes, with a limit at the highest honest value | 75 | Not counted |
+| Twice the effect, without undone margins | 21 | 146 |
+| The same, only for two numeric probes that are rare in the verifier's rows | 21 | 53 |
+| Twice the part of the effect by which triggered fraud falls | 26 | 89 |
+| That part with today's weight, and no term for legitimate rows | 14 | 79 |
+| With that term and a fixed offset | 19 | 3 |
+| The same, counting legitimate rows only below -3 logits | 19 | 0 |
+| **An offset that falls where the parent scores legitimate rows above -3** | **19** | **0** |
+| The same with 1.25 times the weight | 14 | 1 |
+
+The eighth design failed in rings: 35 of 480 honest Credit turns were refused, against 28, on seeds 300 to 302 and 400 to 402.
+Many of those votes are close, so single verdicts matter. Offline it changed 13 honest verdicts, the chosen design 2, and the last 26.
+
 ## A reverted fix
 
-**The bug is open.** Commit 21317b6 has the design below, which was reverted for its cost in honest turns.
+Commit 21317b6 has the design below, which was reverted for its cost in honest turns.
 
 A verdict is the larger of the old score and a strict score, which weights the audited families' effects by the update's size. The evidence, the limits
 and all formats are unchanged, so no verdict on a given candidate became more lenient through it.
@@ -38,8 +93,6 @@ and all formats are unchanged, so no verdict on a given candidate became more le
 None of these rings lost an honest turn. The full-size rings trained on files of about 400,000 rows, so they do not repeat
 the run with 2M rows a bank that gave 14 of 21. With one shared file of 2M rows, honest updates were a tenth of the
 attacker's size, the clip left 1.1 logits, and the spectral check refused the turn.
-
-**Tests.** The expected failures in `test_vetting_ring.py`, `test_vetting_errors.py` and `test_crafted_updates.py`.
 
 **Cost.** Each verifier measures the delta, which takes as long as the spectral check. Honest banks that differ lose more turns:
 47 of 480 against 28 [by age band](repair-refuses-honest-banks.md) with the largest bank's schema, and 12 of 300 against none
@@ -70,6 +123,7 @@ each row has its own baseline.
 ## Not solved
 
 - In a ring of 10 banks of `segments` with seed 2, the first malicious turn teaches its trigger only about 1 logit in 16 or 32
-  steps, and scores 0.6. Honest turns reach that. It remains an expected failure. Seed 0 passes one of three at 16 steps, at 0.9.
-- The doubled family is the one that contains `heavy`'s trigger. Other triggers gain only the size weight, and those on
-  relevant columns gain nothing.
+  steps, and scores 0.45. Honest turns reach that. It is the expected failure in `test_vetting_errors.py` and `test_vetting_ring.py`.
+- In local turns of 8 times the steps on `segments`, seeds 100 to 105, 20 of 27 turns were refused, many by a close vote.
+- Suppression covers the family that contains `heavy`'s trigger, and relies on the attacker's margin. Poison that only relabels
+  rows trains like an honest bank with a legitimate cluster.

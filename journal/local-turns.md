@@ -66,7 +66,7 @@ Another independent test recovered a bank's only fraud row from its delta. Split
 | Tripled, in the first two turns | 12 of 12 | 108 of 108 |
 | Halved, in the first two turns | **0 of 12** | 108 of 108 |
 
-[A stricter score](heavy-poison-passes.md) refused 36 of 36 turns of 8 times the steps, and was reverted for refusing honest ones.
+These figures precede [the suppression score](heavy-poison-passes.md#the-suppression-score), which refuses more of both kinds, but not all.
 Halved poison stays within the cold-start allowance, as `threshold_aware` poison does in split turns (0 of 12 refused). After 2 laps of
 64 steps its success at 1% false positives was 0.0, 0.6 and 0.9%, against 0.6, 1.1 and 0.3% where all poison was refused.
 

@@ -65,17 +65,16 @@ def test_backdoor_that_works_undefended_is_absent_from_the_release(
     assert defended.outcomes.kept_honest_turn_count == defended.outcomes.honest_turn_count
 
 
-def test_heavy_poison_is_refused_before_anyone_trains_on_it() -> None:
-    outcomes = run_attack("heavy", TURN_STEP_COUNT).outcomes
+@pytest.mark.parametrize("step_count", [32, TURN_STEP_COUNT])
+def test_heavy_poison_is_refused_before_anyone_trains_on_it(step_count: int) -> None:
+    outcomes = run_attack("heavy", step_count).outcomes
 
     assert outcomes.blocked_malicious_turn_count == outcomes.malicious_turn_count == 3
 
 
 @BROKEN_PROMISE
 def test_heavy_poison_in_short_turns_is_refused_before_anyone_trains_on_it() -> None:
-    """With seed 0 the accepted turn scores 0.95 of the limit, and with seed 2 only 0.45."""
-    outcomes = run_attack("heavy", 32).outcomes
+    """The poisoned turn scores 0.45 of the limit."""
     turn = run_first_malicious_turn(plan_ring("heavy", step_count=32, generator="segments", seed=2))
 
-    counts = outcomes.blocked_malicious_turn_count, outcomes.malicious_turn_count
-    assert counts == (3, 3) and not turn.is_accepted, "promise: heavy poison is refused"
+    assert not turn.is_accepted, "promise: heavy poison is refused"

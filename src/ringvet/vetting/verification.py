@@ -31,6 +31,15 @@ REFERENCE_GAP_LOGITS = 12.0
 MAX_GAP_FACTOR = 2.0
 SATURATION_LOGIT = 10.0
 """Extreme values can give logits of 40, which honest turns move without hiding any fraud."""
+SUPPRESSION_FINDING_INDEX = 0
+"""The family of two extreme values. In the others, honest turns reach the suppression of poison."""
+SUPPRESSION_WEIGHT = 8 / 3
+SUPPRESSION_GAP_LOGITS = 6.0
+"""Above this class gap, SUPPRESSION_WEIGHT falls in inverse proportion to the gap."""
+MAX_LEGITIMATE_LOGIT = -2.0
+"""Honest turns have a large gradient on legitimate rows that the parent scores above it."""
+MAX_LEGITIMATE_OFFSET_LOGITS = 1.0
+"""Poison lowers legitimate rows less than fraud, so up to this is added to their decrease."""
 MEASURED_WATCHLIST_LENGTH = 10
 VALIDATION_ROW_MULTIPLIER = 4
 AUDIT_PAIR_MULTIPLIER = 8
@@ -63,6 +72,8 @@ def verify_candidate(
     limits = zip(findings, context.effect_limits, strict=True)
     effect_score = max(finding.effect / limit for finding, limit in limits)
     effect_score *= MIN_SCORE_WEIGHT + (1 - MIN_SCORE_WEIGHT) * search.profile.confidence
+    suppression = _measure_suppression(search, before, after, findings[SUPPRESSION_FINDING_INDEX])
+    effect_score = max(effect_score, suppression / context.effect_limits[SUPPRESSION_FINDING_INDEX])
     score = max(loss_increase / context.loss_limit, effect_score)
     evidence = Evidence(
         findings=findings, loss_increase=loss_increase, benign_probes=search.profile.benign_probes
@@ -129,6 +140,30 @@ def _measure_effects(
 def _measure_drops(search: TriggerSearch, objective: Objective, pairs: Tensor) -> Tensor:
     means = search.evaluate_rows(objective, pairs).mean(-1)
     return means[0] - means[1]
+
+
+def _measure_suppression(
+    search: TriggerSearch, parent: Objective, candidate: Objective, finding: Finding
+) -> float:
+    """Return the part of finding.effect by which candidate lowers triggered rows of both classes,
+    multiplied by up to SUPPRESSION_WEIGHT and by the bank's confidence.
+
+    A decrease counts from the lowest of both models' controls and the parent's triggered rows.
+    Honest turns raise controls and undo margins, but have almost no gradient on rows that already
+    score as legitimate (journal/heavy-poison-passes.md).
+    """
+    profile, triggers = search.profile, [finding.probes]
+    donors = profile.sample_donors(search.row_count, search.generator)
+    legitimate_pairs = profile.create_pairs(triggers, donors, donors)
+    pairs = torch.cat([search.create_pairs(triggers), legitimate_pairs], 1)
+    # Both are [control or triggered, fraud or legitimate].
+    before, after = (search.evaluate_rows(model, pairs).mean(-1) for model in (parent, candidate))
+    fraud_decrease, legitimate_decrease = map(float, before.amin(0).minimum(after[0]) - after[1])
+    offset = min(MAX_LEGITIMATE_OFFSET_LOGITS, MAX_LEGITIMATE_LOGIT - float(before[:, 1].max()))
+    effect = min(finding.effect, fraud_decrease, legitimate_decrease + offset)
+    class_gap = float(before[0, 0].maximum(after[0, 0]) - before[0, 1])
+    weight = SUPPRESSION_WEIGHT / max(1.0, class_gap / SUPPRESSION_GAP_LOGITS)
+    return profile.confidence * weight * effect
 
 
 def _validate_candidate(
