@@ -46,8 +46,8 @@ turns, and refused none of those turns. Three were on one Credit turn, which pas
 refused in 7 of 120 turns against 3, with 8.3% success against 8.5%. Their PR-AUC fell by 0.46 points, with a standard error of 0.27.
 Less accepted poison means less repair: `heavy`'s success at 16 steps rose from 1.6 to 2.4%, against 3.7% without an attacker.
 
-**Tests.** `test_vetting_suppression.py` has a case for each term. `test_crafted_poison.py` and the 32-step case in
-`test_vetting_ring.py` were expected failures. `test_crafted_updates.py` now has two cases that still fail.
+**Tests.** `test_vetting_suppression.py` has a case for each term. The 32-step case in
+`test_vetting_ring.py` was an expected failure. The tests of crafted updates were removed with [local turns](local-turns.md).
 
 **Cost.** 8 more forward passes for each search row, beside 196. The search budget does not count them, so no search loses a row.
 

@@ -88,13 +88,15 @@ are from a review of the project's records.
 | Lead: a resumed `simulate` accepts a lower `--laps` | Fixed | [simulate-lap-count](simulate-lap-count.md) |
 | Leads on data: version strings and `mm:ss` as times; a column moved by 10 standard deviations; a column named `^x$` | Fixed, except under unknown column names | [durations-and-versions](durations-and-versions.md), [column-name-as-pattern](column-name-as-pattern.md). The moved column is now reported. |
 | Lead: `start-times.txt` is not atomic | Not a bug | It is only appended to, and its reader skips a cut line |
-| Leads on replicas: a failed etcd check parses 128 MB; a copying replica rebuilds keyframes; a restore as root | Not tried |  |
+| Leads on replicas: a copying replica rebuilds keyframes; a restore as root | Fixed | [missing-keyframe-rebuilt](missing-keyframe-rebuilt.md), [restore-as-root](restore-as-root.md) |
+| Lead: a failed etcd check parses 128 MB | Not a bug | It costs up to 1.2 s and changes no answer: [replica-leads-without-a-fix](replica-leads-without-a-fix.md) |
+| Lead: a follower exited without a message | Not reproduced | [replica-leads-without-a-fix](replica-leads-without-a-fix.md) |
 | Leads: a rollback to checkpoint 0 repeats the start-up wait; concurrent commands use up 32 streams; the roster task ends silently | Fixed | [startup-timeout-after-rollback](startup-timeout-after-rollback.md), [concurrent-release-downloads](concurrent-release-downloads.md), [roster-watch-ends](roster-watch-ends.md) |
 | Leads on banks: a killed job server; a start or export on a full disk | Fixed | [first-start-on-full-disk](first-start-on-full-disk.md), [unwritable-release-cache](unwritable-release-cache.md) |
 | Lead: `.partial` files | Open | `test_storage_files.py`, [partial-files](partial-files.md) |
 | Leads: a ledger repair on a full disk; unreadable end layers; reused attempt ids | Fixed | [repair-waits-for-space](repair-waits-for-space.md), [unreadable-directory-taken-for-empty](unreadable-directory-taken-for-empty.md), [duplicate-with-reused-attempt-id](duplicate-with-reused-attempt-id.md), [newest-profile-after-recovery](newest-profile-after-recovery.md) |
 | Lead: a bank's full disk grows the ledger | Not reproduced | [full-bank-disk-ledger-growth](full-bank-disk-ledger-growth.md) |
-| K6: gaps in the no-loss proof | Not tried | Neither reproduced nor closed: [old-disks](old-disks.md) |
+| K6: gaps in the no-loss proof | Partly fixed | [forgotten-raft-vote](forgotten-raft-vote.md). The other three gaps were not tried: [old-disks](old-disks.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
 | K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. A fix was reverted: [repair-refuses-honest-banks](repair-refuses-honest-banks.md), [regional-column-hides-trigger](regional-column-hides-trigger.md) |
 | New: a legitimate category costs turns and pauses the ring | Open | `test_legitimate_category.py`, [legitimate-category-refused](legitimate-category-refused.md). No fix tried. |
@@ -111,18 +113,18 @@ are from a review of the project's records.
 | K28: `compute_scores` accepts an unencoded tensor | Fixed | [unencoded-tensor.md](unencoded-tensor.md) |
 | K29: joining lowers a bank's quality | Open | `test_score_limits.py`. Four changes failed: [joining-lowers-quality](joining-lowers-quality.md) |
 | K31, K33: the leader reads labels, features and routes | Open. Local turns were reverted. | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
-| K32: one end-layer seed. New: a delta reveals a bank's only fraud row | Open | `test_privacy_leaks.py`. No fix tried for the second. |
+| K32: one end-layer seed. New: a delta reveals single fraud rows | Open | `test_privacy_leaks.py`. Four designs failed for the second: [delta-reveals-fraud-rows](delta-reveals-fraud-rows.md) |
 | New: in local turns, heavy poison passes if it is halved in the first turns, or trained 8 times as long | Fixed by removing local turns | [local-turns](local-turns.md) |
 | K34, K37, K40, K41: backdoors pass vetting and the audit | Open. A column mask was reverted. | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
-| K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). None was tried for K42. |
+| K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). Two failed for K42: [malicious-experts-lower-recall](malicious-experts-lower-recall.md). |
 | K36: a flooding backbone | Open. A ceiling on the backbone was reverted. | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |
 | K38: a trigger hides routed fraud without poison | Not a bug | It overwrites columns that the patterns use. No promise covers that. |
-| K39, K71: heavy poison is accepted, depending on the seed | Open | `test_vetting_errors.py`, `test_vetting_ring.py`. A fix was reverted: [heavy-poison-passes](heavy-poison-passes.md), [strict-score-refuses-new-pattern](strict-score-refuses-new-pattern.md) |
+| K39, K71: heavy poison is accepted, depending on the seed | Partly fixed | 93% refused at 16 steps, 18 of 21 at full size. `test_vetting_errors.py`, `test_vetting_ring.py`, [heavy-poison-passes](heavy-poison-passes.md) |
 | K45, K46: rows spend their budget again | Open | `test_bank_edited_rows.py`, `test_spent_rows.py`, [unrecognised-spent-rows](unrecognised-spent-rows.md) |
-| K47: leaks outside epsilon | Open | `test_privacy_leaks.py`, for the fraud count only. No fix tried. |
+| K47: leaks outside epsilon | Open | `test_privacy_leaks.py`. One design failed: [audit-reveals-fraud-count](audit-reveals-fraud-count.md) |
 | K48: a member trusts a replaced key | Open | `test_unknown_rotation.py`. Fixed for read-only kits: [read-only-kit-roster](read-only-kit-roster.md) |
-| K49: 7 adjacent colluders in fixed order | Open | `test_vetting_errors.py`. No fix tried. |
-| K50: the accepted copy holds ignored columns | Open | `test_bank_accepted_copy.py`, [accepted-copy-holds-ignored-columns](accepted-copy-holds-ignored-columns.md) |
+| K49: 7 adjacent colluders in fixed order | Fixed, except that colluders who open a ring set its size limits | `test_adjacent_colluders.py`, [adjacent-colluders](adjacent-colluders.md) |
+| K50: the accepted copy holds ignored columns | Fixed | `test_bank_accepted_copy.py`, [accepted-copy-holds-ignored-columns](accepted-copy-holds-ignored-columns.md) |
 | K51: the ring waits although a majority is up | Open | `test_replica_limits.py`. The wait is what makes an old disk safe: [acknowledged-entries](acknowledged-entries.md) |
 | K52: audits against old figures pause an honest ring | Open in two cases | `test_release_check.py`, [old-figures-pause-ring](old-figures-pause-ring.md) |
 | K69, K72: tests relax the release limits | Open | [old-figures-pause-ring](old-figures-pause-ring.md) |
@@ -169,33 +171,44 @@ are from a review of the project's records.
 | `ledger-raft-leader-cannot-send-entries` | Fixed | [raft-leader-cannot-send-entries](raft-leader-cannot-send-entries.md), [mtu-fault-beside-intact-statuses](mtu-fault-beside-intact-statuses.md) |
 | `ledger-sealed-delta-evicted` | Fixed | [unsealed-delta-evicted](unsealed-delta-evicted.md) |
 | Leads: a verdict to a deposed leader; obsolete commands in `status` | Fixed | [leadership-leads](leadership-leads.md) |
-| Lead: a damaged `head/length` spreads through an etcd snapshot | Fixed if etcd holds the last append; else `replica recover` | [damaged-length-after-power-loss](damaged-length-after-power-loss.md) |
+| New: a damaged etcd head that a snapshot spreads stops the ring | Fixed | [damaged-length-after-power-loss](damaged-length-after-power-loss.md), [damaged-length-after-republished-batch](damaged-length-after-republished-batch.md), [malformed-head-after-power-loss](malformed-head-after-power-loss.md) |
 | New, in reading files and resuming `simulate` | Fixed | [interrupted-extension](interrupted-extension.md), [ambiguous-missing-value](ambiguous-missing-value.md), [literal-field-as-offset](literal-field-as-offset.md), [padded-title](padded-title.md), [serial-dates-as-numbers](serial-dates-as-numbers.md), [second-sentinel-in-scale](second-sentinel-in-scale.md), [stray-quotes-with-extra-separators](stray-quotes-with-extra-separators.md), [released-profile-emptied-column](released-profile-emptied-column.md), [old-copy-reread-for-profile](old-copy-reread-for-profile.md) |
 | New, in a bank's stored files, data admission and privacy budget | Fixed | [bank-split-payments-hide-edits](bank-split-payments-hide-edits.md), [upgrade-export-stale-local-model](upgrade-export-stale-local-model.md), [bank-second-restore-keeps-old-local-model](bank-second-restore-keeps-old-local-model.md), [bank-restore-compares-with-obsolete-file](bank-restore-compares-with-obsolete-file.md), [bank-appended-sentinel](bank-appended-sentinel.md), [bank-added-cents-hidden-by-reexport](bank-added-cents-hidden-by-reexport.md), [paused-command-blocks-scoring](paused-command-blocks-scoring.md) |
-| New: edits of several columns beside split payments, without retained rows; an emptied or recoded column in added rows | Open | `test_bank_edited_rows.py`, `test_bank_added_rows.py` |
+| New: edits of several columns beside split payments, without retained rows | Open | `test_bank_edited_rows.py` |
 | New, in reading times, missing values and titles | Fixed | [business-hours-lose-pm](business-hours-lose-pm.md), [minute-directive-as-month](minute-directive-as-month.md), [missing-time-in-parquet](missing-time-in-parquet.md), [utc-date-loses-a-day](utc-date-loses-a-day.md), [literal-offset-spellings](literal-offset-spellings.md), [missing-value-in-integer-column](missing-value-in-integer-column.md), [incomplete-row-above-header](incomplete-row-above-header.md), [column-name-overrides-values](column-name-overrides-values.md) |
 | New, in backup, restore and missing times | Fixed | [backup-truncates-itself](backup-truncates-itself.md), [restore-keeps-old-raft-log](restore-keeps-old-raft-log.md), [missing-date-erases-midnight](missing-date-erases-midnight.md) |
 | New: emptied cells spend a second budget | Fixed | [bank-emptied-cells-spend-again](bank-emptied-cells-spend-again.md) |
 | New: a lost flag of an open turn is not listed | Fixed | [lost-flag-of-open-turn](lost-flag-of-open-turn.md) |
 | New, in file reading | Fixed | [dash-for-zero-cents](dash-for-zero-cents.md), [int96-times-clipped](int96-times-clipped.md), [input-replaced-while-read](input-replaced-while-read.md), [transient-absence-never-retried](transient-absence-never-retried.md) |
 | New, in reviews, retraining and health | Fixed | [review-dropped-with-standing](review-dropped-with-standing.md), [resume-releases-before-retraining](resume-releases-before-retraining.md), [write-error-shown-as-healthy](write-error-shown-as-healthy.md) |
-| New: recomputed columns and text placeholders spend a second budget; a short rolling window loses new rows | Open | `test_spent_rows.py`, [bank-four-recomputed-columns-double-spend](bank-four-recomputed-columns-double-spend.md), [bank-text-placeholder-double-spend](bank-text-placeholder-double-spend.md) |
+| New: recomputed columns and text placeholders spend a second budget | Partly fixed | `test_bank_replaced_rows.py`, `test_spent_rows.py`, [bank-four-recomputed-columns-double-spend](bank-four-recomputed-columns-double-spend.md), [bank-text-placeholder-double-spend](bank-text-placeholder-double-spend.md) |
+| New: a short rolling window loses new rows | Mostly fixed | `test_bank_replaced_rows.py`, [rolling-window-spends-added-rows](rolling-window-spends-added-rows.md) |
+| New: an emptied or recoded column in the added rows | Partly fixed | `test_bank_added_rows.py`, [added-rows-emptied-column](added-rows-emptied-column.md) |
 | New, in the operator's tools | Fixed | [idle-bank-misses-recovery](idle-bank-misses-recovery.md), [later-operator-locked-out](later-operator-locked-out.md), [later-operator-unknown-to-old-disk](later-operator-unknown-to-old-disk.md), [simulate-interrupted-untrained-file](simulate-interrupted-untrained-file.md), [simulate-skips-loading-bank](simulate-skips-loading-bank.md) |
 | Lead: a backup whose ledger is cut within a line restores nothing | Not a bug | By the code, the error names the line, and the rest is restored once it is deleted. |
-| Leads, each seen once: a resume accepts another `--model` after `[model]` settings; an operator's own rotation is not stored; a leader at 1 Mbit/s keeps its term; the missing value `999` does not match the category `999.000`; Buddhist-era years are read as written; a suspended bank lacked 3 turns after a rollback of about 40 laps, probably by `max_retraining_laps`; an honest ring with 2-step turns flagged itself | Not tried | |
+| Leads: a resume accepts another `--model`, or a deleted `bank.toml` | Fixed | [resume-unknown-options](resume-unknown-options.md) |
+| Leads: `999.000` is not missing; Buddhist-era years; a Parquet INTERVAL column | Fixed | [missing-code-with-decimals](missing-code-with-decimals.md), [other-calendars](other-calendars.md), [parquet-interval](parquet-interval.md) |
+| Lead: an operator's own rotation is not stored | Not a bug | The operator keeps its access: `test_operator_keeps_its_access_when_the_ledger_lacks_its_rotation` |
+| Lead: a ring of 4 paused after one bank was flagged, in 1 of 2 runs | Not a bug | Without a quarter of the rows, proposals measured 10% worse. That pause and `reset-reference` are documented. |
 | New, on slow links and with an open turn | Fixed | [admission-during-last-turn](admission-during-last-turn.md), [repeated-bank-flag-misses-open-turn](repeated-bank-flag-misses-open-turn.md), [snapshot-livelock-on-slow-link](snapshot-livelock-on-slow-link.md) |
 | New: a large state cannot be read over a slow link | Fixed | [state-read-on-slow-link](state-read-on-slow-link.md) |
 | New, in witnesses, votes and the queue | Fixed | [rotated-signer-hides-old-disk](rotated-signer-hides-old-disk.md), [returned-bank-never-seated](returned-bank-never-seated.md), [interrupted-turn-hides-deferred-turn](interrupted-turn-hides-deferred-turn.md) |
 | New, in custom layers, frames and a bank's jobs | Fixed | [export-reseeds-custom-layers](export-reseeds-custom-layers.md), [vetting-in-training-mode](vetting-in-training-mode.md), [custom-layers-crash-banks](custom-layers-crash-banks.md), [encode-frame-skips-punctuation](encode-frame-skips-punctuation.md), [label-named-like-a-value](label-named-like-a-value.md), [job-loses-its-copy](job-loses-its-copy.md) |
 | New, in `simulate`, `status` and `doctor` | Fixed | [resume-undoes-set-laps](resume-undoes-set-laps.md), [signal-keeps-flagged-exports](signal-keeps-flagged-exports.md), [resume-ignores-edited-settings](resume-ignores-edited-settings.md), [simulate-waits-without-cause](simulate-waits-without-cause.md), [status-advises-superseded-command](status-advises-superseded-command.md), [doctor-passes-damaged-settings](doctor-passes-damaged-settings.md) |
-| New: a small ring drops a missed turn early | Open | `test_deferral_distance.py`, [deferral-in-small-ring](deferral-in-small-ring.md) |
+| New: a small ring drops a missed turn early | Fixed | [deferral-in-small-ring](deferral-in-small-ring.md) |
 | New: no receipts after a write error | Fixed | [receipt-loop-loses-cancellation](receipt-loop-loses-cancellation.md) |
 | New: a key deleted from the settings of a 0.3.0 run is ignored | Open | `test_simulate_resume.py`, [resume-ignores-edited-settings](resume-ignores-edited-settings.md) |
 | New: padded statuses saturate slow links; a blocked call beside a write error; a failed backup replaces a good one | Fixed | [jumbo-padding-on-slow-links](jumbo-padding-on-slow-links.md), [blocked-call-beside-write-error](blocked-call-beside-write-error.md), [failed-backup-replaces-good-one](failed-backup-replaces-good-one.md) |
-| New: jumbo frames dropped on the leader's replica port alone | Open | `test_jumbo_frame_mtu.py`. Padding was reverted: [jumbo-padding-on-slow-links](jumbo-padding-on-slow-links.md) |
-| Leads, seen once or read in the code: an overloaded replica ignored SIGTERM for 30 s; a resumed bank repeats a refused turn; a deleted `bank.toml` may reset input options; a Parquet INTERVAL column gives a panic message; an uploader may predict the rounding noise; `demo` printed "Event loop is closed" | Not tried | |
+| New: jumbo frames dropped on the leader's replica port alone | Fixed | [jumbo-frames-on-replica-port](jumbo-frames-on-replica-port.md) |
+| Leads: lost cancellations; a resumed bank repeats a refused turn; a returned bank in a split vote | Fixed | [lost-cancellations](lost-cancellations.md), [resumed-bank-repeats-refused-turn](resumed-bank-repeats-refused-turn.md), [returned-bank-in-split-vote](returned-bank-in-split-vote.md) |
+| Lead: an overloaded replica ignored SIGTERM for 30 s | Not reproduced | A possible cause is fixed: [lost-cancellations](lost-cancellations.md) |
+| New: a leader's flapping link costs every lap; verdicts go to a frozen leader; a deleted ledger file | Fixed | [flapping-leader-link](flapping-leader-link.md), [verdicts-sent-to-frozen-leader](verdicts-sent-to-frozen-leader.md), [deleted-ledger-file](deleted-ledger-file.md) |
+| New, in the operator's procedures | Fixed | [simulate-lost-flag](simulate-lost-flag.md), [abandoned-backup-stops-majority](abandoned-backup-stops-majority.md), [slow-copy-renamed](slow-copy-renamed.md), [recovery-request-dropped](recovery-request-dropped.md), [second-repetition-hides-lost-command](second-repetition-hides-lost-command.md) |
+| New, in a bank's stored files | Fixed | [bank-restore-loses-input-options](bank-restore-loses-input-options.md), [bank-restore-obsolete-local-model](bank-restore-obsolete-local-model.md), [scoring-ignores-witness](scoring-ignores-witness.md), [job-logs-plain-text](job-logs-plain-text.md) |
+| New, in reading files | Fixed, but for four ambiguous cases | `test_misread_files.py`, [exponent-in-category-code](exponent-in-category-code.md), [encode-frame-ignores-input-options](encode-frame-ignores-input-options.md), [missing-country-listed-as-namibia](missing-country-listed-as-namibia.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md), [embedded-unix-milliseconds](embedded-unix-milliseconds.md), [stated-format-bypasses-checks](stated-format-bypasses-checks.md), [letter-codes-read-as-false](letter-codes-read-as-false.md) |
+| Leads, seen once or read in the code: a leader at 1 Mbit/s keeps its term, and its timeouts may cost banks their laps; a suspended bank lacked 3 turns after a rollback of about 40 laps; an honest ring with 2-step turns flagged itself; `demo` printed "Event loop is closed"; a different old entry is damaged at each replica; a frozen `objects/` volume; the `full` preset refused an honest first turn; `%H%M` reads `215` as 21:05 | Not tried | |
 | New: the leader stays if a one-way firewall keeps a majority from calling it | Fixed | [one-way-firewall](one-way-firewall.md) |
-| New: experts stay pending while the leader cannot call a majority | Open | `test_one_way_experts.py`, [one-way-firewall](one-way-firewall.md) |
+| New: experts stay pending while the leader cannot call a majority | Fixed | [one-way-experts](one-way-experts.md) |
 | New: an expired operator's rotation exits with 0 and changes nothing | Open | `test_enrolment_outputs.py`, [later-operator-locked-out](later-operator-locked-out.md) |
 | New: a leader that cannot write experts looks healthy | Fixed | [unwritable-objects](unwritable-objects.md) |
 | New: a sparse morning needs `clock` | Not a bug | It is ambiguous: [business-hours-lose-pm](business-hours-lose-pm.md) |

@@ -11,7 +11,7 @@ on two third-party data sets. Routes give two categorical columns.
 
 **A reverted fix.** With `consortium init --turns local`, the bank ran `ServerSession` itself and uploaded the update. No per-row value
 left it. But it could then craft its update, and vetting refused only 41 of 51 heavy turns of 8 times the steps, and 0 of 12 halved ones
-([below](#poison)). The condition for keeping it was 95%, with 99% of the turns of [banks that differ](repair-refuses-honest-banks.md) kept.
+([below](#poison)). With a later score, these were 31 of 36 and 5 of 12. The condition for keeping it was 95%, with 99% of the turns of [banks that differ](repair-refuses-honest-banks.md) kept.
 It was never released. Commit 91241dd has its code, tests and documents, and the rest of this entry describes that commit.
 
 | Option tried | Result |
@@ -55,7 +55,7 @@ An independent test on real processes optimised a first update that keeps the ou
 it lowered the backbone's PR-AUC from 84.1 to 67.0 with 5 banks, and from 80.9 to 69.4 with 10. Optimised at the clip's norm it gives 83.6 and
 82.4. These are single runs.
 
-Another independent test recovered a bank's only fraud row from its delta. Split turns give the same delta. That leak is a separate bug.
+Another independent test recovered a bank's only fraud row from its delta. Split turns give the same delta. That leak is [a separate bug](delta-reveals-fraud-rows.md).
 
 ## Poison
 
