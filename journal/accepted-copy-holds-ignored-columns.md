@@ -18,3 +18,6 @@ has 13 MiB instead of 90. A change of an input option now writes a new copy. A l
 
 **Not changed.** `member remove` keeps an expert by design, and `checkpoint flag --bank` withdraws it and retrains without that bank.
 Rows cannot be erased from experts, checkpoints or exports that other banks already hold.
+
+An independent test found that the first version loaded a truncated file if the lost part held its only multi-line field. The two CSV parsers
+return `""` and padding differently, so values are compared without them (`test_truncation_is_held_if_it_removes_the_only_multiline_field`).

@@ -229,7 +229,7 @@ failed set-up fails the test.
 | A silenced backbone, flooding experts, a flooding backbone, an evasive trigger | 46, 48, 100 and 100% hidden | 20% |
 | Labels, features from known rows, a level from its route | 100, 99.96 and 98% | 50, 50 and 60% |
 
-K70's own case scores 0.95, too near the limit for a strict mark. Its test keeps that ring and assertion, and adds the seed that
+K70's own case is refused, and is an ordinary test. The expected failure has a seed that
 scores 0.45. Splitting generated rows among 6 banks by one column refused no honest turn, on four columns; the highest score was 0.21.
 
 The release cases use written-out audit figures, and the floor's cases set the backbone's logits directly. The vetting cases show

@@ -255,3 +255,14 @@ def test_local_model_of_an_earlier_reader_is_trained_again_or_causes_a_warning(
 
     is_kept = load_local_model(config).file_digest == old_digest
     assert is_kept == (copy_state != "intact") == ("earlier release" in "".join(warnings))
+
+
+def test_truncation_is_held_if_it_removes_the_only_multiline_field(config):
+    rows = generate_rows(1000).with_columns(memo=pl.Series(["a"] * 999 + ["a\nb"])).cast(pl.String)
+    rows[0, SCHEMA.source_names[0]] = ""
+    rows.write_csv(config.data_path, quote_style="always")
+    admit_data_file(config, SETTINGS)
+
+    rows.head(900).write_csv(config.data_path, quote_style="always")
+    with pytest.raises(DataHeldError):
+        admit_data_file(config, SETTINGS)

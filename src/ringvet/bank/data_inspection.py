@@ -204,14 +204,19 @@ def _is_truncated_copy(
         file.seek(-1, os.SEEK_END)
         incomplete_row_number = None if file.read() in b"\r\n" else row_count
     rows, previous_rows = (
-        (row for frame in iterate_unparsed_frames(item, schema) for row in frame.iter_rows())
+        # A block of CSV with an irregular line is read by a parser that drops padding and "".
+        (
+            ["" if value is None else str(value).strip() for value in row]
+            for frame in iterate_unparsed_frames(item, schema)
+            for row in frame.iter_rows()
+        )
         for item in (config, accepted.create_config(config))
     )
     try:
         for row_number, (row, previous_row) in enumerate(zip(rows, previous_rows, strict=False), 1):
             if row != previous_row:
                 return row_number == incomplete_row_number and all(
-                    str(previous_value or "").startswith(value or "")
+                    previous_value.startswith(value)
                     for value, previous_value in zip(row, previous_row, strict=True)
                 )
     except DataError as error:
