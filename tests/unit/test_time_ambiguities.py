@@ -295,3 +295,10 @@ def test_year_of_another_calendar_is_refused_if_it_decides_a_zones_offset(read_t
 def test_placeholder_year_is_not_taken_for_another_calendar(read_times, year):
     expected = [[datetime(year, 1, 1).isoweekday()]]
     assert read_times([f"{year:04}-01-01 14:00"], WEEKDAY_SCHEMA).tolist() == expected
+
+
+def test_adjacent_hour_and_minute_need_their_leading_zeros(read_times):
+    read_with_format = partial(read_times, timestamp_format="%Y-%m-%d %H%M")
+    assert_times(read_with_format(["2026-01-17 0215"]), [datetime(2026, 1, 17, 2, 15)])
+    with pytest.raises(DataError, match="does not match timestamp_format"):
+        read_with_format(["2026-01-17 215"])

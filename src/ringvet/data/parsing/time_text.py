@@ -127,6 +127,9 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
         times = text.str.to_datetime(pattern, time_unit="ms", strict=False)
     except pl.exceptions.PolarsError as error:
         raise _create_format_error(timestamp_format, str(error).partition("\n")[0]) from error
+    if match := re.search("%[HI]%M(?:%S)?", pattern):  # polars reads 215 as 21:05.
+        is_padded = text.str.contains(times.dt.to_string(match[0]), literal=True)
+        times = times.set(~is_padded.fill_null(True), None)
     if has_repeated_field:
         # The fast parser of polars keeps a field's last value. %% selects the one that compares.
         consistent_times = (text + "%").str.to_datetime(f"{pattern}%%", strict=False)

@@ -1,0 +1,9 @@
+# `%H%M` read 215 as 21:05
+
+**Found by** an independent test of input files (D1), as a lead.
+
+**Cause.** polars accepts one digit for the last field. Only formats without separators were padded first.
+
+**Fix.** A value must contain the padded digits of the time that was read from it, or it does not match the format.
+
+**Test.** `test_adjacent_hour_and_minute_need_their_leading_zeros` in `tests/unit/test_time_ambiguities.py`.
