@@ -46,7 +46,7 @@ async def check_position(cluster, name):
             ):
                 break
             await asyncio.sleep(0.1)
-    assert position == (status.raftTerm, status.raftIndex, len(cluster.entries))
+    assert position == (status.raftTerm, status.raftIndex, len(cluster.entries), 0)
 
 
 async def write_values(cluster, count, size):

@@ -82,6 +82,7 @@ async def run_owed_turn(monkeypatch, action, is_signature_valid=True):
     builder._apply_delta = AsyncMock(return_value=sealing)
     runner, term = create_runner(ring, verdict_timeout_seconds=60)
     term.sessions.is_alive = lambda _: True
+    term.sessions.has_link_outage = lambda: False
     runner._builder, runner.stream = builder, TrainingStream("bank-01")
     await runner.run_attempt(ring.attempt, {})
     return ring.entries[-1].record.reason, ring.state.owed_laps

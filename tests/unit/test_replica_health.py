@@ -241,3 +241,31 @@ def test_audit_counts_for_the_bank_quorum_only_if_turns_wait_for_it(is_last_rele
     assert not can_pass_vote(ring, ring.banks[6:], is_panel=True)
     assert has_bank_quorum(ring, ring.banks[:6]) != is_last_release
     assert has_bank_quorum(ring, ring.banks[:7])
+
+
+@pytest.mark.parametrize(
+    ("bank_count", "healthy_count", "expected"),
+    [(12, 1, [False] * 3), (12, 0, [True] * 3), (40, 0, [True, True, False])],
+)
+@run_in_event_loop
+async def test_link_outage_needs_every_subscriber_and_expires_for_a_minority(
+    monkeypatch, bank_count, healthy_count, expected
+):
+    ring, clock = RingDriver(bank_count=bank_count), SimpleNamespace(seconds=0)
+    monkeypatch.setattr("ringvet.replica.sessions.monotonic", lambda: clock.seconds)
+    log = RingLog(ring.entries[0].record.charter, get_member(REPLICAS[0]))
+    registry = SessionRegistry(log, Timeouts())
+    for entry in ring.entries:
+        await log.append(MemoryLeadership(), entry.record)
+    registry._is_leading, outages = True, []
+
+    for clock.seconds in (0, 100, 1000):
+        for bank in ring.banks:
+            registry.open_session(BankSession(bank, row_count=1))
+        for _ in range(5):
+            registry._send_heartbeats()
+            for session in list(registry._subscribed.values())[:healthy_count]:
+                registry.record_heartbeat(session)
+        outages.append(registry.has_link_outage())
+
+    assert outages == expected

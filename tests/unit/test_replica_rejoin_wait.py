@@ -22,6 +22,7 @@ async def test_bank_that_keeps_reconnecting_briefly_delays_the_end_for_a_limited
     bank = ring.state.slots[0].bank
     sessions = SimpleNamespace(
         is_alive=lambda name: name != bank,
+        has_link_outage=lambda: False,
         get_absence_seconds=lambda _: clock.seconds % 10,
         list_non_voting_banks=lambda: [bank],
     )
@@ -50,6 +51,7 @@ async def test_startup_timeout_applies_only_before_the_first_checkpoint(is_rolle
     bank = ring.state.slots[0].bank
     sessions = SimpleNamespace(
         is_alive=lambda name: name != bank,
+        has_link_outage=lambda: False,
         get_absence_seconds=lambda _: 1000,
         list_non_voting_banks=lambda: [bank],
         list_dead_banks=lambda: [bank],

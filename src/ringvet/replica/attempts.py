@@ -100,7 +100,10 @@ class AttemptRunner:
                 # If every connection was reset, the other banks' sessions close meanwhile.
                 await asyncio.sleep(term.timeouts.heartbeat_interval_seconds / 4)
                 if term.sessions.has_link_outage():
-                    reason, detail = RefusalReason.INTERRUPTED, "the leader lost most banks at once"
+                    reason, detail = (
+                        RefusalReason.INTERRUPTED,
+                        "the leader lost its banks all at once",
+                    )
             await self._refuse(attempt, reason, detail)
             return
         except STORAGE_ERRORS as error:

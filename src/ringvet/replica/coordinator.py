@@ -194,7 +194,7 @@ class Coordinator:
         """Skip a dead bank at once, unless that would end the run while it may be restarting."""
         state, sessions = self.term.state, self.term.sessions
         if sessions.has_link_outage():
-            await self._wait("a reconnection, after the loss of most banks", [slot.bank])
+            await self._wait("a reconnection, after a link outage", [slot.bank])
             return
         is_ending = state.is_scheduled(slot) and not any(
             sessions.is_alive(item.bank) for item in state.slots if state.is_scheduled(item)

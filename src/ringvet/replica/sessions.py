@@ -97,7 +97,7 @@ class SessionRegistry:
         self._lost_at: dict[str, float] = {}
         self._subscriber_lost_at: dict[str, float] = {}
         self._outage_times: list[float] = []
-        """The first and last loss of most subscribed banks since a turn was last sealed."""
+        """The first and last loss of all subscribed banks since a turn was last sealed."""
         # Counting heartbeats, not seconds, keeps a stall of this process from condemning banks.
         self._missed_limit = ceil(
             timeouts.heartbeat_timeout_seconds / timeouts.heartbeat_interval_seconds
@@ -179,7 +179,7 @@ class SessionRegistry:
         return len(state.active_names[Role.BANK]) - absent_count >= count_required_banks(state)
 
     def has_link_outage(self) -> bool:
-        """Return whether most banks were just lost together, which no single bank can cause."""
+        """Return whether all subscribed banks were just lost together."""
         seconds = LINK_OUTAGE_TIMEOUT_FACTOR * self._timeouts.heartbeat_timeout_seconds
         return any(monotonic() - time < seconds for time in self._outage_times)
 
@@ -247,7 +247,11 @@ class SessionRegistry:
                 for name, session in self._subscribed.items()
                 if session.missed_heartbeat_count > self._missed_limit // 2
             )
-            if len(silent_banks) > max(1, len(silent_banks | self._subscribed.keys()) // 2):
+            is_total = len(silent_banks) > 1 and silent_banks >= self._subscribed.keys()
+            # In a large ring, a minority of adjacent banks can be all the subscribed ones.
+            is_majority = len(silent_banks) > get_max_unavailable_count(self._log.state)
+            seconds = now - min(self._outage_times, default=now)
+            if is_total and (is_majority or seconds < self._timeouts.turn_timeout_seconds):
                 self._outage_times = [*self._outage_times[:1], now]
         self._update_liveness(bank)
 
