@@ -187,7 +187,7 @@ are from a review of the project's records.
 | New, in the operator's tools | Fixed | [idle-bank-misses-recovery](idle-bank-misses-recovery.md), [later-operator-locked-out](later-operator-locked-out.md), [later-operator-unknown-to-old-disk](later-operator-unknown-to-old-disk.md), [simulate-interrupted-untrained-file](simulate-interrupted-untrained-file.md), [simulate-skips-loading-bank](simulate-skips-loading-bank.md) |
 | Lead: a backup whose ledger is cut within a line restores nothing | Not a bug | By the code, the error names the line, and the rest is restored once it is deleted. |
 | Leads: a resume accepts another `--model`, or a deleted `bank.toml` | Fixed | [resume-unknown-options](resume-unknown-options.md) |
-| Leads: `999.000` is not missing; Buddhist-era years; a Parquet INTERVAL column | Fixed | [missing-code-with-decimals](missing-code-with-decimals.md), [other-calendars](other-calendars.md), [parquet-interval](parquet-interval.md) |
+| Leads: `999.000` is not missing; Buddhist-era years; a Parquet INTERVAL column | Fixed, but the first only for Parquet | [missing-code-with-decimals](missing-code-with-decimals.md), [other-calendars](other-calendars.md), [parquet-interval](parquet-interval.md) |
 | Lead: an operator's own rotation is not stored | Not a bug | The operator keeps its access: `test_operator_keeps_its_access_when_the_ledger_lacks_its_rotation` |
 | Lead: a ring of 4 paused after one bank was flagged, in 1 of 2 runs | Not a bug | Without a quarter of the rows, proposals measured 10% worse. That pause and `reset-reference` are documented. |
 | New, on slow links and with an open turn | Fixed | [admission-during-last-turn](admission-during-last-turn.md), [repeated-bank-flag-misses-open-turn](repeated-bank-flag-misses-open-turn.md), [snapshot-livelock-on-slow-link](snapshot-livelock-on-slow-link.md) |

@@ -6,6 +6,9 @@
 
 **Cause.** The encoder reads an unlisted `999.000` as 999, but the comparison with `missing_values` read it as 999000.
 
-**Fix.** That comparison also tries the decimal reading, unless the schema lists the other one as a level.
+**Fix.** A Parquet decimal is compared without `.000`. **Text stays open:** list `999.000` in `missing_values`.
+
+The first fix tried the decimal reading for text too, unless the schema listed the other one. An independent test showed that
+the missing value 99 then erased the code `99,000` of a hashed column, which changed 45 of 5,000 scores of a stored export.
 
 **Test.** `test_missing_value_matches_a_code_with_three_decimals` in `tests/unit/test_category_punctuation.py`.

@@ -6,6 +6,7 @@ import pytest
 from ringvet.data.dataset import encode_frame
 from ringvet.data.names import ASCII_PUNCTUATION, normalize_level
 from ringvet.data.schema import MISSING_INDEX, UNSEEN_INDEX, CategoricalColumn, Schema
+from tests.known_issues.marks import BROKEN_PROMISE
 from tests.unit.test_data_times import read_path
 from tests.unit.test_data_uncommon_files import infer_with_column, read_encoded_rows
 
@@ -71,14 +72,15 @@ def test_level_that_no_value_can_match_is_refused():
 
 
 @pytest.mark.parametrize("fields", [{"levels": ("742",)}, {"bucket_count": 4096}])
-@pytest.mark.parametrize("dtype", [pl.String, pl.Decimal(6, 3)])
+@pytest.mark.parametrize("dtype", [pytest.param(pl.String, marks=BROKEN_PROMISE), pl.Decimal(6, 3)])
 def test_missing_value_matches_a_code_with_three_decimals(tmp_path, fields, dtype):
     expected = read_categories(tmp_path, ["742", None], 3, fields)
     values = pl.Series(["742.000", "999.000"]).cast(dtype)
-    assert read_categories(tmp_path, values, 3, fields, missing_values=("999",)) == expected
+    actual = read_categories(tmp_path, values, 3, fields, missing_values=("999",))
+    assert actual == expected, "promise: a file gives the rows of its clean equivalent"
 
 
-def test_listed_level_with_a_thousands_separator_is_not_a_missing_value(tmp_path):
-    fields = {"levels": ("9000",)}
-    expected = read_categories(tmp_path, ["9000", None], 3, fields)
+@pytest.mark.parametrize("fields", [{"levels": ("9000",)}, {"bucket_count": 4096}])
+def test_code_with_a_thousands_separator_is_not_a_missing_value(tmp_path, fields):
+    expected = read_categories(tmp_path, ["9.000", None], 3, fields)
     assert read_categories(tmp_path, ["9.000", "9"], 3, fields, missing_values=("9",)) == expected

@@ -12,7 +12,7 @@ from ringvet.data.options import InputOptions
 from ringvet.data.parsing.labels import LabelParser
 from ringvet.data.parsing.letter_codes import LetterCodeValidator
 from ringvet.data.parsing.numbers import NumberParser
-from ringvet.data.parsing.text import get_values, mask_decimal_missing_values, normalize_punctuation
+from ringvet.data.parsing.text import get_values, normalize_punctuation
 from ringvet.data.parsing.timestamps import TimestampParser
 from ringvet.data.parsing.totals import TotalRowDetector
 from ringvet.data.schema import CategoricalColumn, Schema
@@ -79,7 +79,6 @@ class FileReader:
     def _parse_categories(self, batch: RawBatch, column: CategoricalColumn) -> pl.Series:
         options = self.table.options
         values = get_values(batch, column.name, options)
-        values = mask_decimal_missing_values(values, options, column.levels)
         # Models with an earlier schema were trained on the hashes of the original punctuation.
         return normalize_punctuation(values, options) if self._schema.version >= 3 else values
 

@@ -11,7 +11,6 @@ from ringvet.data.encoding import map_distinct_values
 from ringvet.data.names import (
     ASCII_PUNCTUATION,
     MISSING_SPELLINGS,
-    normalize_decimal_level,
     normalize_level,
 )
 from ringvet.data.options import InputOptions
@@ -54,31 +53,14 @@ def _expand_exponents(text: pl.Series) -> pl.Series:
     return text.replace(integers) if integers else text
 
 
-def mask_decimal_missing_values(
-    values: pl.Series, options: InputOptions, levels: Sequence[str]
-) -> pl.Series:
-    """Return values with "999.000" as null if 999 is a missing value and 999000 is no level."""
-    if not options.missing_values:
-        return values
-    missing_keys = set(map(normalize_level, options.missing_values))
-    level_keys = set(map(normalize_level, levels))
-
-    def is_missing(text: str) -> bool:
-        return (
-            "000" in text
-            and normalize_decimal_level(text) in missing_keys
-            and normalize_level(text) not in level_keys
-        )
-
-    mask = map_distinct_values(values, lambda texts: [is_missing(text or "") for text in texts])
-    return values.set(pl.Series(mask == 1), None)
-
-
 def _mask_missing_values(values: pl.Series, missing_values: Sequence[str]) -> pl.Series:
     if not missing_values:
         return values
     spellings = dict.fromkeys(map(normalize_level, missing_values), 1.0)
-    return values.set(pl.Series(map_spellings(values, spellings) == 1), None)
+    text = values
+    if isinstance(values.dtype, pl.Decimal) and values.dtype.scale:
+        text = values.cast(pl.String).str.strip_suffix(".000")  # As text, 999.000 may be 999000.
+    return values.set(pl.Series(map_spellings(text, spellings) == 1), None)
 
 
 def strip_text(values: pl.Series) -> pl.Series:

@@ -127,9 +127,6 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
         times = text.str.to_datetime(pattern, time_unit="ms", strict=False)
     except pl.exceptions.PolarsError as error:
         raise _create_format_error(timestamp_format, str(error).partition("\n")[0]) from error
-    if match := re.search("%[HI]%M(?:%S)?", pattern):  # polars reads 215 as 21:05.
-        is_padded = text.str.contains(times.dt.to_string(match[0]), literal=True)
-        times = times.set(~is_padded.fill_null(True), None)
     if has_repeated_field:
         # The fast parser of polars keeps a field's last value. %% selects the one that compares.
         consistent_times = (text + "%").str.to_datetime(f"{pattern}%%", strict=False)
@@ -140,6 +137,9 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     offsets = _read_stated_offsets(text, times, pattern)
     if times.dtype != TIME_DTYPE:
         times = times.dt.replace_time_zone(None) + (offsets * 60_000).cast(pl.Duration("ms"))
+    if match := re.search("%[HI]%M(?:%S)?", pattern):  # polars reads 215 as 21:05.
+        is_padded = text.str.contains(times.dt.to_string(match[0]), literal=True)
+        times = times.set(~is_padded.fill_null(True), None)
     # %Y would read the year 26 in 05/01/26.
     if "%Y" in directives:
         times = times.set((times.dt.year() < 100).fill_null(False), None)
