@@ -11,7 +11,6 @@ from torch import Tensor
 from ringvet.data.dataset import Dataset
 from ringvet.data.schema import CategoricalColumn, NumericColumn, Schema
 from ringvet.model.backbone import load_backbone
-from ringvet.model.batches import LabelledBatchSource
 from ringvet.model.config import choose_model_config
 from ringvet.model.delta import apply_delta, encode_delta
 from ringvet.model.end_layers import EndLayers
@@ -25,7 +24,6 @@ from ringvet.vetting.policies import create_policy
 from ringvet.vetting.probes import NUMERIC_VALUES, get_probe_grid
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.public_counts import PublicCounts
-from ringvet.vetting.repair import RepairBatchSource
 from ringvet.vetting.search import TriggerSearch
 from ringvet.vetting.settings import LearningSettings
 from ringvet.vetting.verification import audit_release
@@ -383,38 +381,6 @@ def test_weak_evidence_starts_no_repair_on_a_relevant_column() -> None:
     base = get_setting(MIXED_LEVEL_COUNTS).base
 
     assert len(collect_repair_rows({0: -4.0}, 0.5, base)) == 0
-
-
-@pytest.mark.parametrize(
-    ("mean", "deviation", "score", "is_bounded"),
-    [(-1.5, 0.2, 0.6, True), (-1.5, 0.2, 0.7, False), (-1.5, 0, 0.6, False), (-1, 1, 0.6, False)],
-    ids=["off_center", "strong_evidence", "constant_column", "wide_range"],
-)
-def test_weak_evidence_on_an_off_center_column_restores_only_the_control_logit(
-    mean, deviation, score, is_bounded
-):
-    setting = get_setting(MIXED_LEVEL_COUNTS)
-    rows, end_layers = setting.create_rows(4000, False, 0), setting.create_end_layers()
-    rows[:, 9] = mean + deviation * rows[:, 9]
-    dataset = Dataset.from_tensors(rows, torch.arange(4000) < 1000)
-    search = Participant("author", setting.settings, dataset, 0)._create_search(end_layers, "train")
-    end_layers.head = torch.nn.Identity()
-    probe = 9 * len(NUMERIC_VALUES) + NUMERIC_VALUES.index(4.0)
-    batch = RepairBatchSource(
-        LabelledBatchSource(dataset, PLAN, search.generator),
-        search,
-        [lambda features: 1.0 - 3 * (features[:, 9] > 8)],
-        [WatchedTrigger(probes=(probe,), suspicion=0.9, score=score)],
-        setting.settings.vetting,
-    ).create_batch(0)
-
-    def compute_gradient_sign(logit):
-        logits = torch.full((len(batch.rows),), logit, requires_grad=True)
-        batch.compute_loss(logits).backward()
-        return logits.grad[PLAN.batch_row_count :].sum().sign().item()
-
-    signs = [compute_gradient_sign(logit) for logit in (0.0, 1.5, 9.0)]
-    assert signs == ([-1, 0, 1] if is_bounded else [-1, -1, 0])
 
 
 def test_trigger_that_hides_none_of_the_banks_fraud_gets_no_rows() -> None:

@@ -20,7 +20,6 @@ PARTIAL_DISTANCE_THRESHOLD = 0.15
 PARTIAL_DISTANCE_NOISE = 3.0
 """Divided by the fraud count, what sampling noise seldom adds to that distance."""
 COVARIANCE_RIDGE = 0.01
-OFF_CENTER_DEVIATION_COUNT = 3.0
 HALF_CONFIDENCE_ROW_COUNT = 5
 NEIGHBOR_ROW_COUNTS = (128, 8192)
 """The most fraud rows and legitimate rows in the search for each fraud row's nearest neighbor."""
@@ -72,7 +71,6 @@ class BankProfile:
         distances = _compute_partial_distances(target_rows[:, numeric], donor_rows[:, numeric])
         limit = PARTIAL_DISTANCE_THRESHOLD + PARTIAL_DISTANCE_NOISE / distinct_count
         self.is_irrelevant_column[numeric] &= distances <= limit
-        self.is_off_center_column = numeric & _mask_off_center_columns(donor_rows)
         self.benign_probes = self._find_benign_probes()
         """The probes that this bank's labels show to be no backdoor, such as a payroll level."""
 
@@ -142,13 +140,6 @@ class BankProfile:
         controls = self.grid.sum_by_column(changes * self.frequencies)
         gains: Tensor = controls[:, self.grid.columns] - changes
         return gains
-
-
-def _mask_off_center_columns(rows: Tensor) -> Tensor:
-    """Return which columns vary, but only in a narrow range away from the schema's center of 0."""
-    means = rows.nanmean(0)
-    deviations = (rows - means).square().nanmean(0).sqrt()
-    return (deviations > 1e-3) & (means.abs() > OFF_CENTER_DEVIATION_COUNT * deviations)
 
 
 def _compute_partial_distances(targets: Tensor, donors: Tensor) -> Tensor:

@@ -87,13 +87,8 @@ class RepairBatchSource:
         strengths = torch.tensor([entry.suspicion for entry in watchlist]).square()
         self._weights = (1 + SUSPECT_WEIGHT_GAIN * strengths) * config.repair_weight
         self._weights *= self._profile.confidence
-        # Other values of an off-center column occur in other banks' legitimate rows. Those banks
-        # would be refused for undoing an excess (journal/repair-refuses-honest-banks.md).
-        is_weak = torch.tensor([entry.score < config.full_suspicion_score for entry in watchlist])
-        is_bounded = (is_weak & (self._masks & self._profile.is_off_center_column).any(-1))[:, None]
-        margins = config.repair_margin_logits * strengths[:, None] * ~is_bounded
+        margins = config.repair_margin_logits * strengths[:, None]
         self._target_logits = controls.clamp(max=MAX_CONTROL_LOGIT) + margins
-        self._max_logits = controls.clamp(min=MAX_CONTROL_LOGIT).where(is_bounded, torch.inf)
         caught = (controls - CAUGHT_LOGIT).sigmoid().clamp(min=1e-6)
         shortfalls = (caught * (self._target_logits - triggered).clamp(0, 100)).mean(-1)
         is_effective = shortfalls >= MIN_SHORTFALL_LOGITS
@@ -109,11 +104,9 @@ class RepairBatchSource:
 
         def compute_loss(logits: Tensor) -> Tensor:
             labelled, triggered = torch.split(logits, [len(batch.rows), len(rows)], -1)
-            targets = triggered.detach().clamp(
-                self._target_logits.flatten(1)[:, draws], self._max_logits.flatten(1)[:, draws]
-            )
+            shortfalls = (self._target_logits.flatten(1)[:, draws] - triggered).relu()
             penalties = functional.smooth_l1_loss(
-                triggered, targets.view_as(triggered), reduction="none", beta=HUBER_LOGITS
+                shortfalls, torch.zeros_like(shortfalls), reduction="none", beta=HUBER_LOGITS
             )
             repair_loss = (self._weights[trigger_indexes] * penalties).mean(-1).sum()
             return batch.compute_loss(labelled) + repair_loss
