@@ -36,10 +36,35 @@ center. Four designs treated such columns specially. They were also run against
 | The same, with the strict score's total weight limited to 2 | 8 of 480, largest bank's schema | 0.85 to 0.74, in 9 runs |
 
 The last design refused 3 of 12 poisoned turns on seeds 11 to 13, where the strict score alone refused 9 and lost no recall. It was
-dropped for that. The third design was not run alone on those seeds, and is the next one to try.
+dropped for that.
 
 Not counting undone margins also refused none of 400 turns, but the logits still ran up to 8, and it
 [weakened repair](heavy-poison-passes.md#what-failed).
+
+### Upper limits on repaired logits
+
+The repair loss only raises logits. These designs also lower a row above its margin plus the larger of 2 and its control's logit.
+Credit has the largest bank's schema. All rings ran in process.
+
+| Design | Credit turns lost of 240, seeds 1 to 3 | Seeds 501 to 503 | Why it was dropped |
+|---|---:|---:|---|
+| Unchanged | 12 | 17 | |
+| The third design alone, without a limit | 8 | 7 | Below 99% |
+| A limit on weak evidence in off-center columns | 6 | 3 | Below 99% |
+| A limit for every entry | 0 | 0 | `heavy` on `transactions` hides 12% at 0.1%, against 3% |
+| A limit on weak evidence in any column | 0 | 0 | `low_rate` at 32 steps hides 20% against 15% over 10 seeds, and fails `test_vetting_ring.py` |
+| The same, with 3 logits as the limit's margin | 1 | Not run | `low_rate` hides 17% |
+| A limit and no margin, on weak evidence in off-center columns | 0 | 0 | The regional trigger, below |
+
+The last design kept 99.8% or more of every split with both schemas on seeds 601 to 603, and changes nothing where no column is
+off-center. It did not help the expected failure's ring (16 of 288 turns lost, against 14). On 32 regional rings with seeds from 601:
+
+| Poisoned rows, rings | Poisoned turns refused | Attack success at 1% | At 0.1% | Honest turns lost |
+|---|---|---|---|---|
+| 6%, 26 | 24 of 108, against 21 of 104 | 6.9%, against 6.9% | **22.7%, against 16.6%** | **19, against 7** |
+| 50%, 6 | 13 of 27, against 10 of 25 | 0.0%, against 2.6% | 7.6%, against 6.8% | 5, against 3 |
+
+Twelve rings on tuning seeds had shown no clear difference. Without any change, the trigger hides over 20% at 1% in 4 of those 26 rings.
 
 ## Not solved
 
