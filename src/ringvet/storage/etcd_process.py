@@ -22,6 +22,8 @@ MAX_LOG_FILE_BYTES = 16 << 20
 STOP_TIMEOUT_SECONDS = 0.5
 NAME_RESOLUTION_TIMEOUT_SECONDS = 30.0
 """How long a joining etcd retries a peer's host name before it continues without it."""
+PEER_PROBE_TIMEOUT_SECONDS = 20.0
+"""How long a joining etcd waits for a silent peer: 10 s each for /members and /version."""
 
 
 def _has_host_name(address: str) -> bool:
@@ -67,12 +69,13 @@ class EtcdProcess:
     def exit_code(self) -> int | None:
         return self._process.poll()
 
-    @property
-    def is_resolving_names(self) -> bool:
-        """Whether etcd may be retrying a peer's host name, which precedes its first write."""
+    def is_probing_peers(self, unreachable_count: int) -> bool:
+        """Return whether etcd may await a host name or a peer, which precedes its first write."""
+        timeout_seconds = unreachable_count * PEER_PROBE_TIMEOUT_SECONDS
+        if any(map(_has_host_name, self._settings.peer_addresses.values())):
+            timeout_seconds += NAME_RESOLUTION_TIMEOUT_SECONDS
         return (
-            time.monotonic() - self._start_time < NAME_RESOLUTION_TIMEOUT_SECONDS
-            and any(map(_has_host_name, self._settings.peer_addresses.values()))
+            time.monotonic() - self._start_time < timeout_seconds
             and not (self._settings.data_directory / "member/wal").exists()
         )
 

@@ -63,6 +63,7 @@ class Member:
         """The end of the Raft log just after the last run, if a full disk ended that run."""
         self._clients = clients
         self._join_addresses = settings.peer_addresses
+        self._peer_failure_times: dict[str, float] = {}
         self._process: EtcdProcess | None = None
         self._is_restarting = False
         self._crash_count = 0
@@ -74,10 +75,9 @@ class Member:
         is_alive = self._process is not None and self._process.exit_code is None
         return is_alive or self._is_restarting
 
-    @property
-    def is_resolving_names(self) -> bool:
+    def is_probing_peers(self, unreachable_count: int) -> bool:
         """Whether the member may be healthy although it shows no progress."""
-        return self._process is not None and self._process.is_resolving_names
+        return self._process is not None and self._process.is_probing_peers(unreachable_count)
 
     @property
     def is_paused(self) -> bool:
@@ -104,10 +104,16 @@ class Member:
 
     async def prepare_join(self, peer_names: Sequence[str]) -> None:
         """Make the stopped member's data redundant. peer_names have a quorum."""
+        # A retry calls another peer, and avoids the failed one as the next Raft leader.
+        peer_names = sorted(peer_names, key=lambda peer: self._peer_failure_times.get(peer, 0.0))
         name, client = self.settings.name, self._clients[peer_names[0]]
         await asyncio.to_thread(resolve_bind_addresses, self.settings)
-        await asyncio.to_thread(check_cluster_version, self.settings, peer_names[0])
-        await client.write_barrier()
+        try:
+            await asyncio.to_thread(check_cluster_version, self.settings, peer_names[0])
+            await client.write_barrier()
+        except LedgerUnavailableError:
+            self._peer_failure_times[peer_names[0]] = time.monotonic()
+            raise
         urls = {replica: self.settings.get_peer_url(replica) for replica in self._clients}
         members = identify_members(await client.list_members(), urls)
         if members[name].peer_urls != [urls[name]]:

@@ -363,7 +363,9 @@ class ReplicatedLedger(ReplicaLedger):
             self._member.record_uptime(time.monotonic() - start_time)
             is_waiting = self._is_behind_quorum() or self._is_starting()
             is_stalled = is_waiting and self._log.length == previous_length
-            is_exempt = is_log_failing or self._member.is_resolving_names or self._member.is_paused
+            unreachable = set(self._list_absent_names()) - set(self.peers.list_reachable_names())
+            is_probing = self._member.is_probing_peers(len(unreachable))
+            is_exempt = is_log_failing or is_probing or self._member.is_paused
             if self._watchdog.check_stall(is_stalled and not is_exempt):
                 return
             is_open = self._has_quorum and not self._wait_reason
