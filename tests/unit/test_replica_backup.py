@@ -408,3 +408,23 @@ def test_backup_of_a_replica_that_lost_its_kit_is_written(replica):
 
     assert list_stored_ids(replica, replica.backup) == replica.list_ids()
     assert "another may hold later entries" in warnings[0]
+
+
+@pytest.mark.parametrize("removed_byte_count", [1, 2, 20])
+def test_restore_copies_every_whole_entry_of_a_truncated_ledger(replica, removed_byte_count):
+    create_backup(replica.config, replica.backup)
+    path, expected = replica.backup / "ledger.jsonl", replica.list_ring_entries()
+    path.write_bytes(path.read_bytes()[:-removed_byte_count])
+    replica.erase_disk()
+    lost_count = int(removed_byte_count > 1)
+
+    for _ in range(2):
+        if lost_count:
+            with pytest.raises(IncompleteBackupError, match=f"counts {len(expected)} "):
+                restore_backup(replica.config, replica.backup)
+        else:
+            restore_backup(replica.config, replica.backup)
+
+    assert replica.list_stored_entries() == expected[: len(expected) - lost_count]
+    stored_ids = list_stored_ids(replica, replica.layout.directory)
+    assert stored_ids == replica.list_ids()[: 4 - lost_count]

@@ -97,6 +97,18 @@ def _iterate_lines(file: BinaryIO) -> Iterator[bytes]:
     return (line.rstrip(b"\n") for line in file)
 
 
+def _iterate_backup_entries(file: BinaryIO) -> Iterator[bytes]:
+    """Omit a last line that was truncated inside its entry."""
+    file.seek(0)
+    for line in file:
+        if not line.endswith(b"\n"):
+            try:
+                LedgerEntry.from_bytes(line)
+            except InvalidRecordError:
+                return
+        yield line.rstrip(b"\n")
+
+
 def _iterate_growing_ledger(path: Path) -> Iterator[bytes]:
     """Read in pages, since a long transaction would keep the replica's SQLite journal growing."""
     start = 0
@@ -288,7 +300,7 @@ def load_manifest(backup_directory: Path) -> BackupManifest:
 
 def _fold_backup(file: BinaryIO, manifest: BackupManifest) -> ReplicaFold:
     """Fold every line. An interrupted backup can leave more or fewer than manifest counts."""
-    fold, lines = ReplicaFold(), _iterate_lines(file)
+    fold, lines = ReplicaFold(), _iterate_backup_entries(file)
     try:
         _fold_entries(fold, itertools.islice(lines, manifest.ledger_length))
         state = fold.state
@@ -307,8 +319,8 @@ def _fold_backup(file: BinaryIO, manifest: BackupManifest) -> ReplicaFold:
 
 def _count_shared_entries(connection: sqlite3.Connection, file: BinaryIO) -> int | None:
     """Return the length of the shorter ledger, or None if it is no prefix of the longer one."""
-    shared_count = 0
-    for line, entry in zip(_iterate_lines(file), select_entries(connection, 0), strict=False):
+    shared_count, lines = 0, _iterate_backup_entries(file)
+    for line, entry in zip(lines, select_entries(connection, 0), strict=False):
         if line != entry:
             return None
         shared_count += 1
@@ -336,14 +348,14 @@ def _restore_state(layout: StateLayout, file: BinaryIO, fold: ReplicaFold) -> Ob
         directories = [directory / "objects", *archives]
         copy.copy_objects([ObjectStore(item) for item in directories if item.is_dir()])
         if is_behind:
-            (backup_head,) = deque(_iterate_lines(file), maxlen=1)
+            (backup_head,) = deque(_iterate_backup_entries(file), maxlen=1)
             local_head = select_entries(connection, max(0, shared_count - 1), 1)
             epochs = [layout.load_epoch(), *map(_get_epoch, local_head)]
             if _get_epoch(backup_head) > max(epochs):
                 # The replica takes its epoch from these entries, and would keep the old Raft log.
                 remove_member_data(layout.directory / DATA_DIRECTORY_NAME, "previous-epoch")
             write_atomically(get_incomplete_marker_path(layout.ledger_path), b"")
-            lines = itertools.islice(_iterate_lines(file), shared_count, None)
+            lines = itertools.islice(_iterate_backup_entries(file), shared_count, None)
             insert_entries(connection, shared_count, lines)
     return copy
 
