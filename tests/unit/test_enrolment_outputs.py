@@ -221,3 +221,25 @@ def test_request_beyond_the_clock_skew_is_refused_and_does_not_affect_the_next(m
         initialize_consortium()
     create_bank_request(monkeypatch, clock_offset_hours=0)
     initialize_consortium()
+
+
+@pytest.mark.parametrize("offline_attempt_count", [0, 2])
+def test_rotation_repeated_after_expiry_sends_the_installed_certificate(
+    monkeypatch, offline_attempt_count
+):
+    initialize_consortium("--valid-days", 1)
+    install_bank(0)
+    run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")
+    with monkeypatch.context() as patch:
+        patch.setattr(membership, "submit_command", Mock())
+        rotate_member(BANK_REQUEST_PATH)
+    install_bank(0)
+
+    advance_clock_by_two_days(monkeypatch)
+    for _ in range(offline_attempt_count):
+        rotate_member(BANK_REQUEST_PATH)
+    monkeypatch.setattr(membership, "submit_command", submit_command := Mock())
+    rotate_member(BANK_REQUEST_PATH)
+
+    sent = parse_certificate(submit_command.call_args.args[1].certificate)
+    assert sent == Credentials.load(Path("bank-0/kit")).identity

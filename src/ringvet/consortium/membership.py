@@ -11,6 +11,7 @@ from ringvet.consortium.config import ClientConfig, ReplicaAddress, get_config_p
 from ringvet.consortium.connection import submit_command
 from ringvet.consortium.documents import (
     EnrolmentError,
+    Grant,
     SigningRequest,
     get_document_path,
     load_document,
@@ -79,10 +80,15 @@ def initialize_consortium(
     config = ClientConfig(kit_directory=KIT_DIRECTORY, replicas=operator_grant.replicas)
     save_config(config, config_path)
     for request, grant in zip(requests, grants, strict=True):
-        certificate_path = _get_certificate_path(directory / AUTHORITY_DIRECTORY, request)
-        write_atomically(certificate_path, grant.certificate.encode())
+        save_issued_certificate(directory / AUTHORITY_DIRECTORY, request, grant.certificate)
         save_document(grant, _get_grant_path(directory, request))
     return charter
+
+
+def save_issued_certificate(
+    authority_directory: Path, request: SigningRequest, certificate: str
+) -> None:
+    write_atomically(_get_certificate_path(authority_directory, request), certificate.encode())
 
 
 @dataclass(frozen=True)
@@ -148,23 +154,30 @@ def enrol_member(
             f"the certificate for this request of {request.name!r} has expired. Ask the member "
             "to run `ringvet enrol request` again."
         )
-    # A certificate that was issued before the previous one expired does not renew it.
-    if not stored or (previous and is_expired and not stored.renews(previous)):
-        generation = max((item.generation for item in issued), default=0)
-        certificate = authority.issue_certificate(request, validity, generation)
-        write_atomically(certificate_path, certificate.encode())
-    certificate = certificate_path.read_text()
-    identity = verify_certificate(certificate, charter.root_certificate)
-    grant = authority.create_grant(request, certificate, _list_replicas(config, request), charter)
 
+    def create_grant(path: Path) -> tuple[Identity, Grant]:
+        """Use the certificate at path, which is issued if it is absent or has expired."""
+        if not path.exists() or has_expired(parse_certificate(path.read_text())):
+            generation = max((item.generation for item in issued), default=0)
+            certificate = authority.issue_certificate(request, validity, generation)
+            write_atomically(path, certificate.encode())
+        certificate, replicas = path.read_text(), _list_replicas(config, request)
+        identity = verify_certificate(certificate, charter.root_certificate)
+        return identity, authority.create_grant(request, certificate, replicas, charter)
+
+    identity, grant = create_grant(certificate_path)
     unsent_reason = f"{config.kit_directory} has no key to sign a command" if is_kit_lost else None
     try:
         if not is_kit_lost:
             timeout_seconds = RENEWAL_TIMEOUT_SECONDS if is_expiry_confirmed else None
-            submit_command(config, action_type(certificate=certificate), timeout_seconds)
+            submit_command(config, action_type(certificate=grant.certificate), timeout_seconds)
     except (ClusterUnavailableError, RequestRefusedError) as error:
         is_unavailable = isinstance(error, ClusterUnavailableError)
         is_grantable = is_unavailable or (is_own and isinstance(error, PermissionDeniedError))
+        if is_grantable and stored and previous and is_expired and not stored.renews(previous):
+            # A certificate that was issued before the previous one expired does not renew it. The
+            # member may have installed it, so it is kept for a command that reaches the ring.
+            identity, grant = create_grant(certificate_path.with_suffix(".after-expiry.pem"))
         is_renewal = identity.renews(previous) if previous else is_operator or is_expired
         if not (is_grantable and is_renewal):
             if is_new and not isinstance(error, OutcomeUnknownError):
