@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 
 from ringvet.cli.main import app
 from ringvet.data.schema import load_schema, save_schema
-from ringvet.protocol.commands import FlagBanks, SetLapCount
+from ringvet.protocol.commands import FlagBanks, SetLapCount, SetMemberStatus
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.planning import (
@@ -364,3 +364,15 @@ def test_stopped_bank_exports_nothing_from_a_ledger_that_lacks_its_newest_entry(
         output = run_command(*arguments, cwd=copy / "run/banks/a", expected_exit_code=1)
 
     assert "the ledger lacks entry" in output
+
+
+def test_suspended_bank_keeps_only_an_export_of_the_final_release(copy):
+    def list_exported_banks():
+        return sorted(path.parent.name for path in copy.glob("run/banks/*/model"))
+
+    actions = [SetMemberStatus(name="d", status="suspended")]
+    run_simulation(copy / "run", plan_run(copy), actions=actions)
+    assert list_exported_banks() == list("abcd")
+
+    simulate(copy, "--laps", "2")
+    assert list_exported_banks() == list("abc")

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from functools import partial
-from itertools import pairwise
+from itertools import filterfalse, pairwise
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -19,6 +19,7 @@ from ringvet.bank.release_download import select_parts
 from ringvet.bank.serving import export_release
 from ringvet.consortium.acknowledged_commands import list_undone_actions, load_commands, store_entry
 from ringvet.consortium.config import BankConfig
+from ringvet.consortium.expiry import has_expired
 from ringvet.consortium.status import describe_blocked_vote, fetch_status
 from ringvet.dashboard.page import write_report
 from ringvet.errors import RingvetError
@@ -42,6 +43,7 @@ from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.etcd_startup import EtcdStartupCheck
 from ringvet.simulation.idle_training import wait_for_idle_training
 from ringvet.simulation.processes import attach_to_simulator
+from ringvet.simulation.renewal import renew_expired_kits
 from ringvet.simulation.report import ExportWarnings, RunReport, create_report
 from ringvet.simulation.run_directory import (
     EXTENSION_FILE,
@@ -107,6 +109,7 @@ class RunMonitor:
 
     async def wait_for_completion(self) -> RingState:
         startup_check = EtcdStartupCheck()
+        identity = self._cluster.operator_config.load_credentials().identity
         async with self._cluster.create_operator_client() as client:
             while True:
                 self._cluster.raise_failure()
@@ -114,6 +117,11 @@ class RunMonitor:
                     if await self._poll(client) and self.summary.state:
                         return self.summary.state
                 except ClusterUnavailableError:  # The cluster is starting, or electing a leader.
+                    if has_expired(identity):
+                        raise RunError(
+                            "the run's certificates have expired. The same command renews them "
+                            "and resumes the run."
+                        ) from None
                     if not self._entries:
                         await startup_check.raise_failure(client)
                 if time.monotonic() - self._progress_time >= STALL_WARNING_SECONDS:
@@ -254,9 +262,23 @@ def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None
             if is_flagged or flagged_authors & manifest.expert_digests.keys():
                 for name in ("report.html", "report.json"):
                     (cluster.directory / name).unlink(missing_ok=True)
-                (path / MODEL_FILE_NAME).unlink()
-                with suppress(OSError):  # It may be a link, or hold a user's files.
-                    path.rmdir()
+                _delete_model(path)
+
+
+def delete_outdated_models(cluster: LocalCluster, state: RingState) -> None:
+    """Delete the inactive banks' exports of an earlier release, which no export has replaced."""
+    release_id = state.release.id if state.release else None
+    for bank in filterfalse(state.is_active, cluster.bank_configs):
+        with suppress(InvalidModelError):
+            manifest = load_manifest(path := get_model_path(cluster, bank))
+            if manifest.release.get("checkpoint_id") != release_id:
+                _delete_model(path)
+
+
+def _delete_model(path: Path) -> None:
+    (path / MODEL_FILE_NAME).unlink()
+    with suppress(OSError):  # It may be a link, or hold a user's files.
+        path.rmdir()
 
 
 def initialize_exporter() -> None:
@@ -325,6 +347,7 @@ async def train_and_export(
             break
     if failure:
         raise failure
+    delete_outdated_models(cluster, state)
     return warnings
 
 
@@ -346,6 +369,7 @@ def run_simulation(
     ):
         monitor = RunMonitor(cluster, on_progress, actions)
         try:
+            renew_expired_kits(cluster)
             start_banks_then_replicas(cluster)
             warnings = asyncio.run(train_and_export(cluster, monitor, disturb))
         except KeyboardInterrupt:
