@@ -9,6 +9,7 @@ from ringvet.consortium.config import (
     ClientConfig,
     ReplicaConfig,
     get_config_path,
+    load_config,
     save_config,
     split_address,
 )
@@ -51,7 +52,7 @@ def write_request(
     Pending keys are never requested again, since the kit may have been stolen. They are kept, since
     their grant may still arrive.
     """
-    kit_directory = directory / KIT_DIRECTORY
+    kit_directory = _find_kit_directory(directory, role)
     path = get_document_path(directory, name, "request")
     last_time = _find_last_request_time(_load_own_identity(kit_directory, name, role), path)
     keys, keys_path = PrivateKeys(), kit_directory / _PENDING_KEYS_FILE
@@ -59,6 +60,11 @@ def write_request(
     save_pending_keys([*load_pending_keys(keys_path), keys], keys_path)
     save_document(request, path)
     return request, path
+
+
+def _find_kit_directory(directory: Path, role: Role) -> Path:
+    path = get_config_path(directory, role)
+    return load_config(path).kit_directory if path.exists() else directory / KIT_DIRECTORY
 
 
 def _find_last_request_time(installed: Identity | None, request_path: Path) -> int:
@@ -89,7 +95,8 @@ def install_grant(
     directory: Path, grant: Grant, data_path: Path | None, root_fingerprint: str | None
 ) -> Installation:
     """Complete the kit in directory, and write a configuration file unless there is one."""
-    kit_directory = directory / KIT_DIRECTORY
+    identity = parse_certificate(grant.certificate)
+    kit_directory = _find_kit_directory(directory, identity.role)
     keys_path = kit_directory / _PENDING_KEYS_FILE
     if not (pending := load_pending_keys(keys_path)):
         raise EnrolmentError(
@@ -97,7 +104,6 @@ def install_grant(
             "installed, or `ringvet enrol request` ran in another directory."
         )
     _validate_root(kit_directory, grant, root_fingerprint)
-    identity = parse_certificate(grant.certificate)
     config_path = get_config_path(directory, identity.role)
     if data_path and data_path.absolute().is_relative_to(directory.absolute()):
         data_path = data_path.absolute().relative_to(directory.absolute())
