@@ -138,6 +138,14 @@ def get_incomplete_marker_path(path: Path) -> Path:
     return Path(f"{path}.incomplete")
 
 
+def is_restored_from_backup(path: Path) -> bool:
+    """A restore leaves the incomplete marker empty, and a repair does not."""
+    try:
+        return not get_incomplete_marker_path(path).read_bytes()
+    except FileNotFoundError:
+        return False
+
+
 def _is_corruption(error: Exception, path: Path) -> bool:
     """Return whether the content of the file at path caused error, and not its environment."""
     if not isinstance(error, sqlite3.Error):
@@ -175,7 +183,8 @@ def _replace_database(path: Path, cause: str) -> int:
     """Replace the closed, corrupt database at path by its intact prefix, and return its length."""
     # The copy comes first, so that a full disk or a crash leaves the intact entries at path.
     with _create_temporary_database(path, _iterate_intact_prefix(path)) as (copy_path, entry_count):
-        write_atomically(get_incomplete_marker_path(path), b"")
+        if not is_restored_from_backup(path):
+            write_atomically(get_incomplete_marker_path(path), b"repaired\n")
         archive_path = choose_archive_path(path, "corrupt")
         archive_path.hardlink_to(path)  # A rename would leave a moment without a database.
         _rename_database_files(path, archive_path, ("-shm", "-wal"))

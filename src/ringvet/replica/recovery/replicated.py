@@ -32,7 +32,7 @@ from ringvet.replica.recovery.peers import Peers
 from ringvet.replica.recovery.startup import MemberStartup
 from ringvet.replica.recovery.watchdog import MemberWatchdog
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.entry_log import EntryLog, EntryLogError
+from ringvet.storage.entry_log import EntryLog, EntryLogError, is_restored_from_backup
 from ringvet.storage.etcd_client import EtcdClient, Term
 from ringvet.storage.etcd_ledger import EtcdLedger, LedgerDivergedError
 from ringvet.storage.etcd_process import DISK_FULL_MESSAGE, is_disk_full
@@ -263,7 +263,7 @@ class ReplicatedLedger(ReplicaLedger):
         """Raise error, which archives the local log, only if a recovery has abandoned that log."""
         is_earlier = await read_last_epoch(self._log) < self.epoch
         if isinstance(error, LedgerAbandonedError) or (
-            is_earlier and not self._is_ledger_restored()
+            is_earlier and not is_restored_from_backup(self._log.path)
         ):
             raise error
         self._is_log_abandoned |= is_earlier
@@ -314,7 +314,7 @@ class ReplicatedLedger(ReplicaLedger):
             return outcome
         self._recovery.last_entry_epoch = None  # No peer may compare its log with a discarded one.
         await self._startup.leave_epoch(outcome)
-        if outcome.is_log_abandoned and not self._is_ledger_restored():
+        if outcome.is_log_abandoned and not is_restored_from_backup(self._log.path):
             # Peers would wait for these entries if a status reported them in the new epoch.
             await asyncio.to_thread(self._layout.save_epoch, outcome.number)
             await self._remove_request()
