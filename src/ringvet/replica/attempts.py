@@ -102,7 +102,7 @@ class AttemptRunner:
                 if term.sessions.has_link_outage():
                     reason, detail = (
                         RefusalReason.INTERRUPTED,
-                        "the leader lost its banks all at once",
+                        "the leader had a link outage",
                     )
             await self._refuse(attempt, reason, detail)
             return

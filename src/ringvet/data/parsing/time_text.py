@@ -138,7 +138,8 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     if times.dtype != TIME_DTYPE:
         times = times.dt.replace_time_zone(None) + (offsets * 60_000).cast(pl.Duration("ms"))
     if match := re.search("%[HI]%M(?:%S)?", pattern):  # polars reads 215 as 21:05.
-        is_padded = text.str.contains(times.dt.to_string(match[0]), literal=True)
+        digits = pl.lit(times.dt.to_string(match[0]))
+        is_padded = text.str.contains(digits, literal=True)
         times = times.set(~is_padded.fill_null(True), None)
     # %Y would read the year 26 in 05/01/26.
     if "%Y" in directives:
