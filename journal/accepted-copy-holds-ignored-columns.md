@@ -21,3 +21,5 @@ Rows cannot be erased from experts, checkpoints or exports that other banks alre
 
 An independent test found that the first version loaded a truncated file if the lost part held its only multi-line field. The two CSV parsers
 return `""` and padding differently, so values are compared without them (`test_truncation_is_held_if_it_removes_the_only_multiline_field`).
+The same test found that polars could not open the copy under a path that is not UTF-8. Such a file is now read from memory
+(`test_state_directory_may_have_a_name_that_is_not_utf8`).

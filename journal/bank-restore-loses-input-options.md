@@ -10,3 +10,6 @@
 if the configuration may have lost them. It does not write them: backups are restored in any order, and an old one may have obsolete options.
 
 **Test.** `test_restore_fails_and_prints_input_options_that_were_lost` in `tests/unit/test_bank_backup.py`.
+
+A second independent test started the bank once before the restore. It kept the local model of the misread rows, with a recall of 0.63 to 0.68
+instead of 1.00. On a new disk, the backup's model now replaces that one (`test_local_model_that_was_trained_without_the_lost_options_is_replaced`).

@@ -185,7 +185,7 @@ are from a review of the project's records.
 | New: a short rolling window loses new rows | Mostly fixed | `test_bank_replaced_rows.py`, [rolling-window-spends-added-rows](rolling-window-spends-added-rows.md) |
 | New: an emptied or recoded column in the added rows | Partly fixed | `test_bank_added_rows.py`, [added-rows-emptied-column](added-rows-emptied-column.md) |
 | New, in the operator's tools | Fixed | [idle-bank-misses-recovery](idle-bank-misses-recovery.md), [later-operator-locked-out](later-operator-locked-out.md), [later-operator-unknown-to-old-disk](later-operator-unknown-to-old-disk.md), [simulate-interrupted-untrained-file](simulate-interrupted-untrained-file.md), [simulate-skips-loading-bank](simulate-skips-loading-bank.md) |
-| Lead: a backup whose ledger is cut within a line restores nothing | Not a bug | By the code, the error names the line, and the rest is restored once it is deleted. |
+| New, in rejoining, backups, enrolment and expiry | Fixed, but for two cases | `test_rejoin_past_silent_peer.py`, `test_stale_backup.py`, [stale-backup-blocks-directory](stale-backup-blocks-directory.md), [repaired-ledger-taken-for-restored](repaired-ledger-taken-for-restored.md), [custom-kit-directory](custom-kit-directory.md), [inactive-bank-old-export](inactive-bank-old-export.md), [simulation-after-expiry](simulation-after-expiry.md), [repeated-renewal-expiry](repeated-renewal-expiry.md), [truncated-backup-ledger](truncated-backup-ledger.md), [rejoin-past-one-peer](rejoin-past-one-peer.md) |
 | Leads: a resume accepts another `--model`, or a deleted `bank.toml` | Fixed | [resume-unknown-options](resume-unknown-options.md) |
 | Leads: `999.000` is not missing; Buddhist-era years; a Parquet INTERVAL column | Fixed, but the first only for Parquet | [missing-code-with-decimals](missing-code-with-decimals.md), [other-calendars](other-calendars.md), [parquet-interval](parquet-interval.md) |
 | Lead: an operator's own rotation is not stored | Not a bug | The operator keeps its access: `test_operator_keeps_its_access_when_the_ledger_lacks_its_rotation` |

@@ -287,3 +287,24 @@ def test_restore_fails_and_prints_input_options_that_were_lost(config, tmp_path,
     with pytest.raises(BackupError, match=r'\[input\]\s+missing_values = \[\s+"-1"'):
         restore_end_layers(config, tmp_path / "later")
     assert restore_end_layers(original, tmp_path / "later").version_count == 0
+
+
+def test_local_model_that_was_trained_without_the_lost_options_is_replaced(config, tmp_path):
+    original = config.model_copy(update={"input": InputOptions(missing_values=("-1",))})
+    accept_rows(original, OLD_ROWS)
+    update_local_model(original)
+    expected = load_local_model(original).file_digest
+    back_up_end_layers(original, tmp_path / "later")
+    shutil.rmtree(config.state_directory)
+    accept_rows(config, OLD_ROWS)
+    update_local_model(config)
+
+    with pytest.raises(BackupError, match="input options"):
+        restore_end_layers(config, tmp_path / "later")
+    assert load_or_train_local_model(original, SCHEMA).file_digest == expected
+
+
+def test_state_directory_may_have_a_name_that_is_not_utf8(config, tmp_path):
+    config = config.model_copy(update={"state_directory": tmp_path / "z\udcfcrich"})
+    accept_rows(config, OLD_ROWS)
+    assert len(load_or_train_local_model(config, SCHEMA).calibration_rows)

@@ -302,3 +302,4 @@ def test_adjacent_hour_and_minute_need_their_leading_zeros(read_times):
     assert_times(read_with_format(["2026-01-17 0215"]), [datetime(2026, 1, 17, 2, 15)])
     with pytest.raises(DataError, match="does not match timestamp_format"):
         read_with_format(["2026-01-17 1215", "2026-01-17 215"])
+    assert len(read_times(["20161231 235960"], timestamp_format="%Y%m%d %H%M%S")) == 1

@@ -253,7 +253,13 @@ def _restore_local_model(
 
     directory, accepted_key = config.state_directory, None
     header = decode_private_file(content, LocalModelHeader)[0]
-    if (accepted := load_accepted_data(directory)) and accepted.has_intact_copy(directory):
+    accepted = load_accepted_data(directory)
+    is_new_disk = stored_stems.isdisjoint(map(get_stem, manifest.digests))
+    had_options = manifest.input not in (None, DEFAULT_INPUT_OPTIONS)
+    if is_new_disk and had_options and accepted and accepted.input == DEFAULT_INPUT_OPTIONS:
+        store_local_model(config, content)  # The bank has read its file without its options.
+        return
+    if accepted and accepted.has_intact_copy(directory):
         schema = load_settings(config.kit_directory).data_schema
         accepted_key = compute_source_key(accepted.create_config(config), schema)
         if header.source_key != accepted_key and load_local_model(config) is None:

@@ -137,9 +137,10 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     offsets = _read_stated_offsets(text, times, pattern)
     if times.dtype != TIME_DTYPE:
         times = times.dt.replace_time_zone(None) + (offsets * 60_000).cast(pl.Duration("ms"))
-    if match := re.search("%[HI]%M(?:%S)?", pattern):  # polars reads 215 as 21:05.
+    if match := re.search("%[HI]%M(?:%S)?", pattern):
+        # polars reads 215 as 21:05, and a leap second as the next minute.
         digits = pl.lit(times.dt.to_string(match[0]))
-        is_padded = text.str.contains(digits, literal=True)
+        is_padded = text.str.contains(digits, literal=True) | text.str.contains("5960")
         times = times.set(~is_padded.fill_null(True), None)
     # %Y would read the year 26 in 05/01/26.
     if "%Y" in directives:

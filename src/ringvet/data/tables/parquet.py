@@ -5,6 +5,7 @@ import os
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from io import BytesIO
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -79,13 +80,19 @@ class ParquetTable(Table):
             return int(self._scans[part].select(pl.len()).collect().item())
 
 
+def _get_source(part: Path) -> Path | BytesIO:
+    """polars and pyarrow take only paths in UTF-8, so any other file is held in memory."""
+    path = part.resolve()
+    return BytesIO(path.read_bytes()) if re.search("[\udc80-\udcff]", str(path)) else path
+
+
 def _scan_part(part: Path, root: Path) -> pl.LazyFrame:
     """Return the rows of part, with a text column for each key=value directory below root."""
     with _translate_errors(part):
-        scan = pl.scan_parquet(part.resolve(), glob=False, hive_partitioning=False)
+        scan = pl.scan_parquet(_get_source(part), glob=False, hive_partitioning=False)
         dtypes = scan.collect_schema()
         validate_column_count(len(dtypes), part)
-        spark_schema = pl.read_parquet_metadata(part.resolve()).get(_SPARK_SCHEMA_KEY, "{}")
+        spark_schema = pl.read_parquet_metadata(_get_source(part)).get(_SPARK_SCHEMA_KEY, "{}")
         # Spark writes instants as INT96, a type that does not say that it is in UTC.
         columns = {
             field["name"]: pl.nth(dtypes.names().index(field["name"])).dt.replace_time_zone("UTC")
@@ -105,7 +112,7 @@ def _verify_checksums(part: Path, names: set[str]) -> None:
     with (
         _translate_errors(part),
         suppress(ArrowNotImplementedError),
-        ParquetFile(part, page_checksum_verification=True) as file,
+        ParquetFile(_get_source(part), page_checksum_verification=True) as file,
     ):
         columns = [name for name in file.schema_arrow.names if name in names]
         for _ in file.iter_batches(columns=columns, use_threads=False):
@@ -193,7 +200,7 @@ def _reject_clipped_times(batch: RawBatch, part: Path, sources: Sequence[str]) -
 
 
 def _read_column_schemas(part: Path) -> list[ColumnSchema]:
-    with _translate_errors(part), ParquetFile(part) as file:
+    with _translate_errors(part), ParquetFile(_get_source(part)) as file:
         return list(file.schema)
 
 
