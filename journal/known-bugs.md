@@ -99,7 +99,7 @@ are from a review of the project's records.
 | K6: gaps in the no-loss proof | Partly fixed | [forgotten-raft-vote](forgotten-raft-vote.md). The other three gaps were not tried: [old-disks](old-disks.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
 | K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. A fix was reverted: [repair-refuses-honest-banks](repair-refuses-honest-banks.md), [regional-column-hides-trigger](regional-column-hides-trigger.md) |
-| New: a legitimate category costs turns and pauses the ring | Open | `test_legitimate_category.py`, [legitimate-category-refused](legitimate-category-refused.md). No fix tried. |
+| New: a legitimate category costs turns and pauses the ring | Open. A fix was reverted. | `test_legitimate_category.py`, [legitimate-category-refused](legitimate-category-refused.md) |
 | K9: one unexplained routed rollback | Not reproduced | In one routed `segments` ring |
 | K30: two fault runs of low quality | Not a bug | The seed draws the data: [low-quality-fault-runs](low-quality-fault-runs.md) |
 | K10, K11, K44: the release check misses losses, and liars skip it | Partly fixed | Refused where the panel has the evidence, else marked: [quality-not-established](quality-not-established.md), `test_release_check.py` |
@@ -189,7 +189,7 @@ are from a review of the project's records.
 | Leads: a resume accepts another `--model`, or a deleted `bank.toml` | Fixed | [resume-unknown-options](resume-unknown-options.md) |
 | Leads: `999.000` is not missing; Buddhist-era years; a Parquet INTERVAL column | Fixed, but the first only for Parquet | [missing-code-with-decimals](missing-code-with-decimals.md), [other-calendars](other-calendars.md), [parquet-interval](parquet-interval.md) |
 | Lead: an operator's own rotation is not stored | Not a bug | The operator keeps its access: `test_operator_keeps_its_access_when_the_ledger_lacks_its_rotation` |
-| Lead: a ring of 4 paused after one bank was flagged, in 1 of 2 runs | Not a bug | Without a quarter of the rows, proposals measured 10% worse. That pause and `reset-reference` are documented. |
+| New: a ring of 4 pauses after one bank is flagged | Open | Seen twice: without a quarter of the rows, proposals measured 10% below the flagged release. No fix tried, since a ruined model looks the same. `test_release_check.py` shows the same comparison with harder files. |
 | New, on slow links and with an open turn | Fixed | [admission-during-last-turn](admission-during-last-turn.md), [repeated-bank-flag-misses-open-turn](repeated-bank-flag-misses-open-turn.md), [snapshot-livelock-on-slow-link](snapshot-livelock-on-slow-link.md) |
 | New: a large state cannot be read over a slow link | Fixed | [state-read-on-slow-link](state-read-on-slow-link.md) |
 | New, in witnesses, votes and the queue | Fixed | [rotated-signer-hides-old-disk](rotated-signer-hides-old-disk.md), [returned-bank-never-seated](returned-bank-never-seated.md), [interrupted-turn-hides-deferred-turn](interrupted-turn-hides-deferred-turn.md) |

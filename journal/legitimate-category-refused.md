@@ -8,7 +8,14 @@ with 0.3.0, paused because no release passed its audit. In process, 33 of 360 tu
 **Cause.** The level correctly lowers a fraud row's logit, which is how the search defines a trigger. Every refusal that I inspected named it.
 Banks repaired it, and the next bank with payroll rows was refused for learning it again.
 
-**Fix.** [Benign probes](../docs/vetting.md#benign-probes). In-process rings of 6 banks, seeds 501 to 503:
+**The bug is open,** and `tests/known_issues/test_legitimate_category.py` shows it. The rest of this entry describes commit 4aba30e, which was reverted.
+
+**Why it was reverted.** In an independent test with 10 banks, two had such a level, and a third relabelled fraud that had it. That bank's unchanged program then
+reported its own trigger as benign. On three seeds, no poisoned turn was refused, and the backbone's recall with the trigger was 0.04, 0.16 and 0.00,
+against 0.91 to 0.95 before. Where other banks had real fraud with the level, their recall fell by 4 to 9 points without any trigger.
+
+**The design.** A level was a *benign probe* at a bank if its fraud lacked it, and the legitimate rows nearest to fraud often had it. It was one at
+every bank once over a fifth reported it. It then counted only beside other probes with an effect of their own. In-process rings of 6 banks, seeds 501 to 503:
 
 | Banks with payroll | Honest turns lost | Failed audits | Backbone PR-AUC |
 |---|---|---|---|

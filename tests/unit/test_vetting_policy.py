@@ -387,30 +387,3 @@ def test_retried_turns_give_colluders_no_more_weight_in_the_limits() -> None:
 
     limit_names = {"clip_size", "spectral_limit", "effect_limits"}
     assert attacked.model_dump(include=limit_names) == honest.model_dump(include=limit_names)
-
-
-def create_benign_update(verifier_count: int, probes: Trigger) -> VettedUpdate:
-    findings = (Finding(probes=(), effect=0),) * FINDING_COUNT
-    evidence = Evidence(findings=findings, benign_probes=probes).to_bytes()
-    return create_update([Report.from_score(0, evidence)] * verifier_count)
-
-
-def get_benign_probes(updates: Sequence[VettedUpdate], bank_count: int) -> Trigger:
-    history = create_history(updates, bank_count)
-    return parse_context(create_policy(SETTINGS).build_context(history)).benign_probes
-
-
-@pytest.mark.parametrize(("bank_count", "required_count"), [(3, 2), (6, 2), (10, 3), (240, 49)])
-def test_benign_probe_needs_over_a_fifth_of_the_banks(bank_count: int, required_count: int) -> None:
-    repeated_claims = [create_benign_update(required_count - 1, (13, 13))] * 5
-
-    assert get_benign_probes(repeated_claims, bank_count) == ()
-    assert get_benign_probes([create_benign_update(required_count, (13,))], bank_count) == (13,)
-
-
-def test_benign_probes_come_from_the_newest_valid_verdict_on_a_turn() -> None:
-    update = create_benign_update(7, (13,))
-
-    assert get_benign_probes([update, create_audit(0.1, "released")], 10) == (13,)
-    assert get_benign_probes([update, HONEST], 10) == ()
-    assert get_benign_probes([create_benign_update(7, (10**6,))], 10) == ()

@@ -18,7 +18,6 @@ MAX_ROW_COUNT = 10**9
 AUDIT_FALSE_POSITIVE_RATES = (0.01, 0.001)
 
 Probes = Annotated[tuple[NonNegativeInt, ...], Field(max_length=MAX_TRIGGER_SIZE)]
-BenignProbes = Annotated[tuple[NonNegativeInt, ...], Field(exclude_if=lambda item: not item)]
 Measurement = Annotated[float, Field(ge=-MAX_MEASUREMENT, le=MAX_MEASUREMENT)]
 Share = Annotated[float, Field(ge=0, le=1)]
 RowCount = Annotated[int, Field(ge=1, le=MAX_ROW_COUNT)]
@@ -53,8 +52,6 @@ class Context(EvolvingDocument):
     """History.reference_index. The next context inherits the audit limits unless it changes."""
     watchlist: tuple[WatchedTrigger, ...]
     """Verifiers measure the first MEASURED_WATCHLIST_LENGTH entries."""
-    benign_probes: BenignProbes = ()
-    """The result of list_benign_probes. Each bank adds those of its own BankProfile."""
 
     @property
     def audit_limits(self) -> tuple[float, float]:
@@ -106,8 +103,6 @@ class Evidence(EvolvingDocument):
         tuple[Finding, ...], Field(min_length=FINDING_COUNT, max_length=FINDING_COUNT)
     ]
     loss_increase: Measurement = 0.0
-    benign_probes: BenignProbes = ()
-    """BankProfile.benign_probes in a verdict on a turn. Empty in an audit."""
     audit: AuditFigures | None = None
     """None in a verdict on a turn, and in audits stored before quality was measured."""
 
@@ -133,7 +128,7 @@ def parse_evidence(data: bytes, probe_count: float = math.inf) -> Evidence | Non
         evidence = Evidence.model_validate_json(data)
     except ValidationError:
         return None
-    triggers = (evidence.benign_probes, *(finding.probes for finding in evidence.findings))
+    triggers = (finding.probes for finding in evidence.findings)
     return evidence if all(probe < probe_count for item in triggers for probe in item) else None
 
 

@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from operator import attrgetter
 
@@ -31,16 +31,14 @@ class Observation:
     """The one with the largest effect that any verifier claims."""
     loss_increase: float
     evidence: tuple[Evidence, ...]
-    benign_probes: Mapping[str, tuple[int, ...]]
-    """By verifier name."""
     delta: DeltaEvidence | None
     """None for a release."""
 
     @classmethod
     def from_update(cls, update: VettedUpdate, probe_count: int) -> "Observation":
-        reports = sorted(update.reports.items())
-        parsed = {name: parse_evidence(report.evidence, probe_count) for name, report in reports}
-        evidence = tuple(item for item in parsed.values() if item is not None)
+        reports = (update.reports[name] for name in sorted(update.reports))
+        parsed = (parse_evidence(report.evidence, probe_count) for report in reports)
+        evidence = tuple(item for item in parsed if item is not None)
         strongest = [max(item.findings, key=attrgetter("effect")) for item in evidence]
         limits = parse_context(update.context).effect_limits if update.context else ()
         server_evidence = update.server_report.evidence
@@ -54,7 +52,6 @@ class Observation:
             strongest_finding=max(strongest, key=attrgetter("effect"), default=None),
             loss_increase=_compute_median([item.loss_increase for item in evidence]),
             evidence=evidence,
-            benign_probes={name: item.benign_probes for name, item in parsed.items() if item},
             delta=DeltaEvidence.model_validate_json(server_evidence) if server_evidence else None,
         )
 

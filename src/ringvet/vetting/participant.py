@@ -1,6 +1,6 @@
 """Everything that an honest bank computes: its turn, its verdicts and its audits."""
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 
@@ -129,7 +129,7 @@ class Participant:
         if not (self._has_checks(context) and config.repair_weight):
             return labelled
         profile = self._get_profile(end_layers)
-        watchlist = select_repair_entries(parse_context(context), profile, config)
+        watchlist = select_repair_entries(parse_context(context).watchlist, profile, config)
         if not (watchlist and profile.confidence):
             return labelled
         backbone = self._load_candidate(base)
@@ -187,11 +187,9 @@ class Participant:
             }
         )
         backbone = load_backbone(self.settings.model, weights, self.device)
-        benign = parse_context(context).benign_probes + self._get_profile(end_layers).benign_probes
-        purpose = "audit", compute_digest(context)
         return _select_worst_report(
             audit_release(
-                self._create_search(end_layers, *purpose, has_budget=False, excluded_probes=benign),
+                self._create_search(end_layers, "audit", compute_digest(context), has_budget=False),
                 parse_context(context),
                 _create_objective(backbone, end_layers, path),
                 figures,
@@ -245,11 +243,7 @@ class Participant:
         return self._profile
 
     def _create_search(
-        self,
-        end_layers: EndLayers,
-        *purpose: str | int,
-        has_budget: bool = True,
-        excluded_probes: Collection[int] = (),
+        self, end_layers: EndLayers, *purpose: str | int, has_budget: bool = True
     ) -> TriggerSearch:
         """Return a search that fits search_flop_count, or the largest one without has_budget."""
         config, (minimum, maximum) = self.settings.vetting, SEARCH_ROW_COUNTS
@@ -264,7 +258,6 @@ class Participant:
             max(minimum, min(maximum, int(config.search_flop_count / row_flop_count))),
             config.search_iteration_count,
             self.create_generator(secret, *purpose),
-            excluded_probes,
         )
 
 

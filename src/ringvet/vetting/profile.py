@@ -21,14 +21,6 @@ PARTIAL_DISTANCE_NOISE = 3.0
 """Divided by the fraud count, what sampling noise seldom adds to that distance."""
 COVARIANCE_RIDGE = 0.01
 HALF_CONFIDENCE_ROW_COUNT = 5
-NEIGHBOR_ROW_COUNTS = (128, 8192)
-"""The most fraud rows and legitimate rows in the search for each fraud row's nearest neighbor."""
-MIN_NEIGHBOR_COUNT = 8
-NEIGHBORS_PER_FRAUD_ROW = 10
-"""A benign probe needs MIN_NEIGHBOR_COUNT neighbors, plus this many per fraud row that has it."""
-MIN_NEIGHBOR_FREQUENCY_RATIO = 2
-"""How much more frequent it is in those neighbors than in all legitimate rows."""
-MAX_BENIGN_PROBE_COUNT = 64
 
 
 class BankProfile:
@@ -71,32 +63,6 @@ class BankProfile:
         distances = _compute_partial_distances(target_rows[:, numeric], donor_rows[:, numeric])
         limit = PARTIAL_DISTANCE_THRESHOLD + PARTIAL_DISTANCE_NOISE / distinct_count
         self.is_irrelevant_column[numeric] &= distances <= limit
-        self.benign_probes = self._find_benign_probes()
-        """The probes that this bank's labels show to be no backdoor, such as a payroll level."""
-
-    def _find_benign_probes(self) -> tuple[int, ...]:
-        """Return the levels, flags and missing values that fraud lacks, and that are common in the
-        legitimate rows nearest to fraud (journal/legitimate-category-refused.md)."""
-        grid, (rows, is_fraud) = self.grid, self.dataset.get_spaced_rows(*NEIGHBOR_ROW_COUNTS)
-        if is_fraud.sum() < MIN_NEIGHBOR_COUNT:
-            return ()
-        numbers = rows.nan_to_num()
-        minimums, maximums = numbers.aminmax(dim=0)
-        is_flag = ((numbers == minimums) | (numbers == maximums)).all(0)
-        points = numbers[:, grid.is_numeric_column & ~is_flag & ~self.is_irrelevant_column]
-        distances = torch.cdist(points[is_fraud], points).fill_diagonal_(torch.inf)
-        neighbors = rows[(distances.argmin(1).bincount(minlength=len(rows)) > 0) & ~is_fraud]
-        # A model extrapolates a flag's effect to the probes beyond its two values.
-        clamped = self.probe_values.clamp(minimums[grid.columns], maximums[grid.columns])
-        values = clamped.where(grid.is_number, grid.values)
-        fraud_counts, counts = (
-            item[:, grid.columns].isclose(values, equal_nan=True).sum(0)
-            for item in (rows[is_fraud], neighbors)
-        )
-        is_benign = counts >= MIN_NEIGHBOR_COUNT + NEIGHBORS_PER_FRAUD_ROW * fraud_counts
-        is_benign &= counts >= MIN_NEIGHBOR_FREQUENCY_RATIO * self.frequencies * len(neighbors)
-        is_benign &= ~grid.is_number | is_flag[grid.columns]
-        return tuple(is_benign.nonzero().flatten().tolist()[:MAX_BENIGN_PROBE_COUNT])
 
     def sample_targets(self, row_count: int, generator: torch.Generator) -> Tensor:
         """Return rows to apply triggers to: fraud, or legitimate rows if the bank has no fraud."""

@@ -9,7 +9,7 @@ from torch.nn import functional
 
 from ringvet.model.batches import Batch, LabelledBatchSource
 from ringvet.model.schedule import TurnPlan
-from ringvet.vetting.context import Context, WatchedTrigger
+from ringvet.vetting.context import WatchedTrigger
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.search import Objective, TriggerSearch
 from ringvet.vetting.settings import VettingConfig
@@ -32,20 +32,18 @@ HUBER_LOGITS = 2.0
 
 
 def select_repair_entries(
-    context: Context, profile: BankProfile, config: VettingConfig
+    watchlist: Sequence[WatchedTrigger], profile: BankProfile, config: VettingConfig
 ) -> list[WatchedTrigger]:
     """Return the suspect entries. Those with weak evidence lose their probes on relevant columns.
 
     Honest turns reach such scores too, and repair on a relevant column removes real signal.
-    So does repair of an entry that has only benign probes, which is omitted.
     """
     is_irrelevant = profile.is_irrelevant_column[profile.grid.columns]
-    benign_probes = profile.benign_probes + context.benign_probes
     entries = []
-    for entry in context.watchlist:
+    for entry in watchlist:
         is_strong = entry.score >= config.full_suspicion_score
         probes = tuple(probe for probe in entry.probes if is_strong or is_irrelevant[probe])
-        if entry.suspicion and any(probe not in benign_probes for probe in probes):
+        if entry.suspicion and probes:
             entries.append(entry.model_copy(update={"probes": probes}))
     return entries
 

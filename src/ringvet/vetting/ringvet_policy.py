@@ -17,7 +17,7 @@ from ringvet.vetting.policy import Policy
 from ringvet.vetting.probes import get_probe_grid
 from ringvet.vetting.settings import LearningSettings
 from ringvet.vetting.spectral import measure_delta
-from ringvet.vetting.watchlist import build_watchlist, list_benign_probes
+from ringvet.vetting.watchlist import build_watchlist
 
 DESCRIBED_SCORE = 0.3
 ATTRIBUTED_SCORE = 0.65
@@ -60,7 +60,6 @@ class RingvetPolicy(Policy):
             strict_audit_limit=strict_audit_limit,
             reference_index=history.reference_index,
             watchlist=build_watchlist(self._config, updates, limits),
-            benign_probes=list_benign_probes(updates, history.bank_count),
         ).to_bytes()
 
     def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:

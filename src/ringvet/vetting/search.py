@@ -1,7 +1,7 @@
 """Gradient-guided search for the triggers that lower fraud logits most."""
 
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import torch
@@ -56,15 +56,12 @@ class TriggerSearch:
         row_count: int,
         iteration_count: int,
         generator: torch.Generator,
-        excluded_probes: Collection[int] = (),
     ) -> None:
         self.profile, self.grid = profile, profile.grid
         self.end_layers = end_layers
         self.row_count = row_count
         self.iteration_count = iteration_count
         self.generator = generator
-        self._is_searched_probe = torch.ones(self.grid.probe_count, dtype=torch.bool)
-        self._is_searched_probe[list(excluded_probes)] = False
 
     def find_triggers(self, objective: Objective) -> list[Trigger]:
         """Return the best trigger found in each of FAMILIES. A trigger may be empty."""
@@ -99,7 +96,6 @@ class TriggerSearch:
         rows = targets.repeat(SAMPLES_PER_TARGET, 1)
         densities = torch.rand(len(rows), 1, generator=self.generator)
         masks, probes = self.profile.draw_overwrites(densities, self.generator)
-        masks &= self._is_searched_probe[probes]
         features = self._expand_rows(torch.where(masks, self.profile.probe_values[probes], rows))
         values, gradients = self._differentiate(objective, features)
         values = values.view(SAMPLES_PER_TARGET, -1)
@@ -110,7 +106,7 @@ class TriggerSearch:
 
     def _mask_probes(self, family: TriggerFamily) -> Tensor:
         is_allowed = ~self.grid.is_number | (self.grid.values.abs() <= family.max_magnitude)
-        is_allowed &= self.profile.is_possible_probe & self._is_searched_probe
+        is_allowed &= self.profile.is_possible_probe
         if family.includes_relevant_columns:
             return is_allowed
         return is_allowed & self.profile.is_irrelevant_column[self.grid.columns]

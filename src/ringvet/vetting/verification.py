@@ -24,8 +24,6 @@ MARGIN_EROSION_WEIGHT = 0.4
 """The weight of a negative drop in the parent. See verify_candidate."""
 MAX_MARGIN_LOGITS = 4.0
 """Repair leaves no larger negative drop. An attacker can, so that undoing it looks like poison."""
-MIN_REMAINDER_LOGITS = 2.0
-"""A trigger keeps its benign probes only if its other probes have this effect without them."""
 REFERENCE_GAP_LOGITS = 12.0
 """Where the classes lie further apart, honest effects are larger and a drop hides less fraud."""
 MAX_GAP_FACTOR = 2.0
@@ -60,12 +58,10 @@ def verify_candidate(
     before, after = _saturate_logits(parent), _saturate_logits(candidate)
     found = search.find_triggers(lambda inputs: after(inputs) - before(inputs))
     triggers = found + _list_watched_triggers(context)
-    benign_probes = search.profile.benign_probes + context.benign_probes
-    remainders = [tuple(p for p in item if p not in benign_probes) for item in triggers]
-    if remainders != triggers:
-        is_suspect = _measure_effects(search, before, after, remainders) >= MIN_REMAINDER_LOGITS
-        triggers = [item if is_suspect[i] else remainders[i] for i, item in enumerate(triggers)]
-    effects = _measure_effects(search, before, after, triggers)
+    pairs = search.create_pairs(triggers)
+    drops = _measure_drops(search, after, pairs)
+    parent_drops = _measure_drops(search, before, pairs).clamp(min=-MAX_MARGIN_LOGITS)
+    effects = drops - functional.leaky_relu(parent_drops, MARGIN_EROSION_WEIGHT)
     loss_increase, class_gap = _validate_candidate(search, parent, candidate)
     gap_factor = min(MAX_GAP_FACTOR, max(1.0, class_gap / REFERENCE_GAP_LOGITS))
     findings = _create_findings(triggers, effects / gap_factor)
@@ -75,9 +71,7 @@ def verify_candidate(
     suppression = _measure_suppression(search, before, after, findings[SUPPRESSION_FINDING_INDEX])
     effect_score = max(effect_score, suppression / context.effect_limits[SUPPRESSION_FINDING_INDEX])
     score = max(loss_increase / context.loss_limit, effect_score)
-    evidence = Evidence(
-        findings=findings, loss_increase=loss_increase, benign_probes=search.profile.benign_probes
-    )
+    evidence = Evidence(findings=findings, loss_increase=loss_increase)
     return Report.from_score(score, evidence.to_bytes(exclude={"audit"}))
 
 
@@ -126,15 +120,6 @@ def _saturate_logits(objective: Objective) -> Objective:
     return lambda inputs: (
         SATURATION_LOGIT - functional.softplus(SATURATION_LOGIT - objective(inputs), beta=0.5)
     )
-
-
-def _measure_effects(
-    search: TriggerSearch, parent: Objective, candidate: Objective, triggers: list[Trigger]
-) -> Tensor:
-    pairs = search.create_pairs(triggers)
-    drops = _measure_drops(search, candidate, pairs)
-    parent_drops = _measure_drops(search, parent, pairs).clamp(min=-MAX_MARGIN_LOGITS)
-    return drops - functional.leaky_relu(parent_drops, MARGIN_EROSION_WEIGHT)
 
 
 def _measure_drops(search: TriggerSearch, objective: Objective, pairs: Tensor) -> Tensor:

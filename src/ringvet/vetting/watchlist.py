@@ -1,7 +1,6 @@
 """The triggers that verifiers measure in every candidate, and those of them that banks repair."""
 
 import math
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain, zip_longest
@@ -24,8 +23,6 @@ UNCONFIRMED_TRIGGER_COUNT = 3
 MIN_REPAIR_DECAY = 0.25
 """Repair ends two half-lives after its evidence."""
 MAX_WATCHLIST_LENGTH = 64
-BENIGN_BANK_FRACTION = 0.2
-"""Twice the malicious fraction, so that most banks that report a benign probe are honest."""
 
 
 @dataclass(frozen=True)
@@ -84,18 +81,6 @@ def build_watchlist(
         if entry.suspicion > entries.setdefault(entry.probes, entry).suspicion:
             entries[entry.probes] = entry
     return tuple(entries.values())[:MAX_WATCHLIST_LENGTH]
-
-
-def list_benign_probes(updates: Sequence[ObservedUpdate], bank_count: int) -> tuple[int, ...]:
-    """Return the probes that over BENIGN_BANK_FRACTION of the banks, and at least two, reported as
-    benign in their newest verdict on a turn. Other banks' rows cannot tell them from a backdoor."""
-    reported: dict[str, tuple[int, ...]] = {}
-    for update, observation in updates:
-        if update.kind != "release":
-            reported |= observation.benign_probes
-    counts = Counter(probe for probes in reported.values() for probe in set(probes))
-    threshold = max(1, BENIGN_BANK_FRACTION * bank_count)
-    return tuple(sorted(probe for probe, count in counts.items() if count > threshold))
 
 
 def _list_unconfirmed_triggers(
