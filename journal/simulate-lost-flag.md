@@ -7,7 +7,8 @@
 
 **Cause.** `simulate` submitted commands without the operator's record of them, and never read that record.
 
-**Fix.** It stores its commands as the other tools do, and repeats each lost flag once. An error would leave no running ring in which to
+**Fix.** It stores its commands as the other tools do, and repeats each lost flag or member status once. With flags alone, a resumed bank stayed suspended.
+An error would leave no running ring in which to
 repeat a flag of a checkpoint. A ledger file that the new one does not extend is kept under another name.
 
 **Test.** `test_flag_that_a_forced_recovery_undid_is_repeated_before_the_export` in `tests/integration/test_simulate_resume.py`.

@@ -376,3 +376,20 @@ def test_suspended_bank_keeps_only_an_export_of_the_final_release(copy):
 
     simulate(copy, "--laps", "2")
     assert list_exported_banks() == list("abc")
+
+
+def test_lost_resumption_is_repeated_after_the_lost_flag(copy):
+    def run_with_actions(*actions):
+        with LocalCluster(copy / "run", plan_run(copy)) as cluster:
+            return asyncio.run(RunMonitor(cluster, None, actions).wait_for_completion())
+
+    directory = copy / "run/replicas/replica-0"
+    run_command("replica", "backup", copy / "backup", cwd=directory)
+    run_with_actions(FlagBanks(names=("b",)), SetMemberStatus(name="b", status="active"))
+    shutil.rmtree(directory / "state")
+    run_command("replica", "restore", copy / "backup", cwd=directory)
+    run_command("replica", "recover", "--yes", cwd=directory)
+
+    state = run_with_actions()
+
+    assert state.last_flag_index and state.is_active("b")

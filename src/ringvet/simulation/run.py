@@ -33,6 +33,7 @@ from ringvet.protocol.commands import (
     FlagCheckpoint,
     ResumeRing,
     SetLapCount,
+    SetMemberStatus,
 )
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.ledger import LedgerEntry
@@ -158,7 +159,10 @@ class RunMonitor:
             self._actions[:1] = [ResumeRing()] if is_resumed else []
             return False
         for action in await list_undone_actions(client, stored_commands, state):
-            if isinstance(action, FlagBanks | FlagCheckpoint) and action not in self._sent_actions:
+            if (
+                isinstance(action, FlagBanks | FlagCheckpoint | SetMemberStatus)
+                and action not in self._sent_actions
+            ):
                 print(f"Warning: the ledger has lost {action!r}. Repeating it.", file=sys.stderr)
                 await self._submit_action(client, action)
                 return False
