@@ -144,3 +144,25 @@ def test_outages_of_the_leaders_link_cost_no_bank_its_turn(tmp_path, replica_cou
 
             if replica_count > 1:
                 wait_until(lambda: get_leader(cluster) not in (None, leader), TIMEOUT_SECONDS)
+
+
+def test_leader_under_which_every_turn_times_out_is_replaced(tmp_path):
+    """The leader cannot distinguish these slow banks from a slow link of its own."""
+    spec = create_procedure_spec(tmp_path, bank_count=4)
+    steps = dict.fromkeys(("min_step_count", "max_step_count"), 100_000)
+    training = spec.settings.training.model_copy(update=steps)
+    timeouts = dict.fromkeys(("step_timeout_seconds", "turn_timeout_seconds"), 1.0)
+    spec = replace(
+        spec,
+        settings=spec.settings.model_copy(update={"training": training}),
+        timeouts=spec.timeouts.model_copy(update=timeouts),
+    )
+    with LocalCluster(tmp_path, spec) as cluster:
+        wait_for(cluster, "running")
+
+        def count_leaders_with_timeouts():
+            entries = read_ledger(cluster)
+            refusals = (item for item in entries if item["record"].get("reason") == "timeout")
+            return len({entry["signer"] for entry in refusals})
+
+        wait_until(lambda: count_leaders_with_timeouts() > 1, TIMEOUT_SECONDS)

@@ -3,6 +3,8 @@
 import asyncio
 from unittest.mock import Mock
 
+import pytest
+
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.log import RingLog
 from ringvet.replica.sessions import BankSession, SessionRegistry
@@ -60,3 +62,35 @@ async def test_leader_sends_the_epoch_to_banks_that_connect_before_and_during_it
 
     assert [session.events.get_nowait().epoch for session in sessions] == [7] * len(sessions)
     informing.cancel()
+
+
+@pytest.mark.parametrize(("bank_count", "tolerated_count"), [(4, 1), (30, 3)])
+@run_in_event_loop
+async def test_only_timeouts_of_over_a_tenth_of_the_banks_without_a_turn_allow_a_takeover(
+    bank_count, tolerated_count, monkeypatch
+):
+    clock = Mock(return_value=0.0)
+    monkeypatch.setattr("ringvet.replica.sessions.monotonic", clock)
+    ring = RingDriver(bank_count=bank_count)
+    log = RingLog(ring.entries[0].record.charter, get_member(REPLICAS[0]))
+    registry = SessionRegistry(log, Timeouts())
+
+    async def accept_turn():
+        ring.accept_attempts(1)
+        for entry in ring.entries[log.length :]:
+            await log.append(MemoryLeadership(), entry.record)
+
+    for bank in ring.banks:
+        registry.open_session(BankSession(bank, row_count=1))
+    for slow_banks in (ring.banks[:tolerated_count], ring.banks[-tolerated_count:]):
+        await accept_turn()
+        for bank in slow_banks * 4:
+            registry.record_turn_timeout(bank)
+        assert registry.has_quorum()
+
+    registry.record_turn_timeout(ring.banks[0])
+    assert not registry.has_quorum()
+
+    clock.return_value = 11.0
+    registry.record_turn_timeout(ring.banks[1])
+    assert registry.has_quorum()

@@ -100,10 +100,9 @@ class AttemptRunner:
                 # If every connection was reset, the other banks' sessions close meanwhile.
                 await asyncio.sleep(term.timeouts.heartbeat_interval_seconds / 4)
                 if term.sessions.has_link_outage():
-                    reason, detail = (
-                        RefusalReason.INTERRUPTED,
-                        "the leader had a link outage",
-                    )
+                    reason, detail = RefusalReason.INTERRUPTED, "the leader had a link outage"
+            elif reason is RefusalReason.TIMEOUT and attempt.slot:
+                term.sessions.record_turn_timeout(attempt.slot.bank)
             await self._refuse(attempt, reason, detail)
             return
         except STORAGE_ERRORS as error:

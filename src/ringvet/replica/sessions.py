@@ -3,7 +3,7 @@
 import asyncio
 from dataclasses import dataclass, field
 from itertools import filterfalse, islice
-from math import ceil
+from math import ceil, inf
 from time import monotonic
 
 import structlog
@@ -98,6 +98,9 @@ class SessionRegistry:
         self._subscriber_lost_at: dict[str, float] = {}
         self._outage_times: list[float] = []
         """The first and last loss of all subscribed banks since a turn was last sealed."""
+        self._timed_out_banks: set[str] = set()
+        self._slow_link_end_time = -inf
+        self._outage_seconds = LINK_OUTAGE_TIMEOUT_FACTOR * timeouts.heartbeat_timeout_seconds
         # Counting heartbeats, not seconds, keeps a stall of this process from condemning banks.
         self._missed_limit = ceil(
             timeouts.heartbeat_timeout_seconds / timeouts.heartbeat_interval_seconds
@@ -166,8 +169,10 @@ class SessionRegistry:
         """Return whether enough banks are connected to this replica for the turns to go on.
 
         Missed heartbeats are ignored: only the leader sends any, so followers would seem healthier.
-        A second link outage without a turn between the two does count.
+        A second link outage without a turn between the two does count, and so does a slow link.
         """
+        if monotonic() < self._slow_link_end_time:
+            return False
         times, timeout_seconds = self._outage_times, self._timeouts.heartbeat_timeout_seconds
         if not self._log.length or (
             self.has_link_outage() and times[-1] - times[0] > timeout_seconds
@@ -180,8 +185,18 @@ class SessionRegistry:
 
     def has_link_outage(self) -> bool:
         """Return whether all subscribed banks were just lost together."""
-        seconds = LINK_OUTAGE_TIMEOUT_FACTOR * self._timeouts.heartbeat_timeout_seconds
-        return any(monotonic() - time < seconds for time in self._outage_times)
+        return any(monotonic() - time < self._outage_seconds for time in self._outage_times)
+
+    def record_turn_timeout(self, bank: str) -> None:
+        """Allow a takeover once over a tenth of the banks have timed out without a sealed turn.
+
+        Only another leader can show whether the banks or this replica's link are slow.
+        """
+        self._timed_out_banks.add(bank)
+        if len(self._timed_out_banks) > max(1, len(self._log.state.active_names[Role.BANK]) // 10):
+            logger.warning("slow_link_suspected", timed_out_banks=sorted(self._timed_out_banks))
+            self._timed_out_banks.clear()
+            self._slow_link_end_time = monotonic() + self._outage_seconds
 
     def list_banks_without_rows(self) -> list[str]:
         """Return the connected banks that cannot vote on turns and releases."""
@@ -272,6 +287,8 @@ class SessionRegistry:
     def _observe(self, entry: LedgerEntry, _attempt: Attempt | None) -> None:
         if isinstance(entry.record, CandidateSealed) and entry.record.completion:
             self._outage_times.clear()
+            self._timed_out_banks.clear()
+            self._slow_link_end_time = -inf
         if self._log.state.last_flag_index == entry.index:
             # A flag reads the archive, which banks lack, so they get a new snapshot instead.
             stale_sessions, self._subscribed = self._subscribed, {}

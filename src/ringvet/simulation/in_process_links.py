@@ -84,6 +84,9 @@ class MemorySessions:
     def has_link_outage(self) -> bool:
         return False
 
+    def record_turn_timeout(self, bank: str) -> None:
+        return
+
     def subscribe_standby(self) -> None:
         return
 
