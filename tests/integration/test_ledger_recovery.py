@@ -3,6 +3,8 @@
 import asyncio
 import os
 import signal
+import subprocess
+import sys
 
 import pytest
 from aetcd.rpc.rpc_pb2 import StatusRequest
@@ -16,7 +18,7 @@ from ringvet.storage import etcd_ledger
 from ringvet.storage.etcd_client import EtcdClient, Term
 from ringvet.storage.etcd_process import EtcdProcess
 from ringvet.storage.etcd_wal import read_log_position
-from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
+from ringvet.storage.ledger import CorruptEntryError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.transport.credentials import Credentials
 from tests.ledger_cluster import (
     BANK_NAMES,
@@ -248,3 +250,51 @@ async def test_member_that_hangs_at_start_is_restarted_without_a_quorum(tmp_path
         await cluster.start(["b", "c"])
         await cluster.check_entries(cluster.names)
         assert frozen_pids != [cluster.get_etcd_pid("b")]
+
+
+def corrupt_entry(cluster, name, index):
+    """Use a child process, since closing the file in this one would release SQLite's locks."""
+    program = (
+        "import mmap, sys; file = open(sys.argv[1], 'r+b'); data = mmap.mmap(file.fileno(), 0)\n"
+        "data[:] = data[:].replace(sys.argv[2].encode(), b'x' * len(sys.argv[2]))"
+    )
+    path = cluster.configs[name].state_directory / "ledger.sqlite"
+    bank = LedgerEntry.from_bytes(cluster.entries[index]).record.bank
+    subprocess.run([sys.executable, "-c", program, path, bank], check=True)
+
+
+@run_in_event_loop
+async def test_running_replica_finds_and_repairs_an_entry_that_nobody_reads(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 50)
+        await cluster.check_entries(cluster.names)
+        await cluster.kill("c")  # Closing the database moves the entries out of its WAL.
+        await cluster.start("c")
+        await cluster.check_entries(cluster.names)
+
+        corrupt_entry(cluster, "c", 20)
+
+        with pytest.raises(LedgerRewoundError):
+            await cluster.wait_until(lambda: False)
+        await cluster.start("c")
+        await cluster.check_entries(cluster.names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair keeps only a prefix")
+@run_in_event_loop
+async def test_replicas_with_different_corrupt_entries_repair_each_other(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 50)
+        await cluster.check_entries(cluster.names)
+        async with connect_etcd(cluster, "a") as channel:
+            await EtcdClient(channel).delete_entries(40)
+        await cluster.kill(cluster.names)
+        for name, index in zip(cluster.names, (10, 20, 30), strict=True):
+            corrupt_entry(cluster, name, index)
+
+        await cluster.start(cluster.names)
+
+        get_reason = cluster.ledgers["c"].get_wait_reason
+        await cluster.wait_until(lambda: not get_reason() or "ledger entry 30" in get_reason())
+        assert get_reason() is None
+        await cluster.check_entries(cluster.names)

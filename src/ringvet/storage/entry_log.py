@@ -244,8 +244,10 @@ class EntryLog:
             return self._executor.submit(b"".join, rows).result()
 
     async def verify_old_entries(self) -> None:
-        """Slowly verify the entries before the tail, while peers can replace a corrupt one."""
-        for start in range(0, self.length - VERIFIED_TAIL_LENGTH, WATCH_BATCH_SIZE):
+        """Slowly verify every stored entry, while peers can replace a corrupt one."""
+        # SQLite's page cache would hide damage to the file.
+        await self._run(lambda: self._connection.execute("PRAGMA shrink_memory").fetchall())
+        for start in range(0, self.length, WATCH_BATCH_SIZE):
             if self.corruption_found.is_set():
                 return
             await self.read(start, WATCH_BATCH_SIZE)

@@ -21,6 +21,7 @@ from ringvet.storage.ledger import Leadership, Ledger, LedgerUnavailableError
 
 CHECK_INTERVAL_SECONDS = 0.2
 DELETION_CHECK_INTERVAL_SECONDS = 1.0
+SCRUB_PASS_INTERVAL_SECONDS = 10.0
 START_CHECK_INTERVAL_SECONDS = 0.05
 MAX_EPOCH_INCREMENT = 1 << 20
 
@@ -99,7 +100,10 @@ class ReplicaLedger(ABC):
         """Open and close the ledger as the evidence changes. Runs until cancelled."""
         self.epoch = max(self.epoch, await read_last_epoch(self._log))
         await run_until_first_completes(
-            self._supervise_backend(), self._detect_corruption(), self._detect_deletion()
+            self._supervise_backend(),
+            self._detect_corruption(),
+            self._detect_deletion(),
+            self._scrub_continuously(),
         )
 
     async def _detect_deletion(self) -> None:
@@ -107,8 +111,15 @@ class ReplicaLedger(ABC):
             await asyncio.sleep(DELETION_CHECK_INTERVAL_SECONDS)
             await self._log.rewrite_deleted_files()
 
+    async def _scrub_continuously(self) -> None:
+        while True:
+            try:
+                await self._log.verify_old_entries()
+            except EntryLogError as error:  # _detect_corruption acts if the file is corrupt.
+                logger.error("ledger_scrub_failed", error=str(error))
+            await asyncio.sleep(SCRUB_PASS_INTERVAL_SECONDS)
+
     async def _detect_corruption(self) -> None:
-        await self._log.verify_old_entries()
         await self._log.corruption_found.wait()
         raise EntryLogError(f"{self._log.path} is corrupt")
 
