@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import time
 from functools import partial
 from unittest.mock import Mock
 
@@ -48,6 +49,8 @@ def fail_object_writes(directory, _role, name):
     def write_unless_marked(path, data):
         if (directory / f"{name}.unwritable").exists():
             raise OSError(errno.EIO, os.strerror(errno.EIO))
+        while (directory / f"{name}.frozen").exists():
+            time.sleep(0.1)
         write(path, data)
 
     objects.write_atomically = write_unless_marked
@@ -88,3 +91,26 @@ def test_write_errors_are_reported_and_a_writable_follower_takes_the_uploads(tmp
 
     with cluster:
         run_scenario(cluster, scenario)
+
+
+def test_leader_whose_object_writes_block_is_replaced_and_recovers(tmp_path):
+    cluster = create_cluster(tmp_path, 4, 3, initializer=partial(fail_object_writes, tmp_path))
+
+    async def publish_during_freeze(ring):
+        leader = (await wait_for_status(ring.operator, "healthy", TIMEOUT_SECONDS)).leader
+        marker = tmp_path / f"{leader}.frozen"
+        marker.touch()
+        try:
+            assert (await ring.publish_sample("bank-000")).status == "accepted"
+            status = None
+            while status is None:
+                status = (await ring.operator.get_statuses())[leader]
+            assert not status.is_ready
+            assert "objects does not complete" in status.activity.awaiting
+        finally:
+            marker.unlink()
+        status = await wait_for_status(ring.operator, "healthy", TIMEOUT_SECONDS)
+        assert status.has_reached("healthy")
+
+    with cluster:
+        run_scenario(cluster, publish_during_freeze)

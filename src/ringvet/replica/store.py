@@ -25,6 +25,9 @@ CACHED_PARAMETER_COUNT = 16_000_000
 MINIMUM_CACHE_CAPACITY = 3
 MAXIMUM_CACHE_CAPACITY = 32
 MIN_PROBE_BYTES = 4096
+WRITE_TIMEOUT_SECONDS = 10.0
+MIN_WRITE_BYTES_PER_SECOND = 4e6
+"""Extends WRITE_TIMEOUT_SECONDS for a large object."""
 STORAGE_ERRORS = (
     OSError,
     DiskFullError,
@@ -56,7 +59,7 @@ class CheckpointStore:
         """Those that it lacks and that every peer, when last asked, lacked too."""
         self.changes = ChangeNotifier()
         self.write_error: str | None = None
-        """Why the last write failed, until one of at least its size succeeds."""
+        """Why the last write failed or is overdue, until one of at least its size succeeds."""
         self._failed_byte_count = 0
         self._built_digests: dict[int, str] = {}
         """By attempt id, the delta that this replica built. Until it is sealed, no disk has it."""
@@ -80,15 +83,27 @@ class CheckpointStore:
     def can_write_objects(self) -> bool:
         return self.write_error is None
 
+    def _record_write_error(self, error: str, byte_count: int) -> None:
+        if self.can_write_objects():
+            logger.error("object_write_failed", error=error)
+        self.write_error, self._failed_byte_count = error, byte_count
+
     @contextmanager
     def _record_write_result(self, byte_count: int) -> Iterator[None]:
+        """A write to a frozen volume raises nothing, so it counts as failed while it is overdue."""
+        timer = asyncio.get_running_loop().call_later(
+            WRITE_TIMEOUT_SECONDS + byte_count / MIN_WRITE_BYTES_PER_SECOND,
+            self._record_write_error,
+            f"a write to {self._objects.directory} does not complete",
+            byte_count,
+        )
         try:
             yield
         except (OSError, DiskFullError) as error:
-            if self.can_write_objects():
-                logger.error("object_write_failed", error=str(error))
-            self.write_error, self._failed_byte_count = str(error), byte_count
+            self._record_write_error(str(error), byte_count)
             raise
+        finally:
+            timer.cancel()
         if byte_count >= self._failed_byte_count:
             self.write_error, self._failed_byte_count = None, 0
 
