@@ -1,6 +1,6 @@
 # A bank could predict the stochastic rounding of its update
 
-The bug needed local turns. Its fix and both tests' changes were reverted with them, and are in commit 91241dd.
+The bug needed local turns. Its fix and its test were reverted with them, and are in commit 91241dd.
 
 **Found by** reading each step that the leader applies to an update, once [local turns](local-turns.md) let a bank choose it exactly.
 It was reproduced on the codec, not on a running ring.

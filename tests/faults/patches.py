@@ -19,6 +19,7 @@ from ringvet.model.backbone import Backbone
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.delta import encode_delta
 from ringvet.model.sessions import BackboneTrainer, BankSession
+from ringvet.model.sessions.frames import FrameCodec
 from ringvet.protocol import decisions, transitions
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.status import ReplicaStatus
@@ -259,9 +260,16 @@ def create_faulty_participant(attack_names: dict[str, str], name: str, *argument
 def capture_messages(directory: Path, role: str, name: str) -> None:
     """Append every gRPC message that this process sends or receives as a client to a file.
 
-    Each chunk of a download is followed by its decompressed bytes.
+    Each chunk of a download is followed by its decompressed bytes. NAME.frames gets the end of
+    each frame of activations or gradients that the process computes, whether or not it is sent.
     """
     capture = (directory / f"{name}.capture").open("ab", buffering=0)
+    frames = (directory / f"{name}.frames").open("ab", buffering=0)
+
+    @wrap_attribute(FrameCodec, "encode")
+    def encode(original, *arguments):
+        frames.write((frame := original(*arguments))[-256:])
+        return frame
 
     def create_method(
         original, method, request_serializer=bytes, response_deserializer=bytes, **options

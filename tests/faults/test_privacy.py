@@ -121,6 +121,9 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
     detector = LeakDetector(secrets, collect_expert_weights(configs, spec))
     for path in filter(Path.is_file, [*captures, *(tmp_path / "replicas").rglob("*")]):
         assert detector.find_leaks(path.read_bytes().rstrip(b"\0")) == set(), path
+    frames = [path.read_bytes() for path in tmp_path.glob("bank-*.frames")]
+    frame_detector = LeakDetector({"per-row values": frames})
+    assert any(frame_detector.find_leaks(path.read_bytes()) for path in captures)
     # Objects cross the network compressed, and the search must see inside them.
     objects = [path.read_bytes() for path in tmp_path.glob("replicas/replica-0/state/objects/*")]
     received = (tmp_path / "bank-000.capture").read_bytes()

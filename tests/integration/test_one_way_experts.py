@@ -1,5 +1,6 @@
 """A firewall under which the followers can call the leader, but the leader cannot call them."""
 
+import asyncio
 from contextlib import asynccontextmanager
 
 import grpc
@@ -7,6 +8,8 @@ import grpc
 from ringvet.protocol.identity import Role
 from ringvet.replica.handlers import BaseService
 from tests.expert_cluster import create_cluster, run_scenario
+
+DECISION_TIMEOUT_SECONDS = 15
 
 
 def block_calls_to_followers(_role, _name):
@@ -25,6 +28,11 @@ def block_calls_to_followers(_role, _name):
 
 def test_expert_is_decided_while_the_leader_cannot_call_a_follower(tmp_path):
     with create_cluster(tmp_path, 4, 3, initializer=block_calls_to_followers) as cluster:
-        expert = run_scenario(cluster, lambda ring: ring.publish_sample("bank-000"))
+        expert = run_scenario(
+            cluster,
+            lambda ring: asyncio.wait_for(
+                ring.publish_sample("bank-000"), DECISION_TIMEOUT_SECONDS
+            ),
+        )
 
     assert expert.status == "accepted"

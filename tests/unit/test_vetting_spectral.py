@@ -82,10 +82,14 @@ def test_result_does_not_depend_on_the_thread_count() -> None:
 @pytest.mark.parametrize("parameter_count", [1 << 20, 1 << 22])
 @pytest.mark.parametrize("deviation", [2e-4, 2e-3])
 def test_stochastic_rounding_does_not_change_the_sizes(parameter_count, deviation):
-    update = deviation * torch.randn(parameter_count, generator=torch.Generator().manual_seed(0))
+    """The error of the spectral size depends on the dither, so it is averaged over 8 updates."""
+    generator, errors = torch.Generator().manual_seed(0), []
+    for _ in range(8):
+        update = deviation * torch.randn(parameter_count, generator=generator)
 
-    expected = measure_delta(encode_delta(update, 0.6, bit_count=8), 1.0)
-    actual = measure_delta(encode_delta(update, 0.6, resolution=2**-10), 1.0)
+        expected = measure_delta(encode_delta(update, 0.6, bit_count=8), 1.0)
+        actual = measure_delta(encode_delta(update, 0.6, resolution=2**-10), 1.0)
 
-    assert actual.size == pytest.approx(expected.size, rel=0.001)
-    assert actual.spectral_size == pytest.approx(expected.spectral_size, rel=0.08)
+        assert actual.size == pytest.approx(expected.size, rel=0.001)
+        errors.append(abs(actual.spectral_size / expected.spectral_size - 1))
+    assert sum(errors) / len(errors) < 0.06
