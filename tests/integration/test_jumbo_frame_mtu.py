@@ -19,4 +19,5 @@ async def test_follower_replaces_leader_whose_jumbo_frames_are_dropped(tmp_path,
     ):
         async with asyncio.timeout(TAKEOVER_TIMEOUT_SECONDS):
             await cluster.wait_until(campaign.done)
-        # A scheduling delay can cause a takeover too, but not this wait reason.            await cluster.wait_for_reason("a", "connections")
+            # A scheduling delay can cause a takeover too, but not this wait reason.
+            await cluster.wait_for_reason("a", "connections")
