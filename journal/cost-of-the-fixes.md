@@ -18,3 +18,6 @@ in every run. The 60M models were not measured.
 
 The same command at 2eecb6a kept 51.2, 49.2 and 74.7 million rows an hour, against 60.5, 49.1 and 67.7 for 0.3.0 in the alternate runs. That machine
 varied too much to rank them. The median processor time was 8% higher.
+
+At 509fa25, with the suppression score, it kept 73.1, 69.3 and 71.2 million rows an hour against 76.7, 74.4 and 77.9: 7% fewer. The median vote took
+85 to 91 ms against 74 to 78, and the processor time was 12% higher.
