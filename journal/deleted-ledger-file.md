@@ -6,7 +6,8 @@
 
 **Cause.** SQLite went on writing to the unlinked files.
 
-**Fix.** Once a second, the replica checks that the database and its WAL exist, and otherwise copies the entries from its open connection to a new
-database. Reopening an empty log would need peers, which a single replica lacks. A file that is replaced by another one is not detected.
+**Fix.** Once a second, the replica checks the inodes of the database and its WAL, and after a change copies the entries from its open connection to a new
+database. Reopening an empty log would need peers, which a single replica lacks. 
+Checking only that the files exist failed an independent test: a backup created an empty WAL, and a restart lost 170 entries.
 
 **Test.** `test_running_replica_rewrites_a_deleted_ledger_file` in `tests/integration/test_recovery_order.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each broken turn counted as its bank's miss. Sessions stayed open, so the leader reported no impairment.
 
-**Fix.** The loss of all subscribed banks at once counts against the leader: the turn is `interrupted`, no bank is skipped for 10 s, and a
+**Fix.** The loss of most banks, or of all subscribed ones, at once counts against the leader: the turn is `interrupted`, no bank is skipped for 10 s, and a
 second outage without a sealed turn lets a follower take over. The same script then kept 12 of 12 turns, with 3 interruptions.
 
 Counting missed heartbeats in the severity was rejected: only a leader sends any, so frozen banks would move the leadership for ever.
@@ -14,6 +14,8 @@ The losses of idle banks are not counted, or 20 restarts among 240 banks would o
 
 The first version needed only a majority of the subscribed banks. In an independent test, a flaky link at 5 of 12 banks then caused 9 takeovers,
 which interrupted the healthy banks' turns. Adjacent banks of a large ring can still be all the subscribed ones, hence the limit of `turn_timeout_seconds`.
+The second version needed every subscribed bank, so one reachable bank of 6 hid the outage, and 3 of 12 turns were kept. A ring with over twice as many
+banks as subscribed ones probably still has that gap; it was not run.
 
 **Cost.** The refusal of a disconnected trainer takes 0.1 s longer. If all subscribed banks really die together, their first skip waits 10 s.
 

@@ -20,3 +20,5 @@ that a forced recovery has since abandoned.
 
 **Tests.** `test_running_replica_finds_and_repairs_an_entry_that_nobody_reads`, and the expected failure
 `test_replicas_with_different_corrupt_entries_repair_each_other`, in `tests/integration/test_ledger_recovery.py`.
+
+**A further cost,** from an independent test: the repair restarts the etcd member, so with another of 3 replicas down, the ring waits for that one.

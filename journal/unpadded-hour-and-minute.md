@@ -7,3 +7,5 @@
 **Fix.** A value must contain the padded digits of the time that was read from it, or it does not match the format.
 
 **Test.** `test_adjacent_hour_and_minute_need_their_leading_zeros` in `tests/unit/test_time_ambiguities.py`.
+
+An independent test found that the first check missed `%-H` and `%k`, and accepted the digits inside the date. They must now start a run of digits.

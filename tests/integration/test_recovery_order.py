@@ -20,6 +20,7 @@ from ringvet.storage.entry_log import (
     get_incomplete_marker_path,
     insert_entries,
     iterate_entries,
+    open_entry_log,
 )
 from ringvet.storage.ledger import LedgerRewoundError
 from tests.ledger_cluster import LedgerCluster, run_in_event_loop, run_ledger_cluster
@@ -354,3 +355,16 @@ async def test_running_replica_rewrites_a_deleted_ledger_file(tmp_path, pattern)
 
         await cluster.append("a", 2)
         assert deleted_paths and list(iterate_entries(path)) == cluster.entries
+
+
+@run_in_event_loop
+async def test_deleted_wal_is_rewritten_although_a_reader_has_created_another(tmp_path):
+    async with open_entry_log(path := tmp_path / "ledger.sqlite") as log:
+        await log.append(0, [b"a", b"b"])
+        (wal_path := tmp_path / "ledger.sqlite-wal").unlink()
+        wal_path.touch()
+
+        await log.rewrite_deleted_files()
+
+        (copy_path := tmp_path / "copy.sqlite").write_bytes(path.read_bytes())
+        assert list(iterate_entries(copy_path)) == [b"a", b"b"]

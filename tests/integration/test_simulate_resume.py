@@ -378,7 +378,7 @@ def test_suspended_bank_keeps_only_an_export_of_the_final_release(copy):
     assert list_exported_banks() == list("abc")
 
 
-def test_lost_resumption_is_repeated_after_the_lost_flag(copy):
+def test_lost_resumption_is_named_but_does_not_undo_a_flag(copy, capsys):
     def run_with_actions(*actions):
         with LocalCluster(copy / "run", plan_run(copy)) as cluster:
             return asyncio.run(RunMonitor(cluster, None, actions).wait_for_completion())
@@ -392,4 +392,5 @@ def test_lost_resumption_is_repeated_after_the_lost_flag(copy):
 
     state = run_with_actions()
 
-    assert state.last_flag_index and state.is_active("b")
+    assert state.last_flag_index and not state.is_active("b")
+    assert "the ledger has lost SetMemberStatus" in capsys.readouterr().err

@@ -289,8 +289,13 @@ def test_restore_fails_and_prints_input_options_that_were_lost(config, tmp_path,
     assert restore_end_layers(original, tmp_path / "later").version_count == 0
 
 
-def test_local_model_that_was_trained_without_the_lost_options_is_replaced(config, tmp_path):
-    original = config.model_copy(update={"input": InputOptions(missing_values=("-1",))})
+@pytest.mark.parametrize(
+    ("options", "is_replaced"), [({"missing_values": ("-1",)}, True), ({"separator": ","}, False)]
+)
+def test_local_model_that_was_trained_without_the_lost_options_is_replaced(
+    config, tmp_path, options, is_replaced
+):
+    original = config.model_copy(update={"input": InputOptions(**options)})
     accept_rows(original, OLD_ROWS)
     update_local_model(original)
     expected = load_local_model(original).file_digest
@@ -301,7 +306,7 @@ def test_local_model_that_was_trained_without_the_lost_options_is_replaced(confi
 
     with pytest.raises(BackupError, match="input options"):
         restore_end_layers(config, tmp_path / "later")
-    assert load_or_train_local_model(original, SCHEMA).file_digest == expected
+    assert (load_or_train_local_model(original, SCHEMA).file_digest == expected) == is_replaced
 
 
 def test_state_directory_may_have_a_name_that_is_not_utf8(config, tmp_path):

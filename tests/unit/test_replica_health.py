@@ -245,10 +245,10 @@ def test_audit_counts_for_the_bank_quorum_only_if_turns_wait_for_it(is_last_rele
 
 @pytest.mark.parametrize(
     ("bank_count", "healthy_count", "expected"),
-    [(12, 1, [False] * 3), (12, 0, [True] * 3), (40, 0, [True, True, False])],
+    [(40, 1, [False] * 3), (6, 1, [True] * 3), (12, 0, [True] * 3), (40, 0, [True, True, False])],
 )
 @run_in_event_loop
-async def test_link_outage_needs_every_subscriber_and_expires_for_a_minority(
+async def test_link_outage_of_a_minority_needs_every_subscriber_and_expires(
     monkeypatch, bank_count, healthy_count, expected
 ):
     ring, clock = RingDriver(bank_count=bank_count), SimpleNamespace(seconds=0)

@@ -303,3 +303,9 @@ def test_adjacent_hour_and_minute_need_their_leading_zeros(read_times):
     with pytest.raises(DataError, match="does not match timestamp_format"):
         read_with_format(["2026-01-17 1215", "2026-01-17 215"])
     assert len(read_times(["20161231 235960"], timestamp_format="%Y%m%d %H%M%S")) == 1
+
+
+@pytest.mark.parametrize("hour_directive", ["%H", "%-H", "%k"])
+def test_unpadded_hour_is_refused_although_the_date_has_its_digits(read_times, hour_directive):
+    with pytest.raises(DataError, match="does not match timestamp_format"):
+        read_times(["20251205 1215", "20251205 125"], timestamp_format=f"%Y%m%d {hour_directive}%M")

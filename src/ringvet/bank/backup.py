@@ -212,7 +212,7 @@ def _list_input_errors(config: BankConfig, manifest: EndLayerBackup) -> list[str
     return [
         "The backup is restored, but its models were trained with other input options than the "
         "bank's configuration has. Unless you changed them on purpose, put this table in bank.toml "
-        f"before you score or start the bank:\n\n{table}"
+        f"and restart the bank before you score:\n\n{table}"
     ]
 
 
@@ -255,7 +255,9 @@ def _restore_local_model(
     header = decode_private_file(content, LocalModelHeader)[0]
     accepted = load_accepted_data(directory)
     is_new_disk = stored_stems.isdisjoint(map(get_stem, manifest.digests))
-    had_options = manifest.input not in (None, DEFAULT_INPUT_OPTIONS)
+    # Without any other option, a file gives the same rows or an error.
+    keys = {"time_zone", "unmarked_time_zone", "utc_columns", "missing_values"}
+    had_options = manifest.input and manifest.input.model_dump(include=keys, exclude_defaults=True)
     if is_new_disk and had_options and accepted and accepted.input == DEFAULT_INPUT_OPTIONS:
         store_local_model(config, content)  # The bank has read its file without its options.
         return

@@ -97,7 +97,7 @@ class SessionRegistry:
         self._lost_at: dict[str, float] = {}
         self._subscriber_lost_at: dict[str, float] = {}
         self._outage_times: list[float] = []
-        """The first and last loss of all subscribed banks since a turn was last sealed."""
+        """The first and last link outage since a turn was last sealed."""
         self._timed_out_banks: set[str] = set()
         self._slow_link_end_time = -inf
         self._outage_seconds = LINK_OUTAGE_TIMEOUT_FACTOR * timeouts.heartbeat_timeout_seconds
@@ -184,7 +184,7 @@ class SessionRegistry:
         return len(state.active_names[Role.BANK]) - absent_count >= count_required_banks(state)
 
     def has_link_outage(self) -> bool:
-        """Return whether all subscribed banks were just lost together."""
+        """Return whether most banks, or all subscribed ones, were just lost together."""
         return any(monotonic() - time < self._outage_seconds for time in self._outage_times)
 
     def record_turn_timeout(self, bank: str) -> None:
@@ -262,11 +262,12 @@ class SessionRegistry:
                 for name, session in self._subscribed.items()
                 if session.missed_heartbeat_count > self._missed_limit // 2
             )
-            is_total = len(silent_banks) > 1 and silent_banks >= self._subscribed.keys()
+            is_total = silent_banks >= self._subscribed.keys()
             # In a large ring, a minority of adjacent banks can be all the subscribed ones.
             is_majority = len(silent_banks) > get_max_unavailable_count(self._log.state)
             seconds = now - min(self._outage_times, default=now)
-            if is_total and (is_majority or seconds < self._timeouts.turn_timeout_seconds):
+            is_recent = seconds < self._timeouts.turn_timeout_seconds
+            if len(silent_banks) > 1 and (is_majority or (is_total and is_recent)):
                 self._outage_times = [*self._outage_times[:1], now]
         self._update_liveness(bank)
 

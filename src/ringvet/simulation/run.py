@@ -33,7 +33,6 @@ from ringvet.protocol.commands import (
     FlagCheckpoint,
     ResumeRing,
     SetLapCount,
-    SetMemberStatus,
 )
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.ledger import LedgerEntry
@@ -101,7 +100,7 @@ class RunMonitor:
         self._cluster, self._on_progress = cluster, on_progress
         self._entries: list[LedgerEntry] = []
         self._actions = list(actions)
-        self._sent_actions: set[Action] = set()
+        self._handled_actions: set[Action] = set()
         self._has_set_lap_count = self._are_outputs_stale = False
         self._start_unix_seconds, self._last_warning = time.time(), ""
         path = cluster.directory / "ledger.jsonl"
@@ -159,11 +158,14 @@ class RunMonitor:
             self._actions[:1] = [ResumeRing()] if is_resumed else []
             return False
         for action in await list_undone_actions(client, stored_commands, state):
-            if (
-                isinstance(action, FlagBanks | FlagCheckpoint | SetMemberStatus)
-                and action not in self._sent_actions
-            ):
-                print(f"Warning: the ledger has lost {action!r}. Repeating it.", file=sys.stderr)
+            if action in self._handled_actions:
+                continue
+            self._handled_actions.add(action)
+            # Any other command could undo a later flag, or be refused.
+            is_flag = isinstance(action, FlagBanks | FlagCheckpoint)
+            advice = "Repeating it." if is_flag else "Repeat it in the run's operator/ directory."
+            print(f"Warning: the ledger has lost {action!r}. {advice}", file=sys.stderr)
+            if is_flag:
                 await self._submit_action(client, action)
                 return False
         extension_path = self._cluster.directory / EXTENSION_FILE
@@ -187,7 +189,7 @@ class RunMonitor:
 
     async def _submit_action(self, client: RingClient, action: Action) -> None:
         await client.submit_command(action)
-        self._sent_actions.add(action)
+        self._handled_actions.add(action)
         await store_entry(self._cluster.operator_config, client, action)
 
     def _is_new_entry(self, entry: LedgerEntry) -> bool:

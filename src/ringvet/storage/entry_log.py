@@ -202,6 +202,10 @@ def _repair_database(path: Path, cause: str) -> int:
         raise RepairFailedError(path, error) from error
 
 
+def _read_inodes(path: Path) -> list[int | None]:
+    return [item.stat().st_ino if item.exists() else None for item in (path, Path(f"{path}-wal"))]
+
+
 def _count_entries(path: Path, tail_length: int) -> int:
     """Verify the last tail_length entries. A corrupt database is replaced by its intact prefix."""
     try:
@@ -229,7 +233,8 @@ class EntryLog:
         self.repair_error: RepairFailedError | None = None
         """Set when the log has closed without repairing the corruption that it found."""
         self._corruption_cause = ""
-        self._is_unlinked = False
+        self._inodes: list[int | None] = []
+        """Those of the files that the connection has open. A reader may create a new, empty WAL."""
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="entry-log")
         self._connection: sqlite3.Connection
         self._changes = ChangeNotifier()
@@ -291,8 +296,7 @@ class EntryLog:
 
         def rewrite_database() -> None:
             wal_path = Path(f"{self.path}-wal")
-            self._is_unlinked |= not (self.path.exists() and wal_path.exists())
-            if not self._is_unlinked:
+            if _read_inodes(self.path) == self._inodes:
                 return
             create_directory(self.path.parent, 0o700)
             entries = select_entries(self._connection, 0)
@@ -303,7 +307,7 @@ class EntryLog:
             sync_directory(self.path.parent)
             old_connection, self._connection = self._connection, connect_database(self.path)
             old_connection.close()
-            self._is_unlinked = False
+            self._inodes = _read_inodes(self.path)
             logger.error("ledger_file_rewritten", path=str(self.path))
 
         try:
@@ -342,6 +346,7 @@ class EntryLog:
     def _connect(self) -> None:
         self.length = _count_entries(self.path, VERIFIED_TAIL_LENGTH)
         self._connection = connect_database(self.path)
+        self._inodes = _read_inodes(self.path)
 
     def _disconnect(self) -> None:
         if hasattr(self, "_connection"):

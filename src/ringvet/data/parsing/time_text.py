@@ -137,10 +137,14 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     offsets = _read_stated_offsets(text, times, pattern)
     if times.dtype != TIME_DTYPE:
         times = times.dt.replace_time_zone(None) + (offsets * 60_000).cast(pl.Duration("ms"))
-    if match := re.search("%[HI]%M(?:%S)?", pattern):
+    if match := re.search("((?:%[CYymdjF]|[0-9])*)%[-_0]?([HIkl])(%M(?:%S)?)", pattern):
         # polars reads 215 as 21:05, and a leap second as the next minute.
-        digits = pl.lit(times.dt.to_string(match[0]))
-        is_padded = text.str.contains(digits, literal=True) | text.str.contains("5960")
+        padded_pattern = f"{match[1]}{'%H' if match[2] in 'Hk' else '%I'}{match[3]}"
+        actual, expected = (
+            " " + item.str.replace_all("[^0-9]", " ")
+            for item in (text, times.dt.to_string(padded_pattern))
+        )
+        is_padded = actual.str.contains(pl.lit(expected), literal=True) | text.str.contains("5960")
         times = times.set(~is_padded.fill_null(True), None)
     # %Y would read the year 26 in 05/01/26.
     if "%Y" in directives:
