@@ -6,9 +6,6 @@
 
 **Cause.** Only active banks' exports were replaced, and only flagged ones deleted.
 
-**Fix.** After the active banks' exports succeed, an inactive bank's export of another release is deleted. One of the final release stays,
-since it is right and a removed bank could not export it again.
+**The manual was wrong,** and now says that the export stays. Deleting it was tried and undone: it is a valid model, which a removed bank cannot export again.
 
-**Cost.** A bank that wants the earlier release must copy it first, as an active bank must.
-
-**Test.** `test_suspended_bank_keeps_only_an_export_of_the_final_release` in `tests/integration/test_simulate_resume.py`.
+**Test.** `test_suspended_bank_keeps_its_export_of_an_earlier_release` in `tests/integration/test_simulate_resume.py`.

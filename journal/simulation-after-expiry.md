@@ -6,10 +6,9 @@
 
 **Cause.** Nothing renewed a run's certificates, so every TLS handshake failed.
 
-**Fix.** Each start renews the expired kits with the run's own authority, and the ledger records each renewal when its member connects.
-If they expire while it runs, the command ends and says to repeat it. A longer validity was the other option, but would not help
-the runs that exist.
+**Fix.** The command fails and names the cause.
 
-**Cost.** Each start reads every kit once more.
+Renewing the kits at each start was tried and undone. In an independent test, one start with a clock 731 days ahead replaced every kit
+with one that was not valid yet, and the run never resumed.
 
 **Test.** `tests/integration/test_simulate_expiry.py`.

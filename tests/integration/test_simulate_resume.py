@@ -366,7 +366,7 @@ def test_stopped_bank_exports_nothing_from_a_ledger_that_lacks_its_newest_entry(
     assert "the ledger lacks entry" in output
 
 
-def test_suspended_bank_keeps_only_an_export_of_the_final_release(copy):
+def test_suspended_bank_keeps_its_export_of_an_earlier_release(copy):
     def list_exported_banks():
         return sorted(path.parent.name for path in copy.glob("run/banks/*/model"))
 
@@ -375,7 +375,7 @@ def test_suspended_bank_keeps_only_an_export_of_the_final_release(copy):
     assert list_exported_banks() == list("abcd")
 
     simulate(copy, "--laps", "2")
-    assert list_exported_banks() == list("abc")
+    assert list_exported_banks() == list("abcd")
 
 
 def test_lost_resumption_is_named_but_does_not_undo_a_flag(copy, capsys):

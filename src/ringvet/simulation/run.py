@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from functools import partial
-from itertools import filterfalse, pairwise
+from itertools import pairwise
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -43,7 +43,6 @@ from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.etcd_startup import EtcdStartupCheck
 from ringvet.simulation.idle_training import wait_for_idle_training
 from ringvet.simulation.processes import attach_to_simulator
-from ringvet.simulation.renewal import renew_expired_kits
 from ringvet.simulation.report import ExportWarnings, RunReport, create_report
 from ringvet.simulation.run_directory import (
     EXTENSION_FILE,
@@ -119,8 +118,8 @@ class RunMonitor:
                 except ClusterUnavailableError:  # The cluster is starting, or electing a leader.
                     if has_expired(identity):
                         raise RunError(
-                            "the run's certificates have expired. The same command renews them "
-                            "and resumes the run."
+                            "the run's certificates have expired. Check the clock, renew them as in "
+                            "docs/deployment.md, or choose another --output."
                         ) from None
                     if not self._entries:
                         await startup_check.raise_failure(client)
@@ -271,16 +270,6 @@ def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None
                 _delete_model(path)
 
 
-def delete_outdated_models(cluster: LocalCluster, state: RingState) -> None:
-    """Delete the inactive banks' exports of an earlier release, which no export has replaced."""
-    release_id = state.release.id if state.release else None
-    for bank in filterfalse(state.is_active, cluster.bank_configs):
-        with suppress(InvalidModelError):
-            manifest = load_manifest(path := get_model_path(cluster, bank))
-            if manifest.release.get("checkpoint_id") != release_id:
-                _delete_model(path)
-
-
 def _delete_model(path: Path) -> None:
     (path / MODEL_FILE_NAME).unlink()
     with suppress(OSError):  # It may be a link, or hold a user's files.
@@ -353,7 +342,6 @@ async def train_and_export(
             break
     if failure:
         raise failure
-    delete_outdated_models(cluster, state)
     return warnings
 
 
@@ -375,7 +363,6 @@ def run_simulation(
     ):
         monitor = RunMonitor(cluster, on_progress, actions)
         try:
-            renew_expired_kits(cluster)
             start_banks_then_replicas(cluster)
             warnings = asyncio.run(train_and_export(cluster, monitor, disturb))
         except KeyboardInterrupt:
