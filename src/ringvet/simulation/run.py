@@ -118,8 +118,8 @@ class RunMonitor:
                 except ClusterUnavailableError:  # The cluster is starting, or electing a leader.
                     if has_expired(identity):
                         raise RunError(
-                            "the run's certificates have expired. Check the clock, renew them as in "
-                            "docs/deployment.md, or choose another --output."
+                            "the run's certificates have expired. Check the clock, renew them "
+                            "(docs/deployment.md), or choose another --output."
                         ) from None
                     if not self._entries:
                         await startup_check.raise_failure(client)
