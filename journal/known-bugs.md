@@ -208,6 +208,8 @@ are from a review of the project's records.
 | New, in reading files | Fixed, but for four ambiguous cases | `test_misread_files.py`, [exponent-in-category-code](exponent-in-category-code.md), [encode-frame-ignores-input-options](encode-frame-ignores-input-options.md), [missing-country-listed-as-namibia](missing-country-listed-as-namibia.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md), [embedded-unix-milliseconds](embedded-unix-milliseconds.md), [stated-format-bypasses-checks](stated-format-bypasses-checks.md), [letter-codes-read-as-false](letter-codes-read-as-false.md) |
 | Leads, seen once or read in the code: a suspended bank lacked 3 turns after a rollback of about 40 laps; an honest ring with 2-step turns flagged itself; `demo` printed "Event loop is closed"; a regional trigger hid over 20% of caught fraud in 4 of 26 in-process rings; the `full` preset refused an honest first turn | Not tried | |
 | Lead: `%H%M` reads `215` as 21:05 | Fixed | [unpadded-hour-and-minute](unpadded-hour-and-minute.md) |
+| New: a malformed term at a majority discards the intact member repeatedly | Open | `test_malformed_term.py`, [malformed-head-after-power-loss](malformed-head-after-power-loss.md) |
+| Leads, read in the code: in a large ring, one reachable bank may hide a leader's link outage, and 9 adjacent flaky banks may stall it for 900 s; `EIO` in the ledger's verification is only logged; deleting a running replica's state removes its lock; a changed `kit_directory` hides an operator's stored commands; `delete_garbage` may block on a frozen volume | Not tried | |
 | New: a path that is not UTF-8 gives a traceback | Open | `test_undecodable_paths.py`, [undecodable-paths](undecodable-paths.md) |
 | Lead: a leader's slow link costs every lap | Fixed, unless every link or bank is slow | `test_slow_ring.py`, [slow-leader-link](slow-leader-link.md) |
 | Lead: a different old entry is damaged at each replica | Fixed, unless all are damaged at once | `test_ledger_recovery.py`, [unnoticed-ledger-corruption](unnoticed-ledger-corruption.md) |

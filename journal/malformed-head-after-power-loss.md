@@ -10,3 +10,7 @@
 apply: a minority is discarded, a majority's length is repaired, and a claim replaces its term.
 
 **Tests.** `test_ring_resumes_after_a_snapshot_spread_a_malformed_head`, and two more cases of `test_damaged_follower_does_not_lead_and_repairs_itself`.
+
+**Open.** An independent test flipped the same bit of the term at 2 of 3 members. The intact one was then discarded 47 and 101 times in 50 s, and in one run was
+ready about 870 entries later. The claim compares the malformed value, so it probably fails at a member that replays the Raft log.
+No fix was tried; `tests/known_issues/test_malformed_term.py` shows it.
