@@ -13,7 +13,7 @@ import psutil
 import pytest
 from sklearn.metrics import average_precision_score
 
-from tests.commands import RELEASE_LIMITS_PATH, RINGVET, run_command, wait_until
+from tests.commands import RELEASE_LIMITS_PATH, RINGVET, reserve_run_ports, run_command, wait_until
 
 BANK_ROW_COUNTS = {"North Bank.csv": 9000, "süd.parquet": 2000, "east.csv": 3000, "tiny.csv": 300}
 
@@ -48,7 +48,9 @@ def read_json(path):
 
 def is_running(pid):
     try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+        # The status is that of the main thread. Another thread keeps the sockets open.
+        process = psutil.Process(pid)
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
     except psutil.NoSuchProcess:
         return False
 
@@ -83,6 +85,7 @@ def finished_run(directory):
     finally:
         simulator.kill()
         simulator.wait()
+    reserve_run_ports(directory)
     wait_until(lambda: not any(is_running(item["pid"]) for item in processes))
     run_command(*arguments, cwd=directory)
     return directory / "run"
