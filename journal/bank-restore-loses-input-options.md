@@ -14,3 +14,5 @@ if the configuration may have lost them. It does not write them: backups are res
 A second independent test started the bank once before the restore. It kept the local model of the misread rows, with a recall of 0.63 to 0.68
 instead of 1.00. On a new disk, the backup's model now replaces that one (`test_local_model_that_was_trained_without_the_lost_options_is_replaced`).
 A third test showed that this must apply only to options that change values: with a lost `separator`, it replaced a correct, later model.
+A list of such options missed `fraud_values`, so the three that never change a value are listed instead. Another option that happens to change
+nothing still brings the older model back, probably until the restart that the error asks for.

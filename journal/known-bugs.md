@@ -207,7 +207,7 @@ are from a review of the project's records.
 | New, in a bank's stored files | Fixed | [bank-restore-loses-input-options](bank-restore-loses-input-options.md), [bank-restore-obsolete-local-model](bank-restore-obsolete-local-model.md), [scoring-ignores-witness](scoring-ignores-witness.md), [job-logs-plain-text](job-logs-plain-text.md) |
 | New, in reading files | Fixed, but for four ambiguous cases | `test_misread_files.py`, [exponent-in-category-code](exponent-in-category-code.md), [encode-frame-ignores-input-options](encode-frame-ignores-input-options.md), [missing-country-listed-as-namibia](missing-country-listed-as-namibia.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md), [embedded-unix-milliseconds](embedded-unix-milliseconds.md), [stated-format-bypasses-checks](stated-format-bypasses-checks.md), [letter-codes-read-as-false](letter-codes-read-as-false.md) |
 | Leads, seen once or read in the code: a suspended bank lacked 3 turns after a rollback of about 40 laps; an honest ring with 2-step turns flagged itself; `demo` printed "Event loop is closed"; a regional trigger hid over 20% of caught fraud in 4 of 26 in-process rings; the `full` preset refused an honest first turn | Not tried | |
-| Lead: `%H%M` reads `215` as 21:05 | Fixed | [unpadded-hour-and-minute](unpadded-hour-and-minute.md) |
+| Lead: `%H%M` reads `215` as 21:05 | Fixed; open for an unpadded day | [unpadded-hour-and-minute](unpadded-hour-and-minute.md) |
 | New: a malformed term at a majority discards the intact member repeatedly | Open | `test_malformed_term.py`, [malformed-head-after-power-loss](malformed-head-after-power-loss.md) |
 | Leads, read in the code: in a large ring, one reachable bank may hide a leader's link outage, and 9 adjacent flaky banks may stall it for 900 s; `EIO` in the ledger's verification is only logged; deleting a running replica's state removes its lock; a changed `kit_directory` hides an operator's stored commands; `delete_garbage` may block on a frozen volume | Not tried | |
 | New: a path that is not UTF-8 gives a traceback | Open | `test_undecodable_paths.py`, [undecodable-paths](undecodable-paths.md) |

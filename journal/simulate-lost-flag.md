@@ -7,8 +7,8 @@
 
 **Cause.** `simulate` submitted commands without the operator's record of them, and never read that record.
 
-**Fix.** It stores its commands as the other tools do, and repeats each lost flag once. It names the other lost commands.
-Repeating member statuses too failed an independent test: a lost `member resume` undid a new `--flag-bank`, and a refused one ended every start.
+**Fix.** It stores its commands as the other tools do, and repeats each lost flag, suspension or removal once. It names the other lost commands.
+Repeating every member status failed an independent test: a lost `member resume` undid a new `--flag-bank`, and a refused one ended every start.
 An error would leave no running ring in which to
 repeat a flag of a checkpoint. A ledger file that the new one does not extend is kept under another name.
 

@@ -9,3 +9,5 @@
 **Test.** `test_adjacent_hour_and_minute_need_their_leading_zeros` in `tests/unit/test_time_ambiguities.py`.
 
 An independent test found that the first check missed `%-H` and `%k`, and accepted the digits inside the date. They must now start a run of digits.
+
+**Open.** `%-d%m%y` misreads `11125` in the same way; no fix was tried (`test_unpadded_day_before_the_month_is_right_or_refused`).

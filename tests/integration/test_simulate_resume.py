@@ -385,12 +385,16 @@ def test_lost_resumption_is_named_but_does_not_undo_a_flag(copy, capsys):
 
     directory = copy / "run/replicas/replica-0"
     run_command("replica", "backup", copy / "backup", cwd=directory)
-    run_with_actions(FlagBanks(names=("b",)), SetMemberStatus(name="b", status="active"))
+    run_with_actions(
+        FlagBanks(names=("b",)),
+        SetMemberStatus(name="b", status="active"),
+        SetMemberStatus(name="d", status="removed"),
+    )
     shutil.rmtree(directory / "state")
     run_command("replica", "restore", copy / "backup", cwd=directory)
     run_command("replica", "recover", "--yes", cwd=directory)
 
     state = run_with_actions()
 
-    assert state.last_flag_index and not state.is_active("b")
+    assert state.last_flag_index and not state.is_active("b") and not state.is_active("d")
     assert "the ledger has lost SetMemberStatus" in capsys.readouterr().err

@@ -290,7 +290,12 @@ def test_restore_fails_and_prints_input_options_that_were_lost(config, tmp_path,
 
 
 @pytest.mark.parametrize(
-    ("options", "is_replaced"), [({"missing_values": ("-1",)}, True), ({"separator": ","}, False)]
+    ("options", "is_replaced"),
+    [
+        ({"missing_values": ("-1",)}, True),
+        ({"fraud_values": ("false",)}, True),
+        ({"separator": ","}, False),
+    ],
 )
 def test_local_model_that_was_trained_without_the_lost_options_is_replaced(
     config, tmp_path, options, is_replaced

@@ -269,3 +269,22 @@ async def test_link_outage_of_a_minority_needs_every_subscriber_and_expires(
         outages.append(registry.has_link_outage())
 
     assert outages == expected
+
+
+@run_in_event_loop
+async def test_loss_of_every_bank_but_the_trainer_is_no_link_outage():
+    ring = RingDriver(bank_count=5)
+    ring.append(ring.build_opening())
+    log = RingLog(ring.entries[0].record.charter, get_member(REPLICAS[0]))
+    registry = SessionRegistry(log, Timeouts())
+    for entry in ring.entries:
+        await log.append(MemoryLeadership(), entry.record)
+    registry._is_leading = True
+    for bank in ring.banks:
+        registry.open_session(BankSession(bank, row_count=1))
+
+    for _ in range(5):
+        registry._send_heartbeats()
+        registry.record_heartbeat(registry.get_session(ring.attempt.slot.bank))
+
+    assert len(registry.list_dead_banks()) == 4 and not registry.has_link_outage()

@@ -1,5 +1,6 @@
 """Times that have a second reading give the rows of their clean equivalent, or an error."""
 
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from zoneinfo import ZoneInfo
@@ -11,6 +12,7 @@ import pytest
 from ringvet.data.errors import DataError
 from ringvet.data.inference import infer_schema
 from ringvet.data.options import InputOptions
+from tests.known_issues.marks import BROKEN_PROMISE
 from tests.unit.test_data_times import (
     HOUR_SCHEMA,
     INSTANTS,
@@ -309,3 +311,16 @@ def test_adjacent_hour_and_minute_need_their_leading_zeros(read_times):
 def test_unpadded_hour_is_refused_although_the_date_has_its_digits(read_times, hour_directive):
     with pytest.raises(DataError, match="does not match timestamp_format"):
         read_times(["20251205 1215", "20251205 125"], timestamp_format=f"%Y%m%d {hour_directive}%M")
+
+
+@pytest.mark.parametrize("pattern", ["%D%H%M", "%G%V%u%H%M", "%Y%0m%0d%H%M"])
+def test_padded_time_may_follow_any_date_directive(read_times, pattern):
+    time = datetime(2026, 1, 17, 2, 15)
+    assert_times(read_times([time.strftime(pattern)], timestamp_format=pattern), [time])
+
+
+@BROKEN_PROMISE
+def test_unpadded_day_before_the_month_is_right_or_refused(read_times):
+    with suppress(DataError):
+        rows = read_times(["11125 14:00"], WEEKDAY_SCHEMA, timestamp_format="%-d%m%y %H:%M")
+        assert rows.tolist() == [[1]], "promise: a file gives its clean equivalent's rows"

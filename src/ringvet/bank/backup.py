@@ -255,9 +255,9 @@ def _restore_local_model(
     header = decode_private_file(content, LocalModelHeader)[0]
     accepted = load_accepted_data(directory)
     is_new_disk = stored_stems.isdisjoint(map(get_stem, manifest.digests))
-    # Without any other option, a file gives the same rows or an error.
-    keys = {"time_zone", "unmarked_time_zone", "utc_columns", "missing_values"}
-    had_options = manifest.input and manifest.input.model_dump(include=keys, exclude_defaults=True)
+    # Without these options, a file gives the same rows or an error.
+    keys = {"separator", "quoting", "clock"}
+    had_options = manifest.input and manifest.input.model_dump(exclude=keys, exclude_defaults=True)
     if is_new_disk and had_options and accepted and accepted.input == DEFAULT_INPUT_OPTIONS:
         store_local_model(config, content)  # The bank has read its file without its options.
         return

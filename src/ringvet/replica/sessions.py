@@ -267,7 +267,14 @@ class SessionRegistry:
             is_majority = len(silent_banks) > get_max_unavailable_count(self._log.state)
             seconds = now - min(self._outage_times, default=now)
             is_recent = seconds < self._timeouts.turn_timeout_seconds
-            if len(silent_banks) > 1 and (is_majority or (is_total and is_recent)):
+            # A takeover would interrupt a trainer that the leader still reaches.
+            attempt = self._log.state.attempt
+            has_trainer = attempt and attempt.slot and attempt.slot.bank not in silent_banks
+            if (
+                len(silent_banks) > 1
+                and not has_trainer
+                and (is_majority or (is_total and is_recent))
+            ):
                 self._outage_times = [*self._outage_times[:1], now]
         self._update_liveness(bank)
 

@@ -33,6 +33,7 @@ from ringvet.protocol.commands import (
     FlagCheckpoint,
     ResumeRing,
     SetLapCount,
+    SetMemberStatus,
 )
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.ledger import LedgerEntry
@@ -161,10 +162,17 @@ class RunMonitor:
                 continue
             self._handled_actions.add(action)
             # Any other command could undo a later flag, or be refused.
-            is_flag = isinstance(action, FlagBanks | FlagCheckpoint)
-            advice = "Repeating it." if is_flag else "Repeat it in the run's operator/ directory."
+            is_repeated = isinstance(action, FlagBanks | FlagCheckpoint) or (
+                isinstance(action, SetMemberStatus)
+                and action.status != "active"
+                and action.name in state.members
+                and state.members[action.name].status != "removed"
+            )
+            advice = (
+                "Repeating it." if is_repeated else "Repeat it in the run's operator/ directory."
+            )
             print(f"Warning: the ledger has lost {action!r}. {advice}", file=sys.stderr)
-            if is_flag:
+            if is_repeated:
                 await self._submit_action(client, action)
                 return False
         extension_path = self._cluster.directory / EXTENSION_FILE

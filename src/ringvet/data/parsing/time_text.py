@@ -137,7 +137,9 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
     offsets = _read_stated_offsets(text, times, pattern)
     if times.dtype != TIME_DTYPE:
         times = times.dt.replace_time_zone(None) + (offsets * 60_000).cast(pl.Duration("ms"))
-    if match := re.search("((?:%[CYymdjF]|[0-9])*)%[-_0]?([HIkl])(%M(?:%S)?)", pattern):
+    if match := re.search(
+        "((?:%[-_0]?[CYymdejFDxvGgVUWuw]|[0-9])*)%[-_0]?([HIkl])(%M(?:%S)?)", pattern
+    ):
         # polars reads 215 as 21:05, and a leap second as the next minute.
         padded_pattern = f"{match[1]}{'%H' if match[2] in 'Hk' else '%I'}{match[3]}"
         actual, expected = (
