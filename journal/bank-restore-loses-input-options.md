@@ -16,3 +16,5 @@ instead of 1.00. On a new disk, the backup's model now replaces that one (`test_
 A third test showed that this must apply only to options that change values: with a lost `separator`, it replaced a correct, later model.
 A list of such options missed `fraud_values`, so the three that never change a value are listed instead. Another option that happens to change
 nothing still brings the older model back, probably until the restart that the error asks for.
+
+**Open.** In an independent test of an earlier commit, that restart trained the local model again on the accepted copy with inverted labels.

@@ -204,7 +204,7 @@ are from a review of the project's records.
 | Lead: an overloaded replica ignored SIGTERM for 30 s | Not reproduced | A possible cause is fixed: [lost-cancellations](lost-cancellations.md) |
 | New: a leader's flapping link costs every lap; verdicts go to a frozen leader; a deleted ledger file | Fixed | [flapping-leader-link](flapping-leader-link.md), [verdicts-sent-to-frozen-leader](verdicts-sent-to-frozen-leader.md), [deleted-ledger-file](deleted-ledger-file.md) |
 | New, in the operator's procedures | Fixed | [simulate-lost-flag](simulate-lost-flag.md), [abandoned-backup-stops-majority](abandoned-backup-stops-majority.md), [slow-copy-renamed](slow-copy-renamed.md), [recovery-request-dropped](recovery-request-dropped.md), [second-repetition-hides-lost-command](second-repetition-hides-lost-command.md) |
-| New, in a bank's stored files | Fixed | [bank-restore-loses-input-options](bank-restore-loses-input-options.md), [bank-restore-obsolete-local-model](bank-restore-obsolete-local-model.md), [scoring-ignores-witness](scoring-ignores-witness.md), [job-logs-plain-text](job-logs-plain-text.md) |
+| New, in a bank's stored files | Fixed; open for a bank that has run without its input options | [bank-restore-loses-input-options](bank-restore-loses-input-options.md), [bank-restore-obsolete-local-model](bank-restore-obsolete-local-model.md), [scoring-ignores-witness](scoring-ignores-witness.md), [job-logs-plain-text](job-logs-plain-text.md) |
 | New, in reading files | Fixed, but for four ambiguous cases | `test_misread_files.py`, [exponent-in-category-code](exponent-in-category-code.md), [encode-frame-ignores-input-options](encode-frame-ignores-input-options.md), [missing-country-listed-as-namibia](missing-country-listed-as-namibia.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md), [embedded-unix-milliseconds](embedded-unix-milliseconds.md), [stated-format-bypasses-checks](stated-format-bypasses-checks.md), [letter-codes-read-as-false](letter-codes-read-as-false.md) |
 | Leads, seen once or read in the code: a suspended bank lacked 3 turns after a rollback of about 40 laps; an honest ring with 2-step turns flagged itself; `demo` printed "Event loop is closed"; a regional trigger hid over 20% of caught fraud in 4 of 26 in-process rings; the `full` preset refused an honest first turn | Not tried | |
 | Lead: `%H%M` reads `215` as 21:05 | Fixed; open for an unpadded day | [unpadded-hour-and-minute](unpadded-hour-and-minute.md) |
