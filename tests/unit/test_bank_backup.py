@@ -3,6 +3,8 @@
 import asyncio
 import json
 import shutil
+from contextlib import suppress
+from itertools import permutations
 
 import pytest
 
@@ -30,7 +32,10 @@ from ringvet.protocol.document import compute_digest
 from ringvet.protocol.rules import RingRules
 from tests.unit.test_bank_data_replacement import (
     accept_rows,
+    assemble_model,
     downgrade_local_model,
+    set_input_options,
+    start_bank,
     update_local_model,
 )
 from tests.unit.test_bank_data_watcher import CENT_ROWS, OLD_ROWS, SCHEMA, SETTINGS, generate_rows
@@ -289,29 +294,72 @@ def test_restore_fails_and_prints_input_options_that_were_lost(config, tmp_path,
     assert restore_end_layers(original, tmp_path / "later").version_count == 0
 
 
-@pytest.mark.parametrize(
-    ("options", "is_replaced"),
-    [
-        ({"missing_values": ("-1",)}, True),
-        ({"fraud_values": ("false",)}, True),
-        ({"separator": ","}, False),
-    ],
-)
-def test_local_model_that_was_trained_without_the_lost_options_is_replaced(
-    config, tmp_path, options, is_replaced
-):
-    original = config.model_copy(update={"input": InputOptions(**options)})
+def test_restore_reports_lost_options_although_another_one_is_set(config, tmp_path):
+    options = {"decimal_separator": ".", "timestamp_format": "%d/%m/%Y"}
+    original = set_input_options(config, time_zone="UTC", **options)
     accept_rows(original, OLD_ROWS)
-    update_local_model(original)
-    expected = load_local_model(original).file_digest
     back_up_end_layers(original, tmp_path / "later")
     shutil.rmtree(config.state_directory)
-    accept_rows(config, OLD_ROWS)
+    accept_rows(incomplete := set_input_options(config, time_zone="UTC"), OLD_ROWS)
+
+    with pytest.raises(BackupError, match=r"decimal_separator = .*\stimestamp_format = "):
+        restore_end_layers(incomplete, tmp_path / "later")
+    accept_rows(changed := set_input_options(config, time_zone="Asia/Tokyo", **options), OLD_ROWS)
+    restore_end_layers(changed, tmp_path / "later")
+
+
+@pytest.mark.parametrize("steps", list(permutations(["start", "restore", "correct"])), ids="-".join)
+def test_scores_use_correct_labels_or_warn_in_any_order_of_recovery(config, tmp_path, steps):
+    def check_scores():
+        has_warning = "confirm-data" in "".join(assemble_model(original).warnings)
+        assert has_warning or load_local_model(config).calibration_labels.equal(expected_labels)
+
+    accept_rows(original := set_input_options(config, fraud_values=("false",)), OLD_ROWS)
+    update_local_model(original)
+    expected_labels = load_local_model(config).calibration_labels
+    back_up_end_layers(original, tmp_path / "later")
+    shutil.rmtree(config.state_directory)
+    for step in steps:
+        if step == "start":
+            start_bank(config)
+        elif step == "correct":
+            config = original
+        else:
+            with suppress(BackupError):
+                restore_end_layers(config, tmp_path / "later")
+
+    check_scores()
+    start_bank(original)
+    check_scores()
+    start_bank(original, is_confirmed=True)
+    check_scores()
+    assert not assemble_model(original).warnings
+
+
+def test_lost_option_that_changes_no_value_keeps_the_later_local_model(config, tmp_path):
+    original = set_input_options(config, missing_values=("-1",))
+    accept_rows(original, OLD_ROWS)
+    update_local_model(original)
+    back_up_end_layers(original, tmp_path / "later")
+    shutil.rmtree(config.state_directory)
+    accept_rows(config, generate_rows(2000))
     update_local_model(config)
+    expected = load_local_model(config).file_digest
 
     with pytest.raises(BackupError, match="input options"):
         restore_end_layers(config, tmp_path / "later")
-    assert (load_or_train_local_model(original, SCHEMA).file_digest == expected) == is_replaced
+    assert load_local_model(config).file_digest == expected
+
+
+def test_restored_local_model_causes_a_warning_while_its_options_are_lost(config, tmp_path):
+    accept_rows(original := set_input_options(config, missing_values=("-1",)), OLD_ROWS)
+    update_local_model(original)
+    back_up_end_layers(original, tmp_path / "later")
+    shutil.rmtree(config.state_directory)
+    restore_end_layers(original, tmp_path / "later")
+
+    assert "[input]" in "".join(assemble_model(config).warnings)
+    assert not assemble_model(original).warnings
 
 
 def test_state_directory_may_have_a_name_that_is_not_utf8(config, tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import shutil
 import threading
+from contextlib import suppress
 from types import SimpleNamespace
 
 import polars as pl
@@ -29,6 +30,7 @@ from ringvet.bank.local_model_store import (
 from ringvet.bank.private_files import encode_private_file, read_private_file
 from ringvet.bank.profile_store import ProfileStore
 from ringvet.data.errors import DataError
+from ringvet.data.options import InputOptions
 from ringvet.model.weights import create_initial_weights
 from ringvet.protocol.document import Document
 from tests.unit.test_bank_accepted_copy import store_byte_copy
@@ -59,6 +61,20 @@ def accept_rows(config, rows):
 
 def update_local_model(config):
     store_local_model(config, create_local_model_file(get_accepted_config(config), SCHEMA))
+
+
+def set_input_options(config, **options):
+    return config.model_copy(update={"input": InputOptions(**options)})
+
+
+def start_bank(config, is_confirmed=False):
+    """Admit the data file unless it is held, and train the local model on the accepted copy."""
+    if is_confirmed:
+        confirm_data_file(config, SETTINGS)
+    with suppress(DataHeldError):
+        admit_data_file(config, SETTINGS)
+    if load_accepted_data(config.state_directory):
+        update_local_model(config)
 
 
 def assemble_model(config, end_layer_profile=None):
@@ -255,6 +271,28 @@ def test_local_model_of_an_earlier_reader_is_trained_again_or_causes_a_warning(
 
     is_kept = load_local_model(config).file_digest == old_digest
     assert is_kept == (copy_state != "intact") == ("earlier release" in "".join(warnings))
+
+
+@pytest.mark.parametrize("is_option_added", [True, False])
+def test_option_that_inverts_the_labels_is_held_and_scoring_warns(config, is_option_added):
+    inverted = set_input_options(config, fraud_values=("false",))
+    previous, current = (config, inverted) if is_option_added else (inverted, config)
+    start_bank(previous)
+    expected = load_local_model(config).file_digest
+
+    with pytest.raises(DataHeldError, match=r"other options than \[input\]"):
+        admit_data_file(current, SETTINGS)
+    assert "confirm-data" in "".join(assemble_model(current).warnings)
+    assert load_local_model(config).file_digest == expected
+
+
+def test_scoring_trains_the_local_model_again_once_corrected_options_are_accepted(config):
+    start_bank(config)
+    accept_rows(corrected := set_input_options(config, fraud_values=("false",)), OLD_ROWS)
+
+    assert not assemble_model(corrected).warnings
+    source_key = data_file.compute_source_key(get_accepted_config(corrected), SCHEMA)
+    assert load_local_model(config).source_key == source_key
 
 
 def test_truncation_is_held_if_it_removes_the_only_multiline_field(config):

@@ -36,7 +36,7 @@ from ringvet.bank.profile_store import PROFILE_DIRECTORY, ProfileStore, has_vali
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.documents import load_document, save_document
 from ringvet.consortium.kits import load_settings
-from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
+from ringvet.data.options import InputOptions
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.protocol.identity import compute_fingerprint
@@ -206,13 +206,16 @@ def _list_input_errors(config: BankConfig, manifest: EndLayerBackup) -> list[str
     if manifest.input is None or manifest.input == config.input:
         return []
     accepted = load_accepted_data(config.state_directory)
-    if accepted and accepted.input == config.input != DEFAULT_INPUT_OPTIONS:
+    options = manifest.input.model_dump(mode="json", exclude_defaults=True)
+    lost_names = options.keys() - config.input.model_dump(exclude_defaults=True).keys()
+    if accepted and accepted.input == config.input and not lost_names:
         return []
-    table = tomli_w.dumps({"input": manifest.input.model_dump(mode="json", exclude_defaults=True)})
+    table = tomli_w.dumps({"input": options})
     return [
         "The backup is restored, but its models were trained with other input options than the "
-        "bank's configuration has. Unless you changed them on purpose, put this table in bank.toml "
-        f"and restart the bank before you score:\n\n{table}"
+        "bank's configuration has. Unless you changed them on purpose, put this table in "
+        "bank.toml, restart the bank, and check with `ringvet doctor` that it has loaded its file "
+        f"before you score:\n\n{table}"
     ]
 
 
@@ -254,13 +257,6 @@ def _restore_local_model(
     directory, accepted_key = config.state_directory, None
     header = decode_private_file(content, LocalModelHeader)[0]
     accepted = load_accepted_data(directory)
-    is_new_disk = stored_stems.isdisjoint(map(get_stem, manifest.digests))
-    # Without these options, a file gives the same rows or an error.
-    keys = {"separator", "quoting", "clock"}
-    had_options = manifest.input and manifest.input.model_dump(exclude=keys, exclude_defaults=True)
-    if is_new_disk and had_options and accepted and accepted.input == DEFAULT_INPUT_OPTIONS:
-        store_local_model(config, content)  # The bank has read its file without its options.
-        return
     if accepted and accepted.has_intact_copy(directory):
         schema = load_settings(config.kit_directory).data_schema
         accepted_key = compute_source_key(accepted.create_config(config), schema)

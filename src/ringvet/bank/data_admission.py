@@ -75,6 +75,8 @@ def validate_replacement(config: BankConfig, settings: LearningSettings) -> Acce
     """Return the record for config.data_path; raise DataHeldError if it lacks a confirmation."""
     candidate, reasons = inspect_data_file(config, settings)
     if reasons and not _is_confirmed(config, candidate):
+        if get_accepted_config(config).input != config.input:
+            reasons.append("the previous rows were read with other options than [input] has now")
         raise DataHeldError(
             f"{config.data_path} does not replace the bank's previous rows and models: "
             f"{'; '.join(reasons)}. Correct the file, or run `ringvet bank confirm-data` if the "

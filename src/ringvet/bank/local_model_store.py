@@ -16,6 +16,7 @@ from ringvet.bank.private_files import encode_private_file, get_bytes, read_priv
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks.profile import TrainingProfile, create_file_profile
 from ringvet.data.errors import DataError
+from ringvet.data.options import InputOptions
 from ringvet.data.schema import Schema
 from ringvet.model.ensemble.ensemble import select_calibration_rows
 from ringvet.model.ensemble.local_model import train_local_model
@@ -33,6 +34,7 @@ class LocalModelHeader(Document):
     reading_version: int = 1
     creation_unix_nanoseconds: int = 0
     """A file of 0.3.0 or earlier has the defaults of both fields."""
+    input: InputOptions | None = None
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,8 @@ class StoredLocalModel:
     has_current_reading: bool = True
     """False if it was trained by a release that may have read other rows from the same file."""
     creation_unix_nanoseconds: int = 0
+    input: InputOptions | None = None
+    """The options with which its rows were read. None if the file does not record them."""
 
 
 def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
@@ -57,6 +61,7 @@ def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
         source_key=compute_source_key(config, schema),
         reading_version=data_file.READING_VERSION,
         creation_unix_nanoseconds=time.time_ns(),
+        input=config.input,
     )
     # Both are read before the training, during which a replacement may delete the file.
     dataset = open_bank_dataset(config, schema)
@@ -103,6 +108,7 @@ def load_local_model(config: BankConfig) -> StoredLocalModel | None:
         profile,
         header.reading_version == data_file.READING_VERSION,
         header.creation_unix_nanoseconds,
+        header.input,
     )
 
 
@@ -110,8 +116,16 @@ def load_or_train_local_model(config: BankConfig, schema: Schema) -> StoredLocal
     """Return the stored local model, which may be older than the data file, or else a new one.
 
     One without has_current_reading is trained again, if the accepted copy is intact and valid.
+    So is one with other options than config.input, if the copy was accepted with config.input.
     """
-    while (stored := load_local_model(config)) is None or not stored.has_current_reading:
+
+    def is_outdated(model: StoredLocalModel) -> bool:
+        return not model.has_current_reading or (
+            model.input not in (None, config.input)
+            and get_accepted_config(config).input == config.input
+        )
+
+    while (stored := load_local_model(config)) is None or is_outdated(stored):
         accepted = load_accepted_data(config.state_directory)
         if stored and not (accepted and accepted.has_intact_copy(config.state_directory)):
             break
@@ -121,5 +135,5 @@ def load_or_train_local_model(config: BankConfig, schema: Schema) -> StoredLocal
             if stored is None or isinstance(error.__cause__, OSError):
                 raise
             break
-        store_local_model(config, content, lambda item: not item.has_current_reading)
+        store_local_model(config, content, is_outdated)
     return stored

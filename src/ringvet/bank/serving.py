@@ -198,10 +198,8 @@ def _add_ensemble(
     config: BankConfig, release: Release, experts: dict[str, bytes], malicious_bank_count: int
 ) -> Release:
     """Raises NoCalibrationError, after which the backbone may score alone, or a fatal error."""
-    schema, data_paths = (
-        release.settings.data_schema,
-        (config.data_path, get_accepted_config(config).data_path),
-    )
+    schema, accepted_config = release.settings.data_schema, get_accepted_config(config)
+    data_paths = config.data_path, accepted_config.data_path
     if not any(path.exists() for path in data_paths) and load_local_model(config) is None:
         raise NoCalibrationError(f"{config.data_path} does not exist, and no local model is stored")
     local = load_or_train_local_model(config, schema)
@@ -217,6 +215,14 @@ def _add_ensemble(
             "the local model and the calibration are from an earlier release, which may have "
             f"misread {config.data_path}. Run the bank with a valid file until it logs "
             "local_model_stored, then repeat this command."
+        )
+        release = replace(release, warnings=(*release.warnings, warning))
+    if {local.input, accepted_config.input} - {None, config.input}:
+        warning = (
+            "the local model or the bank's training rows were read with other options than [input] "
+            "in bank.toml, so the scores may be wrong. Check that table and restart the bank. If "
+            "`ringvet doctor` then reports data_held and the table is correct, run `ringvet bank "
+            "confirm-data`. Then repeat this command."
         )
         release = replace(release, warnings=(*release.warnings, warning))
     backbone_key = None
