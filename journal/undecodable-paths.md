@@ -1,7 +1,9 @@
-# A path that is not UTF-8 gives a traceback
+# A path that is not UTF-8 gave a traceback
 
 **Found by** an independent test of the operator's tools (D1, R5).
 
-**Cause.** Neither TOML nor a polars literal can hold such a name. **Open;** no fix was tried. Nothing is lost or misread.
+**Cause.** Neither TOML nor a polars literal can hold such a name. Nothing was lost or misread.
 
-**Test.** `tests/known_issues/test_undecodable_paths.py`.
+**Fix.** `save_config` and the reader of Parquet partitions raise an error that names the path.
+
+**Test.** `tests/unit/test_undecodable_path_errors.py`.

@@ -1,7 +1,9 @@
 """Text that has a second valid reading, which the reader takes."""
 
+from contextlib import suppress
 from datetime import UTC, datetime
 
+from ringvet.data.errors import DataError
 from ringvet.data.inference import infer_schema
 from tests.known_issues.marks import BROKEN_PROMISE
 from tests.unit.test_category_exponents import read_codes
@@ -33,3 +35,19 @@ def test_embedded_milliseconds_before_1978_are_read(tmp_path):
     seconds = int(datetime(1975, 6, 2, 13, 30, tzinfo=UTC).timestamp())
     expected, actual = (read_values(tmp_path, [f"@{seconds * unit}"], "@%s") for unit in (1, 1000))
     assert (actual == expected).all(), "promise: Unix time is read in any unit"
+
+
+def test_utf8_with_one_character_outside_the_stated_encoding_is_read_or_refused(tmp_path):
+    with suppress(DataError):
+        merchants = read_merchants(tmp_path, "id,merchant\n1,Wrocław\n".encode(), "cp1252")
+        assert merchants == ["Wrocław"], "promise: the rows of the clean equivalent, or an error"
+
+
+def test_accounting_zero_without_a_currency_is_read_or_refused(tmp_path):
+    clean_path = write_codes(tmp_path / "clean.csv", [" 12.50 ", " 0.00 "] * 50)
+    path = write_codes(tmp_path / "accounting.csv", [" 12.50 ", " -   "] * 50)
+    schema = infer_schema([clean_path], "y", numeric=["scope"]).schema
+    expected = read_first_column(clean_path, schema)
+    with suppress(DataError):
+        actual = read_first_column(path, schema)
+        assert actual == expected, "promise: the rows of the clean equivalent, or an error"

@@ -17,6 +17,7 @@ from pydantic import (
     model_validator,
 )
 
+from ringvet.data.names import has_undecodable_bytes
 from ringvet.data.options import InputOptions
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Document
@@ -215,6 +216,8 @@ def save_config(config: ClientConfig, path: Path) -> None:
     for key, value in config:
         if key in fields and isinstance(value, Path) and value.is_relative_to(directory):
             fields[key] = str(value.relative_to(directory))
+        if isinstance(value, Path) and has_undecodable_bytes(fields.get(key, "")):
+            raise ConfigError(f"{path}: {key} {value} is not UTF-8, as TOML requires. Rename it.")
     keys = None if isinstance(config, ReplicaConfig) else {"name", "address"}
     tables = [tomli_w.dumps(replica.model_dump(include=keys)) for replica in config.replicas]
     write_atomically(path, "\n[[replicas]]\n".join([tomli_w.dumps(fields), *tables]).encode())

@@ -83,3 +83,8 @@ def find_conflicting_letters(keys: Set[str]) -> list[str]:
 def _normalize_text(text: str) -> str:
     visible_text = _INVISIBLE_CHARACTERS.sub("", unicodedata.normalize("NFKC", text))
     return " ".join(visible_text.casefold().split())
+
+
+def has_undecodable_bytes(file_name: str) -> bool:
+    """Return whether file_name has a surrogate, which stands for a byte that is not UTF-8."""
+    return re.search("[\udc80-\udcff]", file_name) is not None

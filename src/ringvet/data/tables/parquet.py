@@ -15,6 +15,7 @@ from pyarrow import ArrowException, ArrowNotImplementedError
 from pyarrow.parquet import ColumnSchema, ParquetFile
 
 from ringvet.data.errors import DataError, quote_text
+from ringvet.data.names import has_undecodable_bytes
 from ringvet.data.options import InputOptions, list_time_zones
 from ringvet.data.tables.base import RawBatch, Table, validate_column_count
 from ringvet.data.tables.sources import list_source_files
@@ -83,7 +84,7 @@ class ParquetTable(Table):
 def _get_source(part: Path) -> Path | BytesIO:
     """polars and pyarrow take only paths in UTF-8, so any other file is held in memory."""
     path = part.resolve()
-    return BytesIO(path.read_bytes()) if re.search("[\udc80-\udcff]", str(path)) else path
+    return BytesIO(path.read_bytes()) if has_undecodable_bytes(str(path)) else path
 
 
 def _scan_part(part: Path, root: Path) -> pl.LazyFrame:
@@ -102,6 +103,8 @@ def _scan_part(part: Path, root: Path) -> pl.LazyFrame:
     for directory_name in part.relative_to(root).parts[:-1]:
         key, mark, value = map(unquote, directory_name.partition("="))
         if mark and key not in dtypes:
+            if has_undecodable_bytes(directory_name):
+                raise DataError(f"{root}: the partition {directory_name} is not UTF-8. Rename it.")
             columns[key] = pl.lit(None if value == _NULL_PARTITION_VALUE else value, pl.String)
     return scan.with_columns(column.alias(name) for name, column in columns.items())
 
