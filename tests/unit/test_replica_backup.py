@@ -14,6 +14,8 @@ from ringvet.consortium.config import ReplicaAddress, ReplicaConfig, save_config
 from ringvet.consortium.documents import save_document
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.consortium.local import provision_local_consortium
+from ringvet.consortium.service import lock_kit
+from ringvet.errors import RingvetError
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
 from ringvet.protocol.records import CandidateSealed, LedgerRecovered, RefusalReason
 from ringvet.protocol.rules import RingRules
@@ -428,3 +430,26 @@ def test_restore_copies_every_whole_entry_of_a_truncated_ledger(replica, removed
     assert replica.list_stored_entries() == expected[: len(expected) - lost_count]
     stored_ids = list_stored_ids(replica, replica.layout.directory)
     assert stored_ids == replica.list_ids()[: 4 - lost_count]
+
+
+@pytest.mark.parametrize("command", ["restore", "replace"])
+def test_command_refuses_a_running_replica_whose_state_directory_was_deleted(replica, command):
+    create_backup(replica.config, replica.backup)
+    run_command = {
+        "restore": partial(restore_backup, replica.config, replica.backup),
+        "replace": partial(discard_replica_state, replica.config),
+    }[command]
+
+    with lock_kit(replica.config.kit_directory), replica.layout.lock():
+        shutil.rmtree(replica.layout.directory)
+        with pytest.raises(RingvetError, match="Stop it first"):
+            run_command()
+        assert list(replica.layout.directory.iterdir()) == [replica.layout.lock_path]
+
+    run_command()
+
+
+def test_replace_needs_no_kit_directory(replica):
+    shutil.rmtree(replica.config.kit_directory)
+
+    assert (discard_replica_state(replica.config) / "ledger.sqlite").exists()

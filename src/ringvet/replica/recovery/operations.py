@@ -8,7 +8,7 @@ import sqlite3
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import BinaryIO, Literal
 
@@ -18,6 +18,7 @@ from pydantic import ValidationError
 from ringvet.consortium.config import ReplicaConfig
 from ringvet.consortium.connection import call_ring, create_client
 from ringvet.consortium.kits import load_charter
+from ringvet.consortium.service import lock_kit
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.protocol.ledger import LedgerEntry, validate_entry
@@ -149,6 +150,16 @@ def _lock_backup(output_directory: Path, warn: MessageHandler) -> Iterator[None]
             fcntl.flock(lock_file, fcntl.LOCK_EX)
         for path in output_directory.glob(f".{LEDGER_FILE}.*{TEMPORARY_SUFFIX}"):
             path.unlink()
+        yield
+
+
+@contextmanager
+def _lock_replica(config: ReplicaConfig) -> Iterator[None]:
+    """Take both locks of `replica run`. Deleting the files of state_directory removes its lock."""
+    with (
+        StateLayout(config.state_directory).lock(),
+        lock_kit(config.kit_directory) if config.kit_directory.exists() else nullcontext(),
+    ):
         yield
 
 
@@ -370,7 +381,7 @@ def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManif
     if manifest.run_id != (run_id := load_charter(config.kit_directory).run_id):
         raise BackupError(f"{backup_directory} is a backup of run {manifest.run_id}, not {run_id}")
     refuse_root_in_foreign_directory(layout.directory)
-    with layout.lock(), (backup_directory / LEDGER_FILE).open("rb") as file:
+    with _lock_replica(config), (backup_directory / LEDGER_FILE).open("rb") as file:
         fold = _fold_backup(file, manifest)
         try:
             copy = _restore_state(layout, file, fold)
@@ -423,7 +434,7 @@ def request_recovery(
 def discard_replica_state(config: ReplicaConfig) -> Path:
     """Archive a stopped replica's state, which it then copies from its peers. Return the path."""
     layout = StateLayout(config.state_directory)
-    with layout.lock():
+    with _lock_replica(config):
         # The archive is a subdirectory, because the state directory may be a mount point.
         archive_directory = choose_archive_path(layout.directory / "archive", "replaced")
         paths = [path for pattern in STATE_FILE_PATTERNS for path in layout.directory.glob(pattern)]
