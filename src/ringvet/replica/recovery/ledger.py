@@ -55,11 +55,13 @@ class ReplicaLedger(ABC):
         """0, or the number of the last recovery that an operator forced. New entries carry it."""
         self._requested_epoch = 0
         self._wait_reason: str | None = "this replica to start"
+        self._scrub_error: str | None = None
+        """Why the last verification of the log failed. It does not close the ledger."""
         self._changes = ChangeNotifier()
 
     def get_wait_reason(self) -> str | None:
         """Return what is awaited and from whom, or None if this replica is up to date."""
-        error = self._log.write_error
+        error = self._log.write_error or self._scrub_error
         return self._wait_reason or (error and f"an operator: {error}")
 
     def has_unwritable_peer(self) -> bool:
@@ -115,7 +117,9 @@ class ReplicaLedger(ABC):
         while True:
             try:
                 await self._log.verify_old_entries()
+                self._scrub_error = None
             except EntryLogError as error:  # _detect_corruption acts if the file is corrupt.
+                self._scrub_error = str(error)
                 logger.error("ledger_scrub_failed", error=str(error))
             await asyncio.sleep(SCRUB_PASS_INTERVAL_SECONDS)
 
