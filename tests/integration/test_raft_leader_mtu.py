@@ -59,16 +59,21 @@ class RelayedCluster(LedgerCluster):
         async def relay_connection(client_reader, client_writer):
             with closing(client_writer), suppress(OSError, asyncio.CancelledError):
                 client_name = source or self._find_member_name(client_writer)
-                reader, writer = await asyncio.open_connection(*split_address(address))
+                server_name, server_address = self._resolve_target(client_name, target, address)
+                reader, writer = await asyncio.open_connection(*split_address(server_address))
                 with closing(writer):
                     await asyncio.gather(
-                        self._forward_records(client_reader, writer, client_name, target),
-                        self._forward_records(reader, client_writer, target, client_name),
+                        self._forward_records(client_reader, writer, client_name, server_name),
+                        self._forward_records(reader, client_writer, server_name, client_name),
                     )
 
         server = await asyncio.start_server(relay_connection, "127.0.0.1", port)
         stack.callback(server.close)
         return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+    def _resolve_target(self, _source: str, target: str, address: str) -> tuple[str, str]:
+        """Return the name and the address of the machine that receives a new connection."""
+        return target, address
 
     def _find_member_name(self, writer: asyncio.StreamWriter) -> str:
         inode = find_peer_inode(writer.get_extra_info("socket"))
