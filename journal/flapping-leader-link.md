@@ -15,7 +15,7 @@ The losses of idle banks are not counted, or 20 restarts among 240 banks would o
 The first version needed only a majority of the subscribed banks. In an independent test, a flaky link at 5 of 12 banks then caused 9 takeovers,
 which interrupted the healthy banks' turns. Adjacent banks of a large ring can still be all the subscribed ones, hence the limit of `turn_timeout_seconds`.
 The second version needed every subscribed bank, so one reachable bank of 6 hid the outage, and 3 of 12 turns were kept. A ring with over twice as many
-banks as subscribed ones probably still has that gap; it was not run.
+banks as subscribed ones [still has that gap](large-ring-link-outages.md).
 The trainer must be among the lost banks: with a flaky link at 3 of 5 banks, 10 takeovers interrupted a healthy one.
 
 **Cost.** The refusal of a disconnected trainer takes 0.1 s longer. If all subscribed banks really die together, their first skip waits 10 s.
