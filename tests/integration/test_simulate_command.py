@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -74,17 +75,25 @@ def finished_run(directory):
     """A run that is killed after its first turns, and then resumed."""
     arguments = get_simulate_arguments("run", "--laps", "3")
     simulator = subprocess.Popen([RINGVET, *arguments], cwd=directory, stdout=subprocess.DEVNULL)
+    suspended_processes = []
     try:
         committed = "run/banks/*/state/end-layers/*.committed.*"
         wait_until(lambda: len(list(directory.glob(committed))) >= 2 or simulator.poll())
         processes = read_json(directory / "run/processes.json")
         assert Counter(item["role"] for item in processes) == {"replica": 3, "etcd": 3, "bank": 4}
         assert all(is_running(item["pid"]) for item in processes)
+        # On few cores the run could otherwise end while the second command starts.
+        for pid in (simulator.pid, *(item["pid"] for item in processes)):
+            suspended_processes.append(process := psutil.Process(pid))
+            process.suspend()
         message = run_command(*arguments, cwd=directory, expected_exit_code=1)
         assert "another simulation is running" in message
     finally:
         simulator.kill()
         simulator.wait()
+        for process in suspended_processes:
+            with suppress(psutil.NoSuchProcess):
+                process.resume()
     reserve_run_ports(directory)
     wait_until(lambda: not any(is_running(item["pid"]) for item in processes))
     run_command(*arguments, cwd=directory)

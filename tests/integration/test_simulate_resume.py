@@ -1,8 +1,10 @@
 """What a resumed or copied run writes, commands and reports."""
 
 import asyncio
+import json
 import shutil
 import time
+from contextlib import contextmanager
 from dataclasses import replace
 
 import pytest
@@ -10,7 +12,10 @@ from typer.testing import CliRunner
 
 from ringvet.cli.main import app
 from ringvet.data.schema import load_schema, save_schema
-from ringvet.protocol.commands import FlagBanks, SetLapCount, SetMemberStatus
+from ringvet.errors import RingvetError
+from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, SetLapCount, SetMemberStatus
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.records import AttemptOpened
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.planning import (
@@ -398,3 +403,54 @@ def test_lost_resumption_is_named_but_does_not_undo_a_flag(copy, capsys):
 
     assert state.last_flag_index and not state.is_active("b") and not state.is_active("d")
     assert "the ledger has lost SetMemberStatus" in capsys.readouterr().err
+
+
+@contextmanager
+def abandon_entries(copy):
+    """Force a recovery from a backup that lacks the entries appended in the block."""
+    directory = copy / "run/replicas/replica-0"
+    run_command("replica", "backup", copy / "backup", cwd=directory)
+    yield
+    shutil.rmtree(directory / "state")
+    run_command("replica", "restore", copy / "backup", cwd=directory)
+    run_command("replica", "recover", "--yes", cwd=directory)
+
+
+def test_lost_suspension_that_had_ended_is_not_repeated(copy):
+    actions = [
+        SetMemberStatus(name=name, status=status)
+        for name in "abc"
+        for status in ("suspended", "active")
+    ]
+    with abandon_entries(copy):
+        suspension = SetMemberStatus(name="d", status="suspended")
+        run_simulation(copy / "run", plan_run(copy), actions=[*actions, suspension])
+
+    simulate(copy)
+
+    assert json.loads((copy / "run/report.json").read_text())["inactive_banks"] == ["d"]
+
+
+def test_failed_start_after_a_recovery_keeps_the_lap_count(copy):
+    with abandon_entries(copy):
+        simulate(copy, "--laps", "2")
+
+    with pytest.raises(RingvetError, match="unknown-bank"):
+        actions = [SetMemberStatus(name="unknown-bank", status="suspended")]
+        run_simulation(copy / "run", plan_run(copy), actions=actions)
+
+    assert load_stored_options(copy / "run")["lap_count"] == 2
+
+
+def test_flag_deletes_the_export_of_an_abandoned_release(copy):
+    with abandon_entries(copy):
+        simulate(copy, "--laps", "2")
+    actions = [SetMemberStatus(name="d", status="suspended")]
+    run_simulation(copy / "run", plan_run(copy), actions=actions)
+    assert (copy / "run/banks/d/model").exists()
+
+    entries = map(LedgerEntry.from_bytes, (copy / "run/ledger.jsonl").read_bytes().splitlines())
+    turn_id = next(entry.index for entry in entries if isinstance(entry.record, AttemptOpened))
+    run_simulation(copy / "run", plan_run(copy), actions=[FlagCheckpoint(checkpoint_id=turn_id)])
+
+    assert not (copy / "run/banks/d/model").exists()

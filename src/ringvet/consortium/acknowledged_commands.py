@@ -118,7 +118,7 @@ async def _delete_superseded_commands(
             commands = [item for item in commands[:index] if item.entry.epoch == entry.epoch]
             break
     for lost_action in _find_lost_commands(commands, state):
-        if _is_superseded(lost_action, action):
+        if is_superseded(lost_action, action):
             _get_path(config, lost_action).unlink(missing_ok=True)
 
 
@@ -191,7 +191,7 @@ async def refuse_reused_id(config: ClientConfig, client: RingClient, action: Act
                 )
 
 
-def _is_superseded(action: Action, later_action: Action) -> bool:
+def is_superseded(action: Action, later_action: Action) -> bool:
     """Return whether later_action sets all that action does, so that a repetition would undo it."""
     match action, later_action:
         case SetMemberStatus(status="removed"), _:

@@ -17,7 +17,12 @@ import torch
 
 from ringvet.bank.release_download import select_parts
 from ringvet.bank.serving import export_release
-from ringvet.consortium.acknowledged_commands import list_undone_actions, load_commands, store_entry
+from ringvet.consortium.acknowledged_commands import (
+    is_superseded,
+    list_undone_actions,
+    load_commands,
+    store_entry,
+)
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.expiry import has_expired
 from ringvet.consortium.status import describe_blocked_vote, fetch_status
@@ -147,6 +152,13 @@ class RunMonitor:
         state, lap_count = self.summary.state, self._cluster.spec.rules.lap_count
         if state is None:
             return False
+        extension_path, extension = self._cluster.directory / EXTENSION_FILE, None
+        if lap_count and (state.lap_count or 0) < lap_count and not self._has_set_lap_count:
+            if state.lap_count is None:  # A run without a limit keeps the laps that it has planned.
+                lap_count = max(lap_count, state.highest_lap)
+            # Before ledger.jsonl is replaced, which after a recovery alone has lap_count.
+            write_atomically(extension_path, RunExtension(lap_count=lap_count).to_bytes())
+            extension = SetLapCount(lap_count=lap_count)
         if self._are_outputs_stale:
             self.store_outputs()  # Before a flag is shown, since a signal may end the run at once.
             self._are_outputs_stale = False
@@ -157,8 +169,11 @@ class RunMonitor:
             is_resumed = isinstance(action, FlagBanks) and state.pause_reason is not None
             self._actions[:1] = [ResumeRing()] if is_resumed else []
             return False
-        for action in await list_undone_actions(client, stored_commands, state):
-            if action in self._handled_actions:
+        undone_actions = await list_undone_actions(client, stored_commands, state)
+        for index, action in enumerate(undone_actions):
+            if action in self._handled_actions or any(
+                is_superseded(action, later_action) for later_action in undone_actions[index + 1 :]
+            ):
                 continue
             self._handled_actions.add(action)
             # Any other command could undo a later flag, or be refused.
@@ -175,12 +190,8 @@ class RunMonitor:
             if is_repeated:
                 await self._submit_action(client, action)
                 return False
-        extension_path = self._cluster.directory / EXTENSION_FILE
-        if lap_count and (state.lap_count or 0) < lap_count and not self._has_set_lap_count:
-            if state.lap_count is None:  # A run without a limit keeps the laps that it has planned.
-                lap_count = max(lap_count, state.highest_lap)
-            write_atomically(extension_path, RunExtension(lap_count=lap_count).to_bytes())
-            await self._submit_action(client, SetLapCount(lap_count=lap_count))
+        if extension:
+            await self._submit_action(client, extension)
             return False
         extension_path.unlink(missing_ok=True)
         self._has_set_lap_count = True
@@ -246,7 +257,7 @@ class RunMonitor:
 
     def store_outputs(self) -> None:
         self.write_ledger()
-        delete_flagged_models(self._cluster, self.summary)
+        delete_flagged_models(self._cluster, self.summary, self._entries)
 
     def write_ledger(self) -> None:
         """Keep the file of an earlier start if this one has read only a prefix of it."""
@@ -263,15 +274,24 @@ def get_model_path(cluster: LocalCluster, bank: str) -> Path:
     return cluster.directory / "banks" / bank / "model"
 
 
-def delete_flagged_models(cluster: LocalCluster, summary: LedgerSummary) -> None:
+def delete_flagged_models(
+    cluster: LocalCluster, summary: LedgerSummary, entries: Sequence[LedgerEntry]
+) -> None:
     """Delete an earlier start's exports with a part flagged since, and the reports on them."""
     flagged_ids = {attempt.id for attempt in summary.attempts.values() if attempt.is_flagged}
     experts = summary.state.experts if summary.state else {}
     flagged_authors = {bank for bank, expert in experts.items() if expert.status == "withdrawn"}
-    for bank in cluster.bank_configs if flagged_ids or flagged_authors else ():
+    if not (summary.state and (flagged_ids or flagged_authors)):
+        return
+    stored_lines = (cluster.directory / "ledger.jsonl").read_bytes()  # entries may be a prefix.
+    flag_epoch = entries[summary.state.last_flag_index].epoch
+    for bank in cluster.bank_configs:
         with suppress(InvalidModelError):
             manifest = load_manifest(path := get_model_path(cluster, bank))
             is_flagged = manifest.release.get("checkpoint_id") in flagged_ids
+            if str(manifest.release.get("digest")).encode() not in stored_lines:
+                # A recovery abandoned the release. It may have any turn of an earlier epoch.
+                is_flagged = any(entries[item].epoch < flag_epoch for item in flagged_ids)
             if is_flagged or flagged_authors & manifest.expert_digests.keys():
                 for name in ("report.html", "report.json"):
                     (cluster.directory / name).unlink(missing_ok=True)
