@@ -88,6 +88,26 @@ def test_only_max_retraining_laps_are_owed():
     assert find_unqueued_laps(ring.state) == {ABSENT_BANK: [1, 2, 3]}
 
 
+@pytest.mark.parametrize(("max_retraining_laps", "expected_laps"), [(16, [18, 19, 20]), (40, [])])
+def test_suspended_bank_misses_only_the_laps_beyond_max_retraining_laps(
+    max_retraining_laps, expected_laps
+):
+    ring = RequeueingDriver(BANK_COUNT, lap_count=40, max_retraining_laps=max_retraining_laps)
+    ring.complete_run()
+    unflagged_turns = set(ring.list_turns()[1:])
+    apply_action(ring, commands.SetMemberStatus(name=ABSENT_BANK, status="suspended"))
+    apply_action(ring, commands.FlagCheckpoint(checkpoint_id=ring.state.lineage[1]))
+    while (21, "bank-00") not in ring.list_turns():
+        assert ring.run_step()
+
+    apply_action(ring, commands.SetMemberStatus(name=ABSENT_BANK, status="active"))
+    ring.complete_run()
+
+    missing_turns = unflagged_turns.difference(ring.list_turns())
+    assert missing_turns == {(lap, ABSENT_BANK) for lap in expected_laps}
+    assert describe_violations(ring) == []
+
+
 @pytest.mark.parametrize(
     ("reason", "expected_laps"),
     [
