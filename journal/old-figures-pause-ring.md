@@ -58,6 +58,8 @@ No release of the rings that lose more is [established](quality-not-established.
 ## Open
 
 - Harder files while no release is served: no model is measured on both files.
+- A flag of one bank in a ring of 4: without its rows, proposals measured 10% below the flagged release, which a ruined model does too.
+  In `test_flag_of_one_bank_does_not_pause_a_ring_of_four`, the loss is 0.084 and the limit 0.053. No fix was tried.
 - Changes that two panels cannot measure. With panels of 21 from 240 banks and obstructing liars, a step of 0.2 cost 0 to 4
   audits, but one of 0.08 cost 13, 1, 0 and 12. Summing the levels' differences would also sum the liars' bias.
 - `tests/release_limits.toml` stays (K69, K72). With default limits, in-process copies of its two kinds of ring never
@@ -67,4 +69,4 @@ No release of the rings that lose more is [established](quality-not-established.
 
 In `tests/unit/test_vetting_release.py`, those from `test_harder_files_block_no_equal_model_and_hide_no_slide` to the slide on
 training rows; the last two of `tests/unit/test_replica_history.py`; and `test_labels_that_no_model_predicts_refuse_no_later_release`
-in `tests/integration/test_release_quality.py`. The first two open cases are in `tests/known_issues/test_release_check.py`.
+in `tests/integration/test_release_quality.py`. The first three open cases are in `tests/known_issues/test_release_check.py`.

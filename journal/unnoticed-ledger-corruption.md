@@ -22,3 +22,4 @@ that a forced recovery has since abandoned.
 `test_replicas_with_different_corrupt_entries_repair_each_other`, in `tests/integration/test_ledger_recovery.py`.
 
 **A further cost,** from an independent test: the repair restarts the etcd member, so with another of 3 replicas down, the ring waits for that one.
+The expected failure is `test_two_of_three_replicas_resume_after_one_of_them_repairs_its_ledger`.

@@ -1,5 +1,7 @@
 """Wrong decisions of the release check, on audit figures that the tests write out."""
 
+from dataclasses import replace
+
 import pytest
 
 from tests.known_issues.marks import BROKEN_PROMISE
@@ -91,4 +93,16 @@ def test_harder_files_do_not_pause_a_ring_whose_releases_are_all_flagged():
 
     faults = [consortium.propose_release(GOOD) for _ in range(13)]
 
+    assert None in faults, PROGRESS_PROMISE
+
+
+def test_flag_of_one_bank_does_not_pause_a_ring_of_four():
+    """Without that bank's rows, every proposal measures 10% below the flagged release."""
+    consortium = create_consortium(4, create_reports(range(4), GOOD))
+    consortium.flag_releases()
+    consortium.history = replace(consortium.history, bank_count=3, turn_index=75)
+
+    faults = [consortium.record_audit(create_reports(range(3), 0.9 * GOOD)) for _ in range(13)]
+
+    assert consortium.record_audit(create_reports(range(3), GOOD)) is None
     assert None in faults, PROGRESS_PROMISE
