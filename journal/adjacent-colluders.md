@@ -30,5 +30,21 @@ Four unit tests of committees in large rings had the fixed order only as their d
 
 ## Not solved
 
-- Colluders who open a ring still set its two size limits, since refused turns count in the calibration.
-- The evidence of a turn includes its committee's, so 7 of about 26 reports can be forged besides those of the panel's liars.
+These hold with default vetting in shuffled order too, whenever the colluders get those positions. In-process rings of 40 `narrow` banks
+with 4 colluders show them. Each is an expected failure in `tests/known_issues/test_colluders.py`. No fix was tried.
+
+| Colluders | Result | If they behave honestly |
+|---|---|---|
+| Open the ring with gradients times 1,000, and are refused | Clip size 0.038, spectral limit 0.080 | 0.018 and 0.039 |
+| Open it with gradients times 0.0001, and are accepted | The next turn has 6.45 times the spectral limit. Three honest turns are refused before the limit recovers | 0.22 times |
+| Hold 4 of an honest turn's 7 seats, pass it and claim triggers | Their triggers enter the watchlist under its author's name, with a score of 5.56 and full suspicion | 0.35 |
+
+**Size limits.** Unlike the effect limit, they are not padded to half a lap. They apply from 4 turns, refused ones included, so 2 of the
+first 4 set the quantile. With 2 colluders among 20 banks, the clip size was 0.037 for one turn and then 0.026.
+
+**Forged evidence.** The evidence is a median over the recorded verdicts, and a unanimous vote draws no panel. So 4 seats suffice. Three seats moved the
+score only from 0.16 to 0.28. These scores are from the fixed order, in which adjacent colluders get those seats in every lap.
+
+With a required panel, 24 adjacent colluders among 240 banks supplied 7 to 11 of 24 to 26 reports, and never the median (seeds 0 to 9).
+Every verifier answered in those rings. A leader waits only briefly after the deciding verdict, so colluders who answer first could be
+a majority of the recorded ones. That was not measured.

@@ -6,6 +6,7 @@ from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.in_process_run import create_planned_ring
 from ringvet.simulation.attacks.outcomes import list_turns
+from ringvet.simulation.attacks.scenario import get_lap_order
 
 NARROW_BRANCHES = {"branch_hidden_width": 16, "mixed_precision": False}
 """Makes the routed preset fast enough for a test, on any processor. The small one is unchanged."""
@@ -23,6 +24,21 @@ def plan_ring(attack_name="no_attack", placement=None, step_count=64, **options)
     plan = experiment.plan_run(experiment.load_data())
     model = plan.settings.model.model_copy(update=NARROW_BRANCHES)
     return replace(plan, settings=plan.settings.model_copy(update={"model": model}))
+
+
+def select_colluders(plan, turn_indexes, **changes):
+    """Return plan with the banks at turn_indexes of lap 1 as attackers. changes update Attack."""
+    order = get_lap_order(list(plan.data.frames), plan.rules, 1)
+    changes["attacker_names"] = tuple(order[index] for index in turn_indexes)
+    return replace(plan, scenario=plan.scenario.model_copy(update=changes))
+
+
+def run_turns(plan, turn_count):
+    """Run plan until turn_count turns are decided, and return the ring."""
+    ring = create_planned_ring(plan)
+    while len(list_turns(ring.entries, plan.scenario)) < turn_count:
+        assert ring.run_step()
+    return ring
 
 
 def run_first_malicious_turn(plan):
