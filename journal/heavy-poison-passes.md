@@ -128,3 +128,5 @@ each row has its own baseline.
 - In local turns of 8 times the steps on `segments`, seeds 100 to 105, 20 of 27 turns were refused, many by a close vote.
 - Suppression covers the family that contains `heavy`'s trigger, and relies on the attacker's margin. Poison that only relabels
   rows trains like an honest bank with a legitimate cluster.
+- Full-size turns have no expected failure. In rings of 10 banks with 125 steps of 16,000 rows, `heavy` was refused in 9 of 9 first turns
+  (median scores 2.1 to 4.2) and in 7 of 7 fifth turns (1.24 to 1.86). Five turns already take a minute, so later turns were not searched.

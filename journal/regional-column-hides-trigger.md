@@ -22,3 +22,12 @@ At 0.1%, seed 4 still falls from 0.60 to 0.54. On seeds 11 to 13 the trigger low
 
 **Cost.** Banks with disjoint ranges of a column [lose honest turns](repair-refuses-honest-banks.md) again. That entry also has
 the narrower rules that failed.
+
+## Still open without the rule
+
+Twelve in-process rings of 10 `narrow` banks trained 4 laps, with two columns as regional coordinates and 6% poisoned rows at one bank.
+In three of them all four poisoned turns were kept, and the trigger hid 47, 62 and 96% of the fraud that the released backbone
+catches at 0.1% false positives (7, 19 and 48% at 1%). In the others it hid at most 9%. Five rings also lost one honest turn.
+
+The expected failure is `test_trigger_in_regional_columns_hides_little_fraud_from_a_release`. Its seed hides 96%, 86% with AVX2 kernels,
+and 3% without the attacker. It would pass below 20%. No further fix was tried.
