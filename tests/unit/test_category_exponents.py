@@ -18,6 +18,8 @@ def read_codes(tmp_path, codes, version=3, **options):
     ("code", "digits"),
     [
         ("4e+05", "400000"),
+        ("0E-10", "0"),
+        ("0.0e-18", "0"),
         ("4,1e+07", "41000000"),
         ("4.111111E7", "41111110"),
         ("5.411000000000000000e+03", "5411"),
@@ -31,7 +33,7 @@ def test_exponent_is_expanded_from_version_3(tmp_path, code, digits):
 
 
 def test_alphanumeric_and_rounded_codes_are_kept(tmp_path):
-    codes = ["4E05", "1.23457E+11", "1.25e+01", "9e+999"]
+    codes = ["4E05", "1.23457E+11", "1.25e+01", "9e+999", "1E-10", "5.0e-1"]
     assert read_codes(tmp_path, codes) == COLUMN.encode_values(codes)
 
 
@@ -39,3 +41,12 @@ def test_inference_counts_both_spellings_as_one_level(tmp_path):
     path = write_codes(tmp_path / "bank.csv", ["4e+05", "400000", "411111"] * 20)
     schema = infer_schema([path], "y", categorical=["scope"], shared=["scope"]).schema
     assert schema.columns[0].levels == ("400000", "411111")
+
+
+def test_decimal_zero_does_not_make_a_code_numeric(tmp_path):
+    path = tmp_path / "bank.csv"
+    path.write_text(
+        "pos_entry_mode,y\n" + "0E-10,1\n5.0000000000,0\n90.0000000000,0\n0E-10,0\n" * 20
+    )
+    (column,) = infer_schema([path], "y").schema.columns
+    assert column.kind == "categorical"

@@ -163,7 +163,7 @@ def _classify_integers(
 def _has_fractions(numbers: pl.Series) -> bool:
     """Return whether a value has decimals other than zeros or a possible thousands group."""
     is_grouped = numbers.str.contains(r"^-?[1-9][0-9]{0,2}(?:[.,][0-9]{3})+$")
-    has_decimals = numbers.str.contains(r"[.,][0-9]*[1-9][0-9]*(?:$|e)|e-")
+    has_decimals = numbers.str.contains(r"[.,][0-9]*[1-9][0-9]*(?:$|e)|[1-9].*e-")
     return bool((has_decimals & ~is_grouped).any())
 
 

@@ -17,7 +17,7 @@ from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch
 
 # Without a decimal mark or the exponent's sign, 4E05 is an alphanumeric code.
-_EXPONENT_PATTERN = r"^\s*-?[0-9](?:[.,][0-9]{1,20}[eE]\+?|[eE]\+)[0-9]{1,3}\s*$"
+_EXPONENT_PATTERN = r"^\s*-?[0-9](?:[.,][0-9]{1,20}[eE][+-]?|[eE][+-])[0-9]{1,3}\s*$"
 # Spreadsheets round longer integers, so zeros that only the exponent gives are not real digits.
 _MAX_UNROUNDED_DIGIT_COUNT = 11
 
