@@ -187,6 +187,19 @@ def test_calendar_digits_are_read_only_with_their_format(read_times, pattern, co
     np.testing.assert_allclose(read_times(values, timestamp_format=pattern), get_features(times))
 
 
+@pytest.mark.parametrize("pattern", ["%m%d%Y%H%M%S", "%d%m%Y%H%M%S"])
+@pytest.mark.parametrize(
+    ("fraction", "convert"), [("", str), ("", int), (".25", float), ("250", int), ("250000", str)]
+)
+def test_calendar_digits_with_a_leading_zero_are_not_unix_time(
+    read_times, pattern, fraction, convert
+):
+    times = [time.replace(month=1, day=1) for time in LOCAL_TIMES]
+    values = list(map(convert, format_times(times, pattern + fraction)))
+    with pytest.raises(DataError, match=r"valid as Unix time and as the digits of a date"):
+        read_times(values, time_zone=ZONE_NAME)
+
+
 @pytest.mark.parametrize(
     "times",
     [

@@ -27,6 +27,7 @@ _FIELD_PATTERNS = {
     "%M": "[0-5][0-9]",
     "%S": "[0-5][0-9]",
     "%3f": "[0-9]{3}",
+    "%.f": r"(?:\.[0-9]+)?",
 }
 # The layouts of 10, 13, 16 and 19 digits, which are the lengths of Unix times.
 _CALENDAR_FORMATS = (
@@ -34,6 +35,12 @@ _CALENDAR_FORMATS = (
     *(f"{date}{time}" for date in ("%Y%m%d", "%d%m%Y", "%m%d%Y") for time in ("%H", "%H%M%S%y")),
     *("%m%d%H%M%S", "%m%d%H%M%S%3f", "%Y%j%H%M%S", "%Y%m%d%H%M%S%y%3f"),
     "1%y%m%d%H%M%S",  # IBM i writes the century as one digit.
+    # With a leading zero, 14, 17 and 20 digits have the magnitude of Unix times too.
+    *(
+        f"{date}%H%M%S{fraction}"
+        for date in ("%d%m%Y", "%m%d%Y")
+        for fraction in ("%.f", "%3f", "%3f%3f")
+    ),
 )
 # Of Unix times that span a few minutes or more, at most 60% match any one calendar format.
 _MIN_CALENDAR_SHARE = 0.8
@@ -153,8 +160,9 @@ def _match_calendar_digits(calendar_formats: tuple[str, ...], text: pl.Series) -
     pattern = "|".join(calendar_formats)
     for directive, field_pattern in _FIELD_PATTERNS.items():
         pattern = pattern.replace(directive, field_pattern)
-    # A numeric column has lost a leading zero.
-    return text.str.replace(r"\.0+$", "").str.zfill(10).str.contains(f"^(?:{pattern})$")
+    # A numeric column has lost a leading zero, so the digits may match with one more.
+    digits = "0" + text.str.replace(r"\.0+$", "").str.zfill(10)
+    return digits.str.contains(f"^0?(?:{pattern})$")
 
 
 def _match_future_times(text: pl.Series) -> pl.Series:
