@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 from ringvet.data.errors import DataError
 from ringvet.data.inference import infer_schema
+from ringvet.data.schema import NumericColumn, Schema
 from tests.known_issues.marks import BROKEN_PROMISE
 from tests.unit.test_category_exponents import read_codes
 from tests.unit.test_data_text_encodings import read_merchants
@@ -51,3 +52,10 @@ def test_accounting_zero_without_a_currency_is_read_or_refused(tmp_path):
     with suppress(DataError):
         actual = read_first_column(path, schema)
         assert actual == expected, "promise: the rows of the clean equivalent, or an error"
+
+
+def test_single_amount_after_a_dotted_currency_is_read_or_refused(tmp_path):
+    schema = Schema(label="y", columns=(NumericColumn(name="scope", scale=1000),))
+    with suppress(DataError):
+        actual = read_first_column(write_codes(tmp_path / "bank.csv", ["INR.1500"]), schema)
+        assert actual == [1.5], "promise: the rows of the clean equivalent, or an error"

@@ -58,6 +58,26 @@ def test_uniform_currency_is_removed(read_columns, amounts):
     assert read_columns({"amount": amounts})[0] == [0, 1234.5, None, -20]
 
 
+@pytest.mark.parametrize("prefix", ["Ksh.", "INR.", "-RM.", "₹.", "€."])
+@pytest.mark.parametrize("amounts", [[1500, 25], [25, 150]])
+def test_dot_after_a_currency_is_not_read_as_a_decimal_point(read_columns, prefix, amounts):
+    with pytest.raises(DataError, match="the dot may end the currency symbol"):
+        read_columns({"amount": [f"{prefix}{amount}" for amount in amounts]})
+
+
+@pytest.mark.parametrize(
+    ("amounts", "expected"),
+    [
+        (["USD.50", "USD12.50", "USD.5", "USD.00"], [0.5, 12.5, 0.5, 0]),
+        (["KWD.150", "KWD.025", "KWD.0"], [0.15, 0.025, 0]),
+        (["$.125", "$.5"], [0.125, 0.5]),
+        (["Rs.1500", "Rs.25"], [1500, 25]),
+    ],
+)
+def test_fractions_and_dotted_symbols_are_read(read_columns, amounts, expected):
+    assert read_columns({"amount": amounts})[0] == expected
+
+
 @pytest.mark.parametrize("amounts", [["$5", "€6"], ["$5", "C$6"], ["5 EUR", "6"]])
 def test_second_currency_is_refused(read_columns, amounts):
     with pytest.raises(DataError, match=r"row 3: .*currency"):

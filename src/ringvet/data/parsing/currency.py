@@ -14,6 +14,7 @@ _CURRENCY_PATTERN = (
     rf"^[\s(+\-\u2212]*({CURRENCY_SYMBOL_PATTERN})[^\p{{L}}]"
     rf"|[0-9)\-]\s*({CURRENCY_SYMBOL_PATTERN})[\s)\-]*$"
 )
+_DOTTED_PREFIX_PATTERN = r"^[^0-9]*[\p{L}\p{Sc}]\.[0-9]+[\s)\-]*$"
 
 
 class CurrencyRemover:
@@ -22,6 +23,8 @@ class CurrencyRemover:
     def __init__(self) -> None:
         self._symbol: str | None = None
         self._is_decided = False
+        self._fraction_lengths: set[int] = set()
+        self._padded_fraction_lengths: set[int] = set()
 
     def remove_symbol(self, batch: RawBatch, values: pl.Series) -> pl.Series:
         """Raise DataError for a non-zero amount with another symbol, or with none."""
@@ -41,10 +44,31 @@ class CurrencyRemover:
             f"does not have the currency {quote_text(self._symbol)} of the rows above it. Convert "
             "all amounts to one currency.",
         )
+        if not self._symbol.endswith("."):
+            self._reject_abbreviation_dots(batch, values, is_nonzero)
         amounts = values.str.replace(rf"\s*{pl.escape_regex(self._symbol)}\s*", "")
         # Accounting formats write zero as a symbol and a dash.
         amounts = amounts.set(has_symbol & amounts.str.contains(r"^\s*-\s*$"), "0")
         return amounts.zip_with(has_symbol, values)
+
+    def _reject_abbreviation_dots(
+        self, batch: RawBatch, values: pl.Series, is_nonzero: pl.Series
+    ) -> None:
+        """Reject RM.1500 beside RM.25: no format pads a fraction beyond its minimum length."""
+        has_dot = is_nonzero & values.str.contains(_DOTTED_PREFIX_PATTERN)
+        if not has_dot.any():
+            return
+        digits = values.filter(has_dot).str.replace_all("[^0-9]", "")
+        lengths = digits.str.len_bytes()
+        self._fraction_lengths.update(lengths)
+        self._padded_fraction_lengths.update(lengths.filter(digits.str.contains("^[1-9].+0$")))
+        if max(self._padded_fraction_lengths, default=0) > min(self._fraction_lengths):
+            raise batch.create_error(
+                values.name,
+                has_dot,
+                "is ambiguous: the dot may end the currency symbol or be a decimal point. Remove "
+                "the symbol's dot, or write 0 before the decimal point.",
+            )
 
 
 def _extract_symbols(values: pl.Series) -> pl.Series:
