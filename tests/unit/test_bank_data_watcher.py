@@ -57,6 +57,10 @@ def replace_file(config, text):
     path.replace(config.data_path)
 
 
+def refuse_write(*arguments):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
 def run_watcher(config, run_scenario=None):
     """Return the row count and whether the file was rejected, for the attempt at the start.
 
@@ -68,7 +72,7 @@ def run_watcher(config, run_scenario=None):
         watcher = DataWatcher(
             config,
             SETTINGS,
-            lambda data: open_bank_dataset(data.create_config(config), SCHEMA).row_count,
+            lambda data: data and open_bank_dataset(data.create_config(config), SCHEMA).row_count,
             lambda *result: attempts.put_nowait(result),
         )
         await watcher.load_data()
@@ -176,9 +180,6 @@ def test_confirmation_applies_to_one_content(config):
     "target", ["ringvet.storage.files.reach_failpoint", "ringvet.data.cache._write_entry"]
 )
 def test_file_replaced_on_a_full_disk_is_loaded_once_there_is_space(config, monkeypatch, target):
-    def refuse_write(*arguments):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
     async def fill_disk(wait_for_attempt):
         with monkeypatch.context() as patch:
             patch.setattr(target, refuse_write)
@@ -194,6 +195,31 @@ def test_file_replaced_on_a_full_disk_is_loaded_once_there_is_space(config, monk
     monkeypatch.setattr(target, refuse_write)
     replace_file(config, generate_rows(1300).write_csv())
     assert run_watcher(config) == (1200, True)
+
+
+@pytest.mark.parametrize("target", ["_write_entry", "_lock_entry"])
+@pytest.mark.parametrize("is_held", [True, False])
+def test_accepted_rows_without_a_cache_are_loaded_once_there_is_space(
+    config, monkeypatch, target, is_held
+):
+    async def free_space(wait_for_attempt):
+        assert await wait_for_attempt() == (None, True)
+        patch.undo()
+        while (result := await wait_for_attempt()) == (None, True):
+            pass
+        assert result[0] == 1000
+
+    run_watcher(config)
+    shutil.rmtree(config.state_directory / "cache")
+    if is_held:
+        replace_file(config, OLD_ROWS.head(500).write_csv())
+    with monkeypatch.context() as patch, capture_logs() as events:
+        patch.setattr(f"ringvet.data.cache.{target}", refuse_write)
+        assert run_watcher(config, free_space) == (None, True)
+
+    assert ("confirm-data" in events[0]["error"]) == is_held
+    assert "No space left on device" in events[0]["detail"]
+    assert "no rows" in events[0]["detail"]
 
 
 def test_previous_rows_keep_their_own_input_options(config):

@@ -4,7 +4,6 @@ import asyncio
 import errno
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Generic, TypeVar
 
 import structlog
@@ -32,7 +31,7 @@ _DISK_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 class DataWatcher(Generic[Loaded]):
     """Keeps latest as the result of load for the accepted data.
 
-    load receives None if the disk has no space for a first copy.
+    load receives None if the disk has no space for a first copy or for its encoded rows.
     After each attempt, on_attempt receives latest and whether the data file was rejected.
     """
 
@@ -47,7 +46,7 @@ class DataWatcher(Generic[Loaded]):
     ) -> None:
         self._config, self._settings = config, settings
         self._load, self._on_attempt = load, on_attempt
-        self._is_loaded = False
+        self._is_loaded = self._has_started = False
         self._attempted_status: InputStatus | None = None
         self._retry_time: float | None = None
 
@@ -58,14 +57,19 @@ class DataWatcher(Generic[Loaded]):
         try:
             await asyncio.to_thread(admit_data_file, self._config, self._settings)
             await asyncio.to_thread(self._load_accepted_data)
-        except (RingvetError, OSError) as error:
+        except (RingvetError, OSError) as file_error:
+            error = file_error
             if not self._is_loaded:
-                with suppress(DataError):  # It would hide the error of the present file.
+                try:
                     await asyncio.to_thread(self._load_accepted_data)
-            if not self._is_loaded:
+                except (DataError, OSError) as copy_error:
+                    # The copy's I/O error decides the exit and the retry, even for a held file.
+                    if isinstance(copy_error.__cause__ or copy_error, OSError):
+                        error = copy_error
+            if not self._is_loaded and not self._has_started:
                 if getattr(error.__cause__ or error, "errno", None) not in _DISK_FULL_ERRNOS:
                     raise
-                self.latest, self._is_loaded = await asyncio.to_thread(self._load, None), True
+                self.latest = await asyncio.to_thread(self._load, None)
             # Only an error in the file's content is certain to recur until the file changes.
             if isinstance(error, SourceError):
                 self._attempted_status = None  # The same files may be back before the next poll.
@@ -73,10 +77,12 @@ class DataWatcher(Generic[Loaded]):
                 now = time.monotonic()
                 self._retry_time = now + RETRY_DELAY_FACTOR * (now - start_time)
             detail = "the bank keeps training on the rows that it loaded before"
-            logger.error("data_not_reloaded", error=str(error), detail=detail)
+            detail = detail if self._is_loaded else f"the bank has no rows: {error}"
+            logger.error("data_not_reloaded", error=str(file_error), detail=detail)
             self._on_attempt(self.latest, True)
         else:
             self._on_attempt(self.latest, False)
+        self._has_started = True
 
     async def run(self) -> None:
         """Load each new content once it has been unchanged for one POLL_INTERVAL_SECONDS."""
