@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
@@ -129,6 +130,18 @@ def test_backup_holds_every_accepted_delta_of_overlapping_attempts(
     assert len(manifest.object_digests) == len(replica.list_ids()) == 6 - is_last_candidate_refused
     assert list_stored_ids(replica, replica.layout.directory) == replica.list_ids()
     assert replica.list_stored_entries() == replica.list_ring_entries()
+
+
+def test_repeated_restore_syncs_the_objects_that_it_finds(replica, monkeypatch):
+    """The earlier restore may have been killed between its last rename and the directory sync."""
+    create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    shutil.copytree(replica.backup / "objects", replica.layout.objects_directory)
+    monkeypatch.setattr("ringvet.storage.objects.sync_directory", sync_directory := Mock())
+
+    restore_backup(replica.config, replica.backup)
+
+    sync_directory.assert_any_call(replica.layout.objects_directory)
 
 
 @pytest.mark.parametrize("new_turn_count", [0, 2])

@@ -117,7 +117,7 @@ class CheckpointStore:
         for attempt_id in self._built_digests.keys() - self._log.state.open_attempts.keys():
             del self._built_digests[attempt_id]
         for digest in self.index.newly_required:
-            if not self._objects.contains(digest):
+            if not self._objects.is_durable(digest):
                 self.missing[digest] = None
         self.changes.notify()
 
@@ -146,7 +146,7 @@ class CheckpointStore:
     def set_experts(self, required: set[str], retained: set[str]) -> None:
         """Repair the required experts, and delete those that are no longer retained."""
         for digest in required - self.required_experts:
-            if not self._objects.contains(digest):
+            if not self._objects.is_durable(digest):
                 self.missing[digest] = None
         for digest in self.required_experts - required:
             if digest not in self.index.required:
@@ -227,9 +227,11 @@ class CheckpointStore:
 
     async def _write_object(self, digest: str) -> None:
         try:
-            await self.read_from_disk(digest)
+            data = await self.read_from_disk(digest)
+            is_durable = self._objects.is_durable(digest)
         except ObjectUnavailableError:
-            data = await self._obtain_object(digest)
+            data, is_durable = await self._obtain_object(digest), False
+        if not is_durable:
             with self._record_write_result(len(data)):
                 await asyncio.to_thread(self._objects.put, data, digest)
         self._finish_write(digest)
@@ -256,7 +258,7 @@ class CheckpointStore:
     async def store_ancestry(self, digest: str) -> None:
         """Store each object that a rebuild of the accepted checkpoint digest reads and lacks."""
         for item in self.list_ancestry(digest):
-            if self._awaits_repair(item) or not self._objects.contains(item):
+            if self._awaits_repair(item) or not self._objects.is_durable(item):
                 await self.store_object(item)
 
     def _awaits_repair(self, digest: str) -> bool:

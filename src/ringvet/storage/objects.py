@@ -38,6 +38,8 @@ class ObjectStore:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self._unsynced_digests: set[str] = set()
+        """Those whose put is running or has failed, possibly after its rename."""
         create_directory(directory)
 
     def get_path(self, digest: str) -> Path:
@@ -51,7 +53,9 @@ class ObjectStore:
         An existing file is overwritten: its presence proves neither its content nor an fsync.
         """
         digest = digest or hash_object(data)
+        self._unsynced_digests.add(digest)
         write_atomically(self.get_path(digest), data)
+        self._unsynced_digests.discard(digest)
         return digest
 
     def probe_write(self, byte_count: int) -> None:
@@ -85,6 +89,10 @@ class ObjectStore:
     def contains(self, digest: str) -> bool:
         """Return whether the file exists, without verifying it."""
         return self.get_path(digest).is_file()
+
+    def is_durable(self, digest: str) -> bool:
+        """Like contains, but False until put has synced the directory."""
+        return self.contains(digest) and digest not in self._unsynced_digests
 
     def delete(self, digest: str) -> None:
         self.get_path(digest).unlink(missing_ok=True)

@@ -352,7 +352,9 @@ def _restore_state(layout: StateLayout, file: BinaryIO, fold: ReplicaFold) -> Ob
             )
         is_behind = shared_count < fold.length
         _fold_entries(fold, select_entries(connection, fold.length))
-        copy = ObjectCopy(fold, ObjectStore(layout.objects_directory))
+        target = ObjectStore(layout.objects_directory)
+        target.finish_interrupted_writes()
+        copy = ObjectCopy(fold, target)
         archives = list(layout.directory.glob("archive.replaced-*/objects"))
         if (directory := Path(file.name).absolute().parent).name == EARLIER_BACKUP_DIRECTORY:
             archives = [directory.with_name("objects"), *archives]
