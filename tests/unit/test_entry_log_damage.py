@@ -1,6 +1,7 @@
 """Whatever byte of ledger.sqlite is damaged, the log opens with a prefix and accepts appends."""
 
 import asyncio
+import os
 import sqlite3
 from contextlib import closing, suppress
 
@@ -88,3 +89,27 @@ def test_error_of_the_environment_does_not_end_the_intact_prefix(tmp_path, monke
         asyncio.run(get_length())
 
     assert asyncio.run(get_length()) == 5
+
+
+@pytest.mark.parametrize("expected_length", range(STORED_COUNT, len(ENTRIES)))
+@pytest.mark.parametrize("extra_byte_count", [0, PAGE_BYTES + 100])
+def test_wal_that_is_truncated_while_open_is_repaired(tmp_path, expected_length, extra_byte_count):
+    path, wal_path = tmp_path / "ledger.sqlite", tmp_path / "ledger.sqlite-wal"
+    create_database(path)
+
+    async def truncate_wal():
+        async with open_entry_log(path) as log:
+            wal_byte_counts = {}
+            for entry in ENTRIES[STORED_COUNT:]:
+                wal_byte_counts[log.length] = wal_path.stat().st_size
+                await log.append(log.length, [entry])
+            os.truncate(wal_path, wal_byte_counts[expected_length] + extra_byte_count)
+            with pytest.raises(EntryLogError):
+                await log.verify_old_entries()
+            assert log.corruption_found.is_set()
+
+    asyncio.run(truncate_wal())
+
+    assert list(entry_log.iterate_entries(path)) == ENTRIES[:expected_length]
+    assert entry_log.get_incomplete_marker_path(path).exists()
+    assert asyncio.run(complete_log(path)) == ENTRIES

@@ -153,7 +153,8 @@ def _is_corruption(error: Exception, path: Path) -> bool:
     code = getattr(error, "sqlite_errorcode", 0)
     # One byte of the header marks a database as read-only.
     is_marked_read_only = code == sqlite3.SQLITE_READONLY and os.access(path, os.W_OK)
-    return code & 0xFF in _CORRUPTION_CODES or is_marked_read_only
+    is_wal_truncated = code == sqlite3.SQLITE_IOERR_SHORT_READ
+    return code & 0xFF in _CORRUPTION_CODES or is_marked_read_only or is_wal_truncated
 
 
 def _iterate_intact_prefix(path: Path) -> Iterator[bytes]:
