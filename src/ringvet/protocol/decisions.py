@@ -221,13 +221,16 @@ def find_release_failure(state: RingState, flagged_height: int = 0) -> str | Non
     )
 
 
-def is_release_due(state: RingState) -> bool:
-    """Return whether the tip should be proposed as a release before the next turn."""
+def is_release_due(state: RingState, ignored_turn_count: int = 0) -> bool:
+    """Return whether the tip should be proposed as a release before the next turn.
+
+    Up to ignored_turn_count pending retraining turns do not count.
+    """
     return (
         not state.audit
         and _has_release_interval_elapsed(state)
         and state.tip.digest not in state.unreleasable_digests
-        and not state.count_retraining_turns()
+        and state.count_retraining_turns() <= ignored_turn_count
     )
 
 

@@ -11,6 +11,7 @@ from ringvet.concurrency import run_until_first_completes
 from ringvet.model.weights import Weights
 from ringvet.protocol import records
 from ringvet.protocol.decisions import compute_anomaly, find_objected_ancestor, rank_window
+from ringvet.protocol.owed_turns import get_requeued_deferral_count
 from ringvet.protocol.records import AttemptKind, RefusalReason
 from ringvet.protocol.state import Attempt
 from ringvet.protocol.statements import Verdict
@@ -102,7 +103,10 @@ class AttemptRunner:
                 if term.sessions.has_link_outage():
                     reason, detail = RefusalReason.INTERRUPTED, "the leader had a link outage"
             elif reason is RefusalReason.TIMEOUT and attempt.slot:
-                term.sessions.record_turn_timeout(attempt.slot.bank)
+                # A takeover resets the Requeuer's backoffs, so requeued turns would repeat it.
+                is_requeued = attempt.slot.deferral_count == get_requeued_deferral_count(term.state)
+                if not is_requeued:
+                    term.sessions.record_turn_timeout(attempt.slot.bank)
             await self._refuse(attempt, reason, detail)
             return
         except STORAGE_ERRORS as error:

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from time import monotonic
 
+from ringvet.protocol.decisions import is_release_due
 from ringvet.protocol.owed_turns import find_unqueued_laps, get_requeued_deferral_count
 from ringvet.protocol.records import TurnRequeued
 from ringvet.replica.term import Term
@@ -35,8 +36,11 @@ class Requeuer:
             return None
         deferral_count = get_requeued_deferral_count(state)
         queued_banks = {slot.bank for slot in state.slots if slot.deferral_count == deferral_count}
+        is_release_waiting = is_release_due(state, len(queued_banks)) and not state.is_complete()
         for bank, laps in unqueued_laps.items():
-            is_due = bank not in queued_banks and self._has_backoff_elapsed(bank, laps[0])
+            is_due = bank not in queued_banks and self._has_backoff_elapsed(
+                bank, laps[0], is_release_waiting
+            )
             if is_due and self._term.sessions.is_alive(bank):
                 return TurnRequeued(bank=bank, lap=laps[0])
         return None
@@ -48,9 +52,10 @@ class Requeuer:
             seconds = min(2 * previous.seconds, MAX_BACKOFF_SECONDS)
         self._backoffs[record.bank] = Backoff(record.lap, seconds)
 
-    def _has_backoff_elapsed(self, bank: str, lap: int) -> bool:
+    def _has_backoff_elapsed(self, bank: str, lap: int, is_release_waiting: bool) -> bool:
         backoff = self._backoffs.get(bank)
         if backoff is None or backoff.lap != lap:
             return True
         backoff.end_time = backoff.end_time or monotonic() + backoff.seconds
-        return monotonic() >= backoff.end_time
+        # The other banks' timeouts can outlast any backoff, so the queue would never be empty.
+        return monotonic() >= backoff.end_time and not is_release_waiting
