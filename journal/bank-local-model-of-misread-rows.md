@@ -27,3 +27,7 @@ invert its labels without a confirmation (D14).
 backup's, with the warning once `[input]` is corrected.
 
 **Not undone.** Turns and an expert that were trained on the misread rows. A second expert would spend their privacy budget twice.
+
+**Open.** An independent test of the fix found that `bank restore` alone now keeps the model of misread rows and exits with 0 (local PR-AUC 0.01
+against 0.48), and that a later backup of the misread state wins over a correct one. The deleted special case replaced that model, but the next
+start undid this without a warning, so the fix stays. No further fix was tried. `test_restore_alone_replaces_a_local_model_of_misread_rows` shows it.

@@ -96,7 +96,7 @@ are from a review of the project's records.
 | Lead: `.partial` files | Open | `test_storage_files.py`, [partial-files](partial-files.md) |
 | Leads: a ledger repair on a full disk; unreadable end layers; reused attempt ids | Fixed | [repair-waits-for-space](repair-waits-for-space.md), [unreadable-directory-taken-for-empty](unreadable-directory-taken-for-empty.md), [duplicate-with-reused-attempt-id](duplicate-with-reused-attempt-id.md), [newest-profile-after-recovery](newest-profile-after-recovery.md) |
 | Lead: a bank's full disk grows the ledger | Not reproduced | [full-bank-disk-ledger-growth](full-bank-disk-ledger-growth.md) |
-| K6: gaps in the no-loss proof | Partly fixed | [forgotten-raft-vote](forgotten-raft-vote.md). The other three gaps were not tried: [old-disks](old-disks.md) |
+| K6: gaps in the no-loss proof | One fixed, three open | [forgotten-raft-vote](forgotten-raft-vote.md); `test_unadmitted_old_log.py`, [old-log-without-admission](old-log-without-admission.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
 | K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. A fix was reverted: [repair-refuses-honest-banks](repair-refuses-honest-banks.md), [regional-column-hides-trigger](regional-column-hides-trigger.md) |
 | New: a legitimate category costs turns and pauses the ring | Open. A fix was reverted. | `test_legitimate_category.py`, [legitimate-category-refused](legitimate-category-refused.md) |
@@ -189,7 +189,7 @@ are from a review of the project's records.
 | Leads: a resume accepts another `--model`, or a deleted `bank.toml` | Fixed | [resume-unknown-options](resume-unknown-options.md) |
 | Leads: `999.000` is not missing; Buddhist-era years; a Parquet INTERVAL column | Fixed, but the first only for Parquet | [missing-code-with-decimals](missing-code-with-decimals.md), [other-calendars](other-calendars.md), [parquet-interval](parquet-interval.md) |
 | Lead: an operator's own rotation is not stored | Not a bug | The operator keeps its access: `test_operator_keeps_its_access_when_the_ledger_lacks_its_rotation` |
-| New: a ring of 4 pauses after one bank is flagged | Open | Seen twice: without a quarter of the rows, proposals measured 10% below the flagged release. No fix tried, since a ruined model looks the same. `test_release_check.py` shows the same comparison with harder files. |
+| New: a ring of 4 pauses after one bank is flagged | Open | Seen twice: without a quarter of the rows, proposals measured 10% below the flagged release. No fix tried, since a ruined model looks the same. `test_release_check.py` shows it. |
 | New, on slow links and with an open turn | Fixed | [admission-during-last-turn](admission-during-last-turn.md), [repeated-bank-flag-misses-open-turn](repeated-bank-flag-misses-open-turn.md), [snapshot-livelock-on-slow-link](snapshot-livelock-on-slow-link.md) |
 | New: a large state cannot be read over a slow link | Fixed | [state-read-on-slow-link](state-read-on-slow-link.md) |
 | New, in witnesses, votes and the queue | Fixed | [rotated-signer-hides-old-disk](rotated-signer-hides-old-disk.md), [returned-bank-never-seated](returned-bank-never-seated.md), [interrupted-turn-hides-deferred-turn](interrupted-turn-hides-deferred-turn.md) |
@@ -206,11 +206,21 @@ are from a review of the project's records.
 | New, in the operator's procedures | Fixed | [simulate-lost-flag](simulate-lost-flag.md), [abandoned-backup-stops-majority](abandoned-backup-stops-majority.md), [slow-copy-renamed](slow-copy-renamed.md), [recovery-request-dropped](recovery-request-dropped.md), [second-repetition-hides-lost-command](second-repetition-hides-lost-command.md) |
 | New, in a bank's stored files | Fixed; open for a bank that has run without its input options | [bank-restore-loses-input-options](bank-restore-loses-input-options.md), [bank-restore-obsolete-local-model](bank-restore-obsolete-local-model.md), [scoring-ignores-witness](scoring-ignores-witness.md), [job-logs-plain-text](job-logs-plain-text.md) |
 | New, in reading files | Fixed, but for four ambiguous cases | `test_misread_files.py`, [exponent-in-category-code](exponent-in-category-code.md), [encode-frame-ignores-input-options](encode-frame-ignores-input-options.md), [missing-country-listed-as-namibia](missing-country-listed-as-namibia.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md), [embedded-unix-milliseconds](embedded-unix-milliseconds.md), [stated-format-bypasses-checks](stated-format-bypasses-checks.md), [letter-codes-read-as-false](letter-codes-read-as-false.md) |
-| Leads, seen once or read in the code: a suspended bank lacked 3 turns after a rollback of about 40 laps; an honest ring with 2-step turns flagged itself; `demo` printed "Event loop is closed"; a regional trigger hid over 20% of caught fraud in 4 of 26 in-process rings; the `full` preset refused an honest first turn | Not tried | |
+| Lead: a suspended bank lacked 3 turns after a deep rollback | Not a bug | [suspended-bank-after-deep-rollback](suspended-bank-after-deep-rollback.md) |
+| New: honest short turns are refused; a regional trigger passes; the rest of K49 | Open | `test_vetting_errors.py`, `test_colluders.py`, [honest-short-turns-refused](honest-short-turns-refused.md), [regional-column-hides-trigger](regional-column-hides-trigger.md), [adjacent-colluders](adjacent-colluders.md) |
 | Lead: `%H%M` reads `215` as 21:05 | Fixed; open for an unpadded day | [unpadded-hour-and-minute](unpadded-hour-and-minute.md) |
 | New: a malformed term at a majority discards the intact member repeatedly | Open | `test_malformed_term.py`, [malformed-head-after-power-loss](malformed-head-after-power-loss.md) |
-| Leads, read in the code: in a large ring, one reachable bank may hide a leader's link outage, and 9 adjacent flaky banks may stall it for 900 s; `EIO` in the ledger's verification is only logged; deleting a running replica's state removes its lock; a changed `kit_directory` hides an operator's stored commands; `delete_garbage` may block on a frozen volume | Not tried | |
-| New: a path that is not UTF-8 gives a traceback | Open | `test_undecodable_paths.py`, [undecodable-paths](undecodable-paths.md) |
+| New, at a replica | Fixed | [receipt-after-failed-directory-sync](receipt-after-failed-directory-sync.md), [truncated-wal](truncated-wal.md), [unreadable-ledger-shown-as-ready](unreadable-ledger-shown-as-ready.md), [deleted-lock-file](deleted-lock-file.md) (not for a simulation's replicas) |
+| New: slow owed turns starve a release | Partly fixed | `test_owed_turns_after_failed_audit.py`, [slow-banks-starve-release](slow-banks-starve-release.md) |
+| New: link outages in a large ring, a moved kit, a frozen deletion | Open | [large-ring-link-outages](large-ring-link-outages.md), [moved-operator-kit](moved-operator-kit.md), [deletion-blocks-event-loop](deletion-blocks-event-loop.md) |
+| New, in `simulate` after a recovery, and in its test | Fixed | [simulate-repeats-ended-suspension](simulate-repeats-ended-suspension.md), [simulate-abandoned-export](simulate-abandoned-export.md), [simulation-lock-test-race](simulation-lock-test-race.md) |
+| New, in loading files | Fixed, but for the cases that each entry names | [decimal-zero-code](decimal-zero-code.md), [leading-zero-digits-as-unix-time](leading-zero-digits-as-unix-time.md), [currency-dot-as-decimal-point](currency-dot-as-decimal-point.md), [second-date-column](second-date-column.md), [held-file-hides-full-disk](held-file-hides-full-disk.md), [bank-restore-misses-partial-input-table](bank-restore-misses-partial-input-table.md) |
+| New: a local model of misread rows | Partly fixed | `test_bank_backup.py`, [bank-local-model-of-misread-rows](bank-local-model-of-misread-rows.md) |
+| New: an accounting zero, and short unmarked UTF-8 | Open | `test_ambiguous_text.py`, [accounting-zero-read-as-missing](accounting-zero-read-as-missing.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md) |
+| Leads: `encode_frame` keeps placeholders; a stored schema lists `na` | Not a bug | The function takes parsed frames, and a listed level has precedence. Both are documented. |
+| Leads, seen once: `demo` printed "Event loop is closed"; a leader with a lossy link to 5 of 8 banks kept its term for 110 s; an operator's own rotation prints a false warning; a bank without `cache/` exits on a full disk; a Parquet DECIMAL(10,3) code 1 matches a listed level `1000`; decimals of over 38 digits are unreadable | Not tried | |
+| Leads, read in the code: `enrol install --data` is ignored if `bank.toml` exists; `simulate` may exit at a lost flag whose vote is open again, and may keep an abandoned export if a turn's retrained copy is flagged; a Parquet directory without its last part may pass the truncation check; a release may precede a recovered bank's owed turns; `create_directory` does not sync the parent of an existing directory | Not tried | |
+| New: a path that is not UTF-8 gave a traceback | Fixed; open for percent-encoded partitions | `test_misread_files.py`, [undecodable-paths](undecodable-paths.md) |
 | Lead: a leader's slow link costs every lap | Fixed, unless every link or bank is slow | `test_slow_ring.py`, [slow-leader-link](slow-leader-link.md) |
 | Lead: a different old entry is damaged at each replica | Fixed, unless all are damaged at once | `test_ledger_recovery.py`, [unnoticed-ledger-corruption](unnoticed-ledger-corruption.md) |
 | Lead: a frozen `objects/` volume | Fixed | [frozen-objects-volume](frozen-objects-volume.md) |

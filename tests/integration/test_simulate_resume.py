@@ -432,14 +432,15 @@ def test_lost_suspension_that_had_ended_is_not_repeated(copy):
 
 
 def test_failed_start_after_a_recovery_keeps_the_lap_count(copy):
+    simulate(copy, "--laps", "2")
     with abandon_entries(copy):
-        simulate(copy, "--laps", "2")
+        simulate(copy, "--laps", "3")
 
     with pytest.raises(RingvetError, match="unknown-bank"):
         actions = [SetMemberStatus(name="unknown-bank", status="suspended")]
-        run_simulation(copy / "run", plan_run(copy), actions=actions)
+        run_simulation(copy / "run", plan_run(copy, lap_count=3), actions=actions)
 
-    assert load_stored_options(copy / "run")["lap_count"] == 2
+    assert load_stored_options(copy / "run")["lap_count"] == 3
 
 
 def test_flag_deletes_the_export_of_an_abandoned_release(copy):

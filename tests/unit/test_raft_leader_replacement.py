@@ -135,6 +135,7 @@ def test_only_calls_to_the_leader_leave_a_replica_ready(
     leadership, reachable_names, caller_count, expected
 ):
     ledger = object.__new__(ReplicatedLedger)
+    ledger._scrub_error = None
     ledger._wait_reason, ledger._log = None, SimpleNamespace(write_error=None)
     ledger._backend = SimpleNamespace(leadership=leadership)
     ledger.peers = object.__new__(Peers)
