@@ -28,6 +28,10 @@ backup's, with the warning once `[input]` is corrected.
 
 **Not undone.** Turns and an expert that were trained on the misread rows. A second expert would spend their privacy budget twice.
 
-**Open.** An independent test of the fix found that `bank restore` alone now keeps the model of misread rows and exits with 0 (local PR-AUC 0.01
-against 0.48), and that a later backup of the misread state wins over a correct one. The deleted special case replaced that model, but the next
-start undid this without a warning, so the fix stays. No further fix was tried. `test_restore_alone_replaces_a_local_model_of_misread_rows` shows it.
+**Regression.** An independent test of the fix found that `bank restore` kept the model of misread rows although `bank.toml` was correct (local
+PR-AUC 0.01 against 0.48), that a later backup of the misread state won over a correct one, and that the new tests accepted both. A restore now
+prefers the model whose options are those of `bank.toml`. `test_restore_alone_replaces_a_local_model_of_misread_rows` is the test.
+`test_corrected_labels_reach_an_expert` is the expected failure for the expert.
+
+**Leads of that test, not tried.** A simulation refused 5 releases after its inverted labels were corrected. An option value that is not UTF-8 gives
+a traceback. A refused `enrol install` has already written the kit. Policies without experts print no warning. A restore misses a shortened `missing_values`.

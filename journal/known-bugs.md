@@ -215,7 +215,7 @@ are from a review of the project's records.
 | New: link outages in a large ring, a moved kit, a frozen deletion | Open | [large-ring-link-outages](large-ring-link-outages.md), [moved-operator-kit](moved-operator-kit.md), [deletion-blocks-event-loop](deletion-blocks-event-loop.md) |
 | New, in `simulate` after a recovery, and in its test | Fixed | [simulate-repeats-ended-suspension](simulate-repeats-ended-suspension.md), [simulate-abandoned-export](simulate-abandoned-export.md), [simulation-lock-test-race](simulation-lock-test-race.md) |
 | New, in loading files | Fixed, but for the cases that each entry names | [decimal-zero-code](decimal-zero-code.md), [leading-zero-digits-as-unix-time](leading-zero-digits-as-unix-time.md), [currency-dot-as-decimal-point](currency-dot-as-decimal-point.md), [second-date-column](second-date-column.md), [held-file-hides-full-disk](held-file-hides-full-disk.md), [bank-restore-misses-partial-input-table](bank-restore-misses-partial-input-table.md) |
-| New: a local model of misread rows | Partly fixed | `test_bank_backup.py`, [bank-local-model-of-misread-rows](bank-local-model-of-misread-rows.md) |
+| New: a local model of misread rows | Partly fixed | `test_undetectable_inputs.py`, [bank-local-model-of-misread-rows](bank-local-model-of-misread-rows.md) |
 | New: an accounting zero, and short unmarked UTF-8 | Open | `test_ambiguous_text.py`, [accounting-zero-read-as-missing](accounting-zero-read-as-missing.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md) |
 | Leads: `encode_frame` keeps placeholders; a stored schema lists `na` | Not a bug | The function takes parsed frames, and a listed level has precedence. Both are documented. |
 | Leads, seen once: `demo` printed "Event loop is closed"; a leader with a lossy link to 5 of 8 banks kept its term for 110 s; an operator's own rotation prints a false warning; a bank without `cache/` exits on a full disk; a Parquet DECIMAL(10,3) code 1 matches a listed level `1000`; decimals of over 38 digits are unreadable | Not tried | |

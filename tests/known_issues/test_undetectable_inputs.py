@@ -126,3 +126,11 @@ def test_rows_added_with_a_changed_input_option_train_an_expert(tmp_path):
     bank.load_rows(OLD_ROWS, NEW_ROWS, time_zone="Europe/Berlin")
 
     assert len(bank.class_counts) == 2
+
+
+def test_corrected_labels_reach_an_expert(tmp_path):
+    bank = Bank(tmp_path)
+    bank.load_rows(OLD_ROWS, fraud_values=("false",))
+    bank.load_rows(OLD_ROWS)
+
+    assert bank.class_counts[-1][0] == OLD_ROWS["fraud"].sum()

@@ -30,7 +30,6 @@ from ringvet.data.checks.profile import create_file_profile
 from ringvet.data.options import InputOptions
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.rules import RingRules
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.unit.test_bank_data_replacement import (
     accept_rows,
     assemble_model,
@@ -369,7 +368,6 @@ def test_state_directory_may_have_a_name_that_is_not_utf8(config, tmp_path):
     assert len(load_or_train_local_model(config, SCHEMA).calibration_rows)
 
 
-@BROKEN_PROMISE
 def test_restore_alone_replaces_a_local_model_of_misread_rows(config, tmp_path):
     accept_rows(original := set_input_options(config, fraud_values=("false",)), OLD_ROWS)
     update_local_model(original)
@@ -381,4 +379,4 @@ def test_restore_alone_replaces_a_local_model_of_misread_rows(config, tmp_path):
     restore_end_layers(original, tmp_path / "later")
 
     labels = load_local_model(config).calibration_labels
-    assert labels.equal(expected_labels), "promise: a restore brings the local model back"
+    assert labels.equal(expected_labels)

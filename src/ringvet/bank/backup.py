@@ -264,6 +264,9 @@ def _restore_local_model(
             return  # Scoring trains an absent model on the accepted copy, but keeps an old one.
 
     def can_replace(stored: StoredLocalModel) -> bool:
+        options = header.input, stored.input
+        if None not in options and options.count(config.input) == 1:
+            return header.input == config.input
         if stored.source_key == accepted_key:
             return False  # The bank would train it again.
         if header.creation_unix_nanoseconds or stored.creation_unix_nanoseconds:
