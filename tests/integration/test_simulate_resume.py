@@ -15,7 +15,7 @@ from ringvet.data.schema import load_schema, save_schema
 from ringvet.errors import RingvetError
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, SetLapCount, SetMemberStatus
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import AttemptOpened
+from ringvet.protocol.records import CheckpointAccepted
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.planning import (
@@ -451,7 +451,8 @@ def test_flag_deletes_the_export_of_an_abandoned_release(copy):
     assert (copy / "run/banks/d/model").exists()
 
     entries = map(LedgerEntry.from_bytes, (copy / "run/ledger.jsonl").read_bytes().splitlines())
-    turn_id = next(entry.index for entry in entries if isinstance(entry.record, AttemptOpened))
+    records = (entry.record for entry in entries)
+    turn_id = next(item.attempt_id for item in records if isinstance(item, CheckpointAccepted))
     run_simulation(copy / "run", plan_run(copy), actions=[FlagCheckpoint(checkpoint_id=turn_id)])
 
     assert not (copy / "run/banks/d/model").exists()

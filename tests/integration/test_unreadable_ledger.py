@@ -18,7 +18,9 @@ async def test_status_shows_a_read_error_until_a_pass_succeeds(
     select_entries = entry_log.select_entries
 
     def select_unless_first(connection, start, limit=-1):
-        if start == 0 and connection is cluster.ledgers["a"]._log._connection:
+        # The check of a bank's witness reads one entry, and closes the ledger if that read fails.
+        is_first_batch = (start, limit) == (0, entry_log.WATCH_BATCH_SIZE)
+        if is_first_batch and connection is cluster.ledgers["a"]._log._connection:
             error = sqlite3.OperationalError("disk I/O error")
             error.sqlite_errorcode = sqlite3.SQLITE_IOERR_READ
             raise error
