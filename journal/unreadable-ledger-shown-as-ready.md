@@ -16,3 +16,5 @@ since its entries may be intact.
 **Cost.** After a single failed read, the replica shows as not ready for 10 s and one pass.
 
 **Test.** `tests/integration/test_unreadable_ledger.py`.
+Its first version failed in 7 of 192 runs under load. It failed every read of entry 0, and so also the check of a witness that was still at
+that entry, which rightly closes the ledger. It now fails only the verification's batch.

@@ -13,6 +13,7 @@ from ringvet.bank.duplicates import DuplicateGuard
 from ringvet.concurrency import ChangeNotifier, run_until_first_completes
 from ringvet.errors import RingvetError
 from ringvet.protocol.experts.documents import ExpertReview
+from ringvet.protocol.identity import Identity
 from ringvet.protocol.ledger import LedgerEntry, fold_entry, parse_snapshot
 from ringvet.protocol.records import CheckpointAccepted
 from ringvet.protocol.state import RingState
@@ -165,9 +166,11 @@ class RingView:
         previous_error = None
         while True:
             delay, message = RECONNECT_INTERVAL_SECONDS, "the replica closed the stream"
+            identity = self._client.credentials.roster.identities.get(replica)
             try:
                 await run_until_first_completes(
-                    self._follow(replica), self._raise_once_rotated(replica)
+                    self._follow(replica, is_pinned=identity is not None),
+                    self._raise_once_rotated(replica, identity),
                 )
             except grpc.aio.AioRpcError as error:
                 if error.code() is grpc.StatusCode.ALREADY_EXISTS:
@@ -183,13 +186,12 @@ class RingView:
             self._set_idle(replica, is_disconnected=True)
             await asyncio.sleep(delay)
 
-    async def _raise_once_rotated(self, replica: str) -> None:
+    async def _raise_once_rotated(self, replica: str, identity: Identity | None) -> None:
         roster = self._client.credentials.roster
-        identity = roster.identities.get(replica)
         await roster.changes.wait_until(lambda: roster.identities.get(replica) != identity)
         raise ClusterUnavailableError("the replica has a new certificate")
 
-    async def _follow(self, replica: str) -> None:
+    async def _follow(self, replica: str, is_pinned: bool) -> None:
         call = self._client.get_stub(replica).Follow()
         write_lock = asyncio.Lock()
 
@@ -202,6 +204,8 @@ class RingView:
             data = self._witness and encode_witnessed_entry(self._witness, self._client.credentials)
             hello = messages.Hello(witnessed_entry=data or b"", process_id=self._guard.process_id)
             await call.write(messages.FollowRequest(hello=hello))
+            if not is_pinned:  # The roster's arrival ends this call, which would abort a turn.
+                await call.code()
             await run_until_first_completes(self._is_ready.wait(), call.code())
             data_status = self._data_status
             if not call.done():
