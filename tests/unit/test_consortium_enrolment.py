@@ -111,6 +111,18 @@ def test_grant_is_useless_without_the_keys_of_its_request():
     install_bank(1)
 
 
+def test_install_refuses_other_data_than_the_stored_configuration_has():
+    initialize_consortium()
+    shutil.copy("bank-0/kit/pending-keys.pem", ".")
+    install_bank(0)
+    shutil.copy("pending-keys.pem", "bank-0/kit")
+    Path("other.csv").touch()
+
+    with pytest.raises(EnrolmentError, match=r"--data is other\.csv, but data_path .*rows\.csv"):
+        install_bank(0, "--data", "other.csv")
+    install_bank(0)
+
+
 def test_repeated_request_keeps_the_pending_keys():
     initialize_consortium()
     run_command("enrol", "request", "bank", BANK_NAMES[0], "-C", "bank-0")

@@ -9,6 +9,7 @@ from ringvet.consortium.config import (
     ClientConfig,
     ReplicaConfig,
     get_config_path,
+    load_bank_config,
     load_config,
     save_config,
     split_address,
@@ -105,6 +106,13 @@ def install_grant(
         )
     _validate_root(kit_directory, grant, root_fingerprint)
     config_path = get_config_path(directory, identity.role)
+    if data_path and identity.role is Role.BANK and config_path.exists():
+        stored_path = load_bank_config(config_path).data_path
+        if stored_path.resolve() != data_path.resolve():
+            raise EnrolmentError(
+                f"--data is {data_path}, but data_path in {config_path} is {stored_path}. "
+                "Change data_path, or leave out --data."
+            )
     if data_path and data_path.absolute().is_relative_to(directory.absolute()):
         data_path = data_path.absolute().relative_to(directory.absolute())
     elif data_path:
