@@ -27,7 +27,7 @@ from ringvet.simulation.planning import (
 )
 from ringvet.simulation.run import RunError, RunMonitor, run_simulation
 from ringvet.simulation.run_directory import claim_run_directory, lock_addresses
-from ringvet.transport.client import RingClient
+from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.vetting.participant import Participant
 from tests.commands import RELEASE_LIMITS_PATH, run_command
 from tests.integration.test_simulate_inputs import SCHEMA, create_rows, simulate
@@ -429,6 +429,23 @@ def test_lost_suspension_that_had_ended_is_not_repeated(copy):
     simulate(copy)
 
     assert json.loads((copy / "run/report.json").read_text())["inactive_banks"] == ["d"]
+
+
+def test_repetition_of_a_lost_flag_outlasts_an_outage(copy, monkeypatch):
+    with abandon_entries(copy):
+        simulate(copy, "--flag-bank", "b")
+    errors, submit_command = [ClusterUnavailableError("no leader")], RingClient.submit_command
+
+    async def submit_after_errors(*arguments):
+        if errors:
+            raise errors.pop()
+        return await submit_command(*arguments)
+
+    monkeypatch.setattr(RingClient, "submit_command", submit_after_errors)
+    with LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        state = asyncio.run(RunMonitor(cluster, None).wait_for_completion())
+
+    assert not errors and not state.is_active("b")
 
 
 def test_failed_start_after_a_recovery_keeps_the_lap_count(copy):

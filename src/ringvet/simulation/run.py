@@ -175,7 +175,6 @@ class RunMonitor:
                 is_superseded(action, later_action) for later_action in undone_actions[index + 1 :]
             ):
                 continue
-            self._handled_actions.add(action)
             # Any other command could undo a later flag, or be refused.
             is_repeated = isinstance(action, FlagBanks | FlagCheckpoint) or (
                 isinstance(action, SetMemberStatus)
@@ -190,6 +189,7 @@ class RunMonitor:
             if is_repeated:
                 await self._submit_action(client, action)
                 return False
+            self._handled_actions.add(action)
         if extension:
             await self._submit_action(client, extension)
             return False
