@@ -156,7 +156,7 @@ class CheckpointStore:
         self.changes.notify()
 
     def _find_derivation(self, digest: str) -> Derivation | None:
-        if self._objects.contains(digest):
+        if self._objects.contains(digest) and not self._awaits_repair(digest):
             return None
         if digest in self.index.derivations:
             return self.index.derivations[digest]
@@ -201,7 +201,7 @@ class CheckpointStore:
                 return data
         with suppress(ClusterUnavailableError):
             return await self._peers.fetch_object(digest)
-        # A corrupt keyframe is set aside by the failed read, so the next load rebuilds it.
+        # The failed read queued a keyframe for repair, so the next load rebuilds it.
         raise ObjectNotServedError(digest)
 
     async def store_object(self, digest: str) -> None:

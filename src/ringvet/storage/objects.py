@@ -2,6 +2,7 @@
 
 import os
 import re
+from contextlib import suppress
 from pathlib import Path
 
 import structlog
@@ -65,7 +66,7 @@ class ObjectStore:
         path.unlink()
 
     def get(self, digest: str) -> memoryview:
-        """Return the verified content. A corrupt file is renamed to DIGEST.corrupt."""
+        """Return the verified content. A corrupt file is renamed to DIGEST.corrupt if possible."""
         path = self.get_path(digest)
         try:
             with path.open("rb") as file:
@@ -75,7 +76,10 @@ class ObjectStore:
             raise ObjectUnavailableError(f"cannot read {path}: {error.strerror}") from error
         if hash_object(data) != digest:
             logger.error("object_corrupt", path=str(path))
-            self._quarantine(path)
+            # The volume may be read-only, or a concurrent reader may have renamed the file.
+            with suppress(OSError):
+                path.replace(path.with_suffix(".corrupt"))
+                sync_directory(self.directory)
             raise ObjectUnavailableError(f"the content of {path} does not match its digest")
         return data
 
@@ -106,11 +110,4 @@ class ObjectStore:
     def finish_interrupted_writes(self) -> None:
         """Delete partial files and make the last renames durable. Call before the first put."""
         remove_temporary_files(self.directory)
-        sync_directory(self.directory)
-
-    def _quarantine(self, path: Path) -> None:
-        try:
-            path.replace(path.with_suffix(".corrupt"))
-        except FileNotFoundError:
-            return  # A concurrent reader renamed it first.
         sync_directory(self.directory)

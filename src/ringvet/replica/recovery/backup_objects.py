@@ -35,7 +35,7 @@ class ObjectCopy:
             for store in (self._target, *sources):
                 try:
                     data = store.get(digest)
-                except (ObjectUnavailableError, OSError):  # A read-only store cannot quarantine.
+                except ObjectUnavailableError:
                     continue
                 if store is not self._target:
                     self._target.put(data, digest)
