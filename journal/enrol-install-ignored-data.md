@@ -1,6 +1,6 @@
 # `enrol install` ignored `--data` if `bank.toml` existed
 
-**Found by** reading the code in an independent test of the bank's client.
+**Found by** reading the code, and then shown by an independent test of the bank's client.
 
 **How it showed.** An install with another `--data` succeeded, and `bank.toml` kept the earlier file, on which the bank would train.
 

@@ -11,6 +11,7 @@ import pytest
 from typer.testing import CliRunner
 
 from ringvet.cli.main import app
+from ringvet.consortium.connection import call_ring
 from ringvet.data.schema import load_schema, save_schema
 from ringvet.errors import RingvetError
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, SetLapCount, SetMemberStatus
@@ -446,6 +447,44 @@ def test_repetition_of_a_lost_flag_outlasts_an_outage(copy, monkeypatch):
         state = asyncio.run(RunMonitor(cluster, None).wait_for_completion())
 
     assert not errors and not state.is_active("b")
+
+
+def test_running_monitor_notices_that_a_recovery_abandoned_its_entries(copy):
+    with abandon_entries(copy), LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        monitor = RunMonitor(cluster, None, [FlagBanks(names=("b",))])
+        asyncio.run(monitor.wait_for_completion())
+
+    with LocalCluster(copy / "run", plan_run(copy)), pytest.raises(RunError, match="no longer has"):
+        asyncio.run(monitor.wait_for_completion())
+
+
+def test_refused_repetition_of_a_suspension_does_not_end_the_run(copy):
+    actions = [
+        SetMemberStatus(name="d", status="suspended"),
+        FlagBanks(names=("a",)),
+        SetMemberStatus(name="a", status="active"),
+        SetMemberStatus(name="b", status="suspended"),
+    ]
+    with abandon_entries(copy), LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        asyncio.run(RunMonitor(cluster, None, actions).wait_for_completion())
+
+    with LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        state = asyncio.run(RunMonitor(cluster, None).wait_for_completion())
+
+    assert [name for name in "abcd" if state.is_active(name)] == ["b", "c"]
+
+
+def test_ended_suspension_is_not_repeated_after_its_resumption_is(copy):
+    resumption = SetMemberStatus(name="d", status="active")
+    actions = [SetMemberStatus(name="d", status="suspended"), resumption]
+    with abandon_entries(copy), LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        asyncio.run(RunMonitor(cluster, None, actions).wait_for_completion())
+
+    with LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        asyncio.run((monitor := RunMonitor(cluster, None)).wait_for_completion())
+        call_ring(cluster.operator_config, lambda client: client.submit_command(resumption))
+
+        assert asyncio.run(monitor.wait_for_completion()).is_active("d")
 
 
 def test_failed_start_after_a_recovery_keeps_the_lap_count(copy):

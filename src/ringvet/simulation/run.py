@@ -59,7 +59,7 @@ from ringvet.simulation.run_directory import (
 from ringvet.simulation.startup import start_banks_then_replicas
 from ringvet.storage.buffers import retain_freed_memory
 from ringvet.storage.files import choose_archive_path, write_atomically
-from ringvet.transport.client import ClusterUnavailableError, RingClient
+from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 
 POLL_INTERVAL_SECONDS = 0.5
 """Each poll interrupts the leader's training steps for several milliseconds."""
@@ -136,6 +136,12 @@ class RunMonitor:
     async def _poll(self, client: RingClient) -> bool:
         # These are loaded first, so that the state is later than each of them.
         stored_commands = load_commands(self._cluster.operator_config)
+        for last_entry in self._entries[-1:]:
+            if last_entry not in await client.read_entries(last_entry.index, 1, timeout_seconds=0):
+                raise RunError(
+                    f"the ledger no longer has entry {last_entry.index}, as after a forced "
+                    "recovery. The same command resumes the run."
+                )
         while entries := await client.read_entries(len(self._entries), timeout_seconds=0):
             for entry in entries:
                 self.summary.add_entry(entry)
@@ -174,6 +180,7 @@ class RunMonitor:
             if action in self._handled_actions or any(
                 is_superseded(action, later_action) for later_action in undone_actions[index + 1 :]
             ):
+                self._handled_actions.add(action)  # An operator may repeat later_action meanwhile.
                 continue
             # Any other command could undo a later flag, or be refused.
             is_repeated = isinstance(action, FlagBanks | FlagCheckpoint) or (
@@ -187,8 +194,13 @@ class RunMonitor:
             )
             print(f"Warning: the ledger has lost {action!r}. {advice}", file=sys.stderr)
             if is_repeated:
-                await self._submit_action(client, action)
-                return False
+                try:
+                    await self._submit_action(client, action)
+                    return False
+                except RequestRefusedError as error:
+                    if not isinstance(action, SetMemberStatus):
+                        raise  # The exports would have flagged turns.
+                    print(f"Warning: the repetition was refused: {error}", file=sys.stderr)
             self._handled_actions.add(action)
         if extension:
             await self._submit_action(client, extension)

@@ -1,0 +1,12 @@
+# A refused repetition ended every resume of `simulate`
+
+**Found by** an independent test of the operator's tools (R8, O7).
+
+**How it showed.** A recovery of a ring of 3 banks lost a flag of A, A's resumption and a suspension of B. Each of 3 resumes repeated the flag, and
+then failed with `at least 2 active bank members must remain`.
+
+**Cause.** A resumption is never repeated, since it could undo a later flag, and any refusal ended the command.
+
+**Fix.** A refused suspension or removal is a warning. A refused flag still ends the command, because the exports would have flagged turns.
+
+**Test.** `test_refused_repetition_of_a_suspension_does_not_end_the_run` in `tests/integration/test_simulate_resume.py`.
