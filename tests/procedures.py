@@ -126,6 +126,15 @@ def pause_ring(cluster):
     wait_for(cluster, "healthy")
 
 
+def wait_for_last_entry(cluster):
+    """Return once a paused ring appends no more entries, and every replica has them all.
+
+    A pause does not stop the submission and the review of experts.
+    """
+    wait_for_state(cluster, lambda state: all(map(state.is_expert_decided, cluster.bank_configs)))
+    wait_for(cluster, "healthy")
+
+
 def train_until_release(cluster):
     """Resume the ring if it is paused, and wait for a release that is proposed after this call."""
     wait_for_state(cluster, bool)

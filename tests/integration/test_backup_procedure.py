@@ -15,6 +15,7 @@ from tests.procedures import (
     run_paused_ring,
     start_processes,
     stop_processes,
+    wait_for_last_entry,
     wait_for_status_text,
 )
 
@@ -22,6 +23,7 @@ from tests.procedures import (
 def test_ring_is_intact_after_a_restore_and_the_loss_of_every_disk(tmp_path):
     with run_paused_ring(tmp_path) as cluster:
         names, backup = cluster.spec.replica_names, tmp_path / "backup"
+        wait_for_last_entry(cluster)
         entries = read_ledger(cluster)
         delta_digest = get_state(cluster).tip.delta_digest
         stop_processes(cluster, names[0])

@@ -29,6 +29,7 @@ from tests.procedures import (
     start_processes,
     stop_processes,
     train_until_release,
+    wait_for_last_entry,
     wait_for_state,
 )
 
@@ -130,6 +131,7 @@ def test_older_backup_does_not_replace_the_surviving_ledger(tmp_path, restored_i
         run_as_replica(cluster, names[0], "backup", backup)
         train_until_release(cluster)
         pause_ring(cluster)
+        wait_for_last_entry(cluster)
         entries = read_ledger(cluster)
         stop_processes(cluster, names[0])
         erase_disks(cluster, *names[1:])
@@ -146,6 +148,7 @@ def test_older_backup_does_not_replace_the_surviving_ledger(tmp_path, restored_i
 def test_restored_ledger_replaces_a_fork(tmp_path):
     with run_paused_ring(tmp_path) as cluster:
         names, banks = cluster.spec.replica_names, list(cluster.bank_configs)
+        wait_for_last_entry(cluster)
         backup, state = tmp_path / "backup", get_state(cluster)
         stop_processes(cluster, *banks)
         copy_disks(cluster, *names)
