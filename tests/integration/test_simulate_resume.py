@@ -32,6 +32,7 @@ from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.vetting.participant import Participant
 from tests.commands import RELEASE_LIMITS_PATH, run_command
 from tests.integration.test_simulate_inputs import SCHEMA, create_rows, simulate
+from tests.known_issues.marks import BROKEN_PROMISE
 
 pytestmark = pytest.mark.xdist_group("simulate-resume")
 
@@ -447,6 +448,18 @@ def test_repetition_of_a_lost_flag_outlasts_an_outage(copy, monkeypatch):
         state = asyncio.run(RunMonitor(cluster, None).wait_for_completion())
 
     assert not errors and not state.is_active("b")
+
+
+@BROKEN_PROMISE
+def test_lost_flag_from_before_an_upgrade_is_repeated(copy):
+    with abandon_entries(copy):
+        simulate(copy, "--flag-bank", "b")
+        shutil.rmtree(copy / "run/operator/acknowledged-commands")  # 0.3.0 did not write it.
+
+    simulate(copy)
+
+    is_repeated = b"flag_banks" in (copy / "run/ledger.jsonl").read_bytes()
+    assert is_repeated, "promise: a flag that a recovery undid is repeated"
 
 
 def test_running_monitor_notices_that_a_recovery_abandoned_its_entries(copy):
