@@ -6,8 +6,11 @@
 
 **Cause.** Exports were matched with flags by the release's id, which a recovery reuses.
 
-**Fix.** If the ledger lacks the release's digest, its id is ignored. The export is deleted if a flagged attempt is from an earlier epoch than
+**Fix.** Unless the ledger has the release's digest under the same id, and has not refused it, that id is ignored. The export is deleted if a flagged attempt is from an earlier epoch than
 the last flag.
+
+The first fix looked for the digest alone. A second independent test showed that a recovered ring can propose the same weights under another id,
+and the export then stayed (2 of 2 runs).
 
 **Cost.** The abandoned release's lineage is not read, so a turn that was flagged before that release, with any flag after the recovery, also deletes it.
 

@@ -14,10 +14,12 @@ from ringvet.cli.main import app
 from ringvet.consortium.connection import call_ring
 from ringvet.data.schema import load_schema, save_schema
 from ringvet.errors import RingvetError
+from ringvet.model.export import load_manifest
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, SetLapCount, SetMemberStatus
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CheckpointAccepted
 from ringvet.protocol.timeouts import Timeouts
+from ringvet.simulation import run
 from ringvet.simulation.cluster import LocalCluster
 from ringvet.simulation.planning import (
     find_bank_files,
@@ -512,9 +514,18 @@ def test_failed_start_after_a_recovery_keeps_the_lap_count(copy):
     assert load_stored_options(copy / "run")["lap_count"] == 3
 
 
-def test_flag_deletes_the_export_of_an_abandoned_release(copy):
+@pytest.mark.parametrize("has_same_weights", [False, True])
+def test_flag_deletes_the_export_of_an_abandoned_release(copy, monkeypatch, has_same_weights):
+    def load_manifest_with_another_id(path):
+        manifest = load_manifest(path)
+        manifest.release["checkpoint_id"] += 1
+        return manifest
+
     with abandon_entries(copy):
-        simulate(copy, "--laps", "2")
+        if has_same_weights:
+            monkeypatch.setattr(run, "load_manifest", load_manifest_with_another_id)
+        else:
+            simulate(copy, "--laps", "2")
     actions = [SetMemberStatus(name="d", status="suspended")]
     run_simulation(copy / "run", plan_run(copy), actions=actions)
     assert (copy / "run/banks/d/model").exists()

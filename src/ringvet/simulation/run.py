@@ -42,7 +42,7 @@ from ringvet.protocol.commands import (
 )
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.protocol.records import CommandApplied, RingPaused
+from ringvet.protocol.records import CandidateSealed, CommandApplied, RingPaused
 from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
@@ -295,19 +295,30 @@ def delete_flagged_models(
     flagged_authors = {bank for bank, expert in experts.items() if expert.status == "withdrawn"}
     if not (summary.state and (flagged_ids or flagged_authors)):
         return
-    stored_lines = (cluster.directory / "ledger.jsonl").read_bytes()  # entries may be a prefix.
+    refused_ids = {item.id for item in summary.attempts.values() if item.outcome == "refused"}
+    # The file is read, because entries may be a prefix.
+    lines = (cluster.directory / "ledger.jsonl").read_bytes().splitlines()
     flag_epoch = entries[summary.state.last_flag_index].epoch
     for bank in cluster.bank_configs:
         with suppress(InvalidModelError):
             manifest = load_manifest(path := get_model_path(cluster, bank))
-            is_flagged = manifest.release.get("checkpoint_id") in flagged_ids
-            if str(manifest.release.get("digest")).encode() not in stored_lines:
+            release_id, digest = map(manifest.release.get, ("checkpoint_id", "digest"))
+            is_flagged = release_id in flagged_ids
+            if release_id in refused_ids or release_id not in _list_sealed_ids(lines, str(digest)):
                 # A recovery abandoned the release. It may have any turn of an earlier epoch.
                 is_flagged = any(entries[item].epoch < flag_epoch for item in flagged_ids)
             if is_flagged or flagged_authors & manifest.expert_digests.keys():
                 for name in ("report.html", "report.json"):
                     (cluster.directory / name).unlink(missing_ok=True)
                 _delete_model(path)
+
+
+def _list_sealed_ids(ledger_lines: Sequence[bytes], digest: str) -> list[int]:
+    """After a recovery, the ring may seal the same weights under another id."""
+    records = (
+        LedgerEntry.from_bytes(line).record for line in ledger_lines if digest.encode() in line
+    )
+    return [item.attempt_id for item in records if isinstance(item, CandidateSealed)]
 
 
 def _delete_model(path: Path) -> None:
