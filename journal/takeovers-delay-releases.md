@@ -1,0 +1,13 @@
+# While laps remain, takeovers let slow banks' owed turns delay a release
+
+**Found by** an independent test of the core (T22). It is a gap in [an earlier fix](slow-banks-starve-release.md). **Open.**
+
+**How it showed.** 3 of 7 banks, or 4 of 9, owed a turn and had links of 500 kbit/s. In 420 s, three runs on 3 replicas each proposed 1 release,
+in 7 to 9 terms. Two runs on 1 replica proposed 4 and 3. No turn was lost, and no run stalled for good.
+
+**Cause.** The timeouts of those banks' scheduled turns still cause takeovers. A new leader does not know that an owed turn was missed, and requeues
+it although a release is due.
+
+**Not tried.** Holding back a first requeue too would let a release omit the turn of a bank that is back and fast. Recording misses would change the fold.
+
+**Test.** `tests/known_issues/test_owed_turns_across_terms.py` has an expected failure, with a takeover after every such timeout, and a control.
