@@ -5,11 +5,11 @@ with the advice to set the `timestamp_format` that was already set.
 
 **Cause.** A file has one `timestamp_format`, and a column that did not match it ignored its order. Two-digit years had the same fault.
 
-**Fix.** An ambiguous column takes the stated order if that puts most of its dates, in the first batch that is ambiguous, within 13 days of a column
-that matches the format. The other order is then further away. Otherwise the error advises ISO dates.
+**Undone.** An ambiguous column took the stated order if that put most of its dates within 13 days of the column that has the format.
+That [gave wrong scores](second-date-swapped.md), which is worse than the refusal.
 
 **Rejected.** Always taking the stated order would silently misread a month-first column beside a day-first one.
 
-**Open.** A date that is further from the timestamp, and that no value of its column decides, still has no option.
+**Open.** The file is refused, and only a format for each column could read it. The error advises an ISO export of the column, which works.
 
-**Test.** `tests/unit/test_second_date_column.py`.
+**Test.** `test_ambiguous_second_date_column_is_read_with_an_option` is expected to fail.

@@ -10,6 +10,7 @@ from tests.known_issues.marks import BROKEN_PROMISE
 from tests.unit.test_category_exponents import read_codes
 from tests.unit.test_data_text_encodings import read_merchants
 from tests.unit.test_letter_codes import read_first_column, write_codes
+from tests.unit.test_second_date_column import read_booking_date
 from tests.unit.test_time_stated_unix_format import read_values
 
 pytestmark = BROKEN_PROMISE
@@ -59,3 +60,11 @@ def test_single_amount_after_a_dotted_currency_is_read_or_refused(tmp_path):
     with suppress(DataError):
         actual = read_first_column(write_codes(tmp_path / "bank.csv", ["INR.1500"]), schema)
         assert actual == [1.5], "promise: the rows of the clean equivalent, or an error"
+
+
+def test_ambiguous_second_date_column_is_read_with_an_option(tmp_path):
+    dates = []
+    for timestamp_format in ("%d/%m/%Y %H:%M", "%d/%m/%Y"):
+        with suppress(DataError):
+            dates.append(read_booking_date(tmp_path, "06/03/2026", stated_format=timestamp_format))
+    assert datetime(2026, 3, 6) in dates, "promise: an option reads an ambiguous date"

@@ -48,8 +48,6 @@ _MAX_INSTANT_MIDNIGHT_SHARE = 0.5
 # This century in the Minguo, the Persian and Hijri, and the Buddhist calendar. The year 100 is
 # left out, because it is a common placeholder.
 _OTHER_CALENDAR_YEARS = [*range(101, 190), *range(1378, 1525), *range(2543, 2644)]
-# Swapping day and month moves a date by at least 27 days, so only one order is this near.
-_MAX_RELATED_DATE_DAYS = 13
 
 
 @dataclass(frozen=True)
@@ -282,7 +280,7 @@ class TimestampParser:
         self._has_checked_year_order = True
         if may_start_with_year(pl.concat(map(select_short_dates, self._iterate_dates()))):
             cause = "is ambiguous: the year may be first or last."
-            self._require_stated_order(batch, dates, is_short, cause)
+            raise batch.create_error(self._name, is_short, f"{cause} {self._get_format_advice()}")
 
     def _iterate_dates(self) -> Iterator[pl.Series]:
         for batch in self._table.iterate_batches([self._name]):
@@ -302,31 +300,13 @@ class TimestampParser:
                 self._date_order = order
                 return order
         cause = "is ambiguous: no date shows whether day or month is first."
-        self._date_order = self._require_stated_order(batch, dates, is_ambiguous, cause)
-        return self._date_order
+        raise batch.create_error(self._name, is_ambiguous, f"{cause} {self._get_format_advice()}")
 
-    def _require_stated_order(
-        self, batch: RawBatch, dates: pl.Series, is_ambiguous: pl.Series, cause: str
-    ) -> str:
-        """Return timestamp_format's order if it puts dates near a column that has that format.
-
-        Otherwise raise DataError with cause, since two columns may differ in their order.
-        """
-        timestamp_format = self._table.options.timestamp_format or ""
-        order = find_stated_date_order(timestamp_format)
-        advice = f"Set {_FORMAT_HINT}."
-        if order is None:
-            raise batch.create_error(self._name, is_ambiguous, f"{cause} {advice}")
-        for values in batch.frame.select(pl.col(pl.String)):
-            times, _ = parse_stated_format(values, timestamp_format)
-            if not times.count():
-                continue
-            days = (parse_dates(dates, order) - times.dt.date()).dt.total_days().abs()
-            is_near = is_ambiguous & (days <= _MAX_RELATED_DATE_DAYS)
-            if 2 * is_near.sum() > is_ambiguous.sum():
-                return order
-            advice = (
-                f'timestamp_format applies to column "{values.name}", so export the dates of '
-                "this one as 2026-01-31."
-            )
-        raise batch.create_error(self._name, is_ambiguous, f"{cause} {advice}")
+    def _get_format_advice(self) -> str:
+        """A file has one timestamp_format, and its columns may differ in their date order."""
+        if not (timestamp_format := self._table.options.timestamp_format):
+            return f"Set {_FORMAT_HINT}."
+        return (
+            f'timestamp_format "{timestamp_format}" does not match this column. Correct it or, if '
+            "it is for another column, export the dates of this one as 2026-01-31."
+        )
