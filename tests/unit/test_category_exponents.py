@@ -18,6 +18,7 @@ def read_codes(tmp_path, codes, version=3, **options):
     ("code", "digits"),
     [
         ("4e+05", "400000"),
+        ("0E-7", "0"),
         ("0E-10", "0"),
         ("0.0e-18", "0"),
         ("4,1e+07", "41000000"),
@@ -34,6 +35,11 @@ def test_exponent_is_expanded_from_version_3(tmp_path, code, digits):
 
 def test_alphanumeric_and_rounded_codes_are_kept(tmp_path):
     codes = ["4E05", "1.23457E+11", "1.25e+01", "9e+999", "1E-10", "5.0e-1"]
+    assert read_codes(tmp_path, codes) == COLUMN.encode_values(codes)
+
+
+def test_codes_that_no_decimal_type_writes_are_kept(tmp_path):
+    codes = ["0", "0E-1", "0E-2", "0E-6", "0E-07", "5", "5E-0"]
     assert read_codes(tmp_path, codes) == COLUMN.encode_values(codes)
 
 

@@ -16,8 +16,10 @@ from ringvet.data.names import (
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch
 
+# A DECIMAL zero has an exponent only from a scale of 7, so 0E-1 is an alphanumeric code.
+DECIMAL_ZERO_PATTERN = r"^\s*-?0[eE]-(?:[7-9]|[1-9][0-9]{1,2})\s*$"
 # Without a decimal mark or the exponent's sign, 4E05 is an alphanumeric code.
-_EXPONENT_PATTERN = r"^\s*-?[0-9](?:[.,][0-9]{1,20}[eE][+-]?|[eE][+-])[0-9]{1,3}\s*$"
+_EXPONENT_PATTERN = r"^\s*-?[0-9](?:[.,][0-9]{1,20}[eE][+-]?|[eE]\+)[0-9]{1,3}\s*$"
 # Spreadsheets round longer integers, so zeros that only the exponent gives are not real digits.
 _MAX_UNROUNDED_DIGIT_COUNT = 11
 
@@ -45,7 +47,8 @@ def normalize_punctuation(values: pl.Series, options: InputOptions) -> pl.Series
 
 def _expand_exponents(text: pl.Series) -> pl.Series:
     integers = {}
-    for value in text.filter(text.str.contains(_EXPONENT_PATTERN)).unique():
+    has_exponent = text.str.contains(f"{_EXPONENT_PATTERN}|{DECIMAL_ZERO_PATTERN}")
+    for value in text.filter(has_exponent).unique():
         number = Decimal(value.replace(",", "."))
         exact_digit_count = max(_MAX_UNROUNDED_DIGIT_COUNT, len(number.as_tuple().digits))
         if number.adjusted() < exact_digit_count and number == int(number):
