@@ -13,7 +13,7 @@ from ringvet.data.inference.times import is_timestamp
 from ringvet.data.names import BOOLEAN_SPELLINGS, normalize_level
 from ringvet.data.parsing.currency import CURRENCY_SYMBOL_PATTERN
 from ringvet.data.parsing.numbers import match_numbers, match_numbers_with_units
-from ringvet.data.parsing.text import strip_text
+from ringvet.data.parsing.text import DECIMAL_ZERO_PATTERN, strip_text
 
 # A column named like an identifier is a code, such as channel_id, up to this many values.
 _MAX_CODE_COUNT = 40
@@ -52,7 +52,7 @@ def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission
         return _EMPTY
     raw_values = pl.concat(sample.get_values(name).cast(pl.String) for sample in samples)
     text = strip_text(raw_values)
-    values = text.drop_nulls()
+    values = _strip_zero_decimals(text.drop_nulls())
     if values.is_empty():
         return _EMPTY
     column_name = ColumnName.parse(name)
@@ -167,6 +167,14 @@ def _has_fractions(numbers: pl.Series) -> bool:
     return bool((has_decimals & ~is_grouped).any())
 
 
+def _strip_zero_decimals(text: pl.Series) -> pl.Series:
+    """Rewrite the DECIMAL values 235.0000 and 0e-10 as 235 and 0."""
+    # 235.000 may have a thousands group, unless a value such as 0.000 or 1234.000 shows the scale.
+    min_scale = 3 if text.str.contains(r"^-?(?:0|[0-9]{4,})[.,]000$").any() else 4
+    integers = text.str.replace(rf"([0-9])[.,]0{{{min_scale},}}([)-]?)$", "${1}${2}")
+    return integers.str.replace(DECIMAL_ZERO_PATTERN, "0")
+
+
 def _extract_digits(text: pl.Series) -> pl.Series:
     return text.str.replace(r"[.,]0{1,2}$", "").str.replace_all("[^0-9]", "")
 
@@ -175,7 +183,7 @@ def _is_counter(name: str, samples: Sequence[FileSample]) -> bool:
     """Test only the largest sample, because a counter may restart in each file."""
     sample = max(samples, key=lambda item: item.batch.frame[name].count())
     text = strip_text(sample.get_values(name))
-    digits = _extract_digits(text.drop_nulls())
+    digits = _extract_digits(_strip_zero_decimals(text.drop_nulls()))
     numbers = digits.cast(pl.Float64, strict=False).to_numpy()
     is_present = text.is_not_null().to_numpy()
     # A file may hold any part of a counter's range, in any order, and repeat its fraud rows.
