@@ -8,5 +8,4 @@
 
 **Test.** `tests/unit/test_undecodable_path_errors.py`.
 
-**Open.** An independent test of the fix found that percent-encoded Latin-1, as in `city=M%FCnster`, becomes a replacement character, so such
-levels merge. No fix was tried. `test_percent_encoded_latin_1_partitions_stay_apart_or_are_refused` shows it.
+An independent test of the fix found [percent-encoded names](percent-encoded-partition.md) that it missed.

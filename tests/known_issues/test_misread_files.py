@@ -6,8 +6,6 @@ import polars as pl
 import pytest
 
 from ringvet.data.errors import DataError
-from ringvet.data.options import InputOptions
-from ringvet.data.tables import open_table
 from tests.known_issues.marks import BROKEN_PROMISE
 from tests.unit.test_category_punctuation import read_categories
 from tests.unit.test_data_times import read_path
@@ -33,14 +31,3 @@ def test_afternoon_without_am_or_pm_is_right_or_refused(tmp_path):
     with suppress(DataError):
         hours = read_path(tmp_path / "bank.csv")[:, 0]
         assert hours.min() == 14, "promise: the same rows as the clean equivalent, or an error"
-
-
-def test_percent_encoded_latin_1_partitions_stay_apart_or_are_refused(tmp_path):
-    for name in ("city=M%FCnster", "city=M%F6nster"):
-        (tmp_path / name).mkdir()
-        with (tmp_path / name / "0.parquet").open("wb") as file:
-            pl.DataFrame({"y": [0]}).write_parquet(file)
-    with suppress(DataError):
-        batches = open_table(tmp_path, InputOptions(), ["city"]).iterate_batches(["city"])
-        cities = {city for batch in batches for city in batch.frame["city"]}
-        assert len(cities) == 2, "promise: the same rows as the clean equivalent, or an error"

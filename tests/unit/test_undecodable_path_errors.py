@@ -6,6 +6,8 @@ import pytest
 from ringvet.consortium.config import ClientConfig, ConfigError, ReplicaAddress, save_config
 from ringvet.data.errors import DataError
 from ringvet.data.inference import infer_schema
+from ringvet.data.options import InputOptions
+from ringvet.data.tables import open_table
 
 
 def test_path_in_a_configuration_is_refused_with_its_cause(tmp_path):
@@ -28,7 +30,9 @@ def test_configuration_inside_an_undecodable_directory_is_stored(tmp_path):
     assert 'kit_directory = "keys"' in (directory / "operator.toml").read_text()
 
 
-@pytest.mark.parametrize("directory_name", ["city=z\udcfcrich", "st\udce4dte=1"])
+@pytest.mark.parametrize(
+    "directory_name", ["city=z\udcfcrich", "st\udce4dte=1", "city=M%FCnster", "st%E4dte=1"]
+)
 def test_parquet_partition_is_refused_with_its_cause(tmp_path, directory_name):
     (tmp_path / directory_name).mkdir()
     with (tmp_path / directory_name / "0.parquet").open("wb") as file:
@@ -36,3 +40,12 @@ def test_parquet_partition_is_refused_with_its_cause(tmp_path, directory_name):
 
     with pytest.raises(DataError, match=r"partition .* is not UTF-8"):
         infer_schema([tmp_path], "y")
+
+
+def test_percent_encoded_utf_8_partition_is_decoded(tmp_path):
+    (directory := tmp_path / "city=M%C3%BCnster 100%").mkdir()
+    pl.DataFrame({"y": [0]}).write_parquet(directory / "0.parquet")
+
+    (batch,) = open_table(tmp_path, InputOptions(), ["city"]).iterate_batches(["city"])
+
+    assert batch.frame["city"].item() == "M\u00fcnster 100%"

@@ -101,9 +101,10 @@ def _scan_part(part: Path, root: Path) -> pl.LazyFrame:
             if field["type"] == "timestamp" and dtypes.get(field["name"]) == pl.Datetime("ns")
         }
     for directory_name in part.relative_to(root).parts[:-1]:
-        key, mark, value = map(unquote, directory_name.partition("="))
+        fields = directory_name.partition("=")
+        key, mark, value = (unquote(field, errors="surrogateescape") for field in fields)
         if mark and key not in dtypes:
-            if has_undecodable_bytes(directory_name):
+            if has_undecodable_bytes(key + value):
                 raise DataError(f"{root}: the partition {directory_name} is not UTF-8. Rename it.")
             columns[key] = pl.lit(None if value == _NULL_PARTITION_VALUE else value, pl.String)
     return scan.with_columns(column.alias(name) for name, column in columns.items())
