@@ -11,6 +11,7 @@ from tests.unit.test_category_exponents import read_codes
 from tests.unit.test_data_text_encodings import read_merchants
 from tests.unit.test_letter_codes import read_first_column, write_codes
 from tests.unit.test_second_date_column import read_booking_date
+from tests.unit.test_time_short_dates import read_weekdays
 from tests.unit.test_time_stated_unix_format import read_values
 
 pytestmark = BROKEN_PROMISE
@@ -68,3 +69,10 @@ def test_ambiguous_second_date_column_is_read_with_an_option(tmp_path):
         with suppress(DataError):
             dates.append(read_booking_date(tmp_path, "06/03/2026", stated_format=timestamp_format))
     assert datetime(2026, 3, 6) in dates, "promise: an option reads an ambiguous date"
+
+
+def test_single_short_date_without_its_leading_zero_is_read_or_refused(tmp_path):
+    with suppress(DataError):
+        actual = read_weekdays(tmp_path, [41526])
+        expected = [datetime(2026, 4, 15).isoweekday()]
+        assert actual == expected, "promise: the rows of the clean equivalent, or an error"

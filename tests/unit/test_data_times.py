@@ -187,6 +187,23 @@ def test_calendar_digits_are_read_only_with_their_format(read_times, pattern, co
     np.testing.assert_allclose(read_times(values, timestamp_format=pattern), get_features(times))
 
 
+@pytest.mark.parametrize(
+    ("pattern", "fraction", "directive"),
+    [
+        ("1%y%j%H%M", "", ""),
+        ("1%y%m%d%H%M%S", ".25", "%.f"),
+        ("1%y%m%d%H%M%S", "250", "%3f"),
+        ("1%y%m%d%H%M%S", "250000", "%6f"),
+    ],
+)
+def test_digits_after_a_century_digit_are_not_unix_time(read_times, pattern, fraction, directive):
+    values = format_times(LOCAL_TIMES, pattern + fraction)
+    with pytest.raises(DataError, match=r"valid as Unix time and as the digits of a date"):
+        read_times(values, time_zone=ZONE_NAME)
+    rows = read_times(values, timestamp_format=pattern + directive)
+    np.testing.assert_allclose(rows, get_features(LOCAL_TIMES), rtol=1e-6)
+
+
 @pytest.mark.parametrize("pattern", ["%m%d%Y%H%M%S", "%d%m%Y%H%M%S"])
 @pytest.mark.parametrize(
     ("fraction", "convert"), [("", str), ("", int), (".25", float), ("250", int), ("250000", str)]

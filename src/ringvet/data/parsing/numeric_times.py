@@ -35,6 +35,8 @@ _CALENDAR_FORMATS = (
     *(f"{date}{time}" for date in ("%Y%m%d", "%d%m%Y", "%m%d%Y") for time in ("%H", "%H%M%S%y")),
     *("%m%d%H%M%S", "%m%d%H%M%S%3f", "%Y%j%H%M%S", "%Y%m%d%H%M%S%y%3f"),
     "1%y%m%d%H%M%S",  # IBM i writes the century as one digit.
+    # These take the years 2000 to 2039 only, so that no Unix time after 2014 matches.
+    *(f"1[0-3][0-9]{rest}" for rest in ("%j%H%M", "%m%d%H%M%S(?:%.f|%3f|%3f%3f)")),
     # With a leading zero, 14, 17 and 20 digits have the magnitude of Unix times too.
     *(
         f"{date}%H%M%S{fraction}"
@@ -42,6 +44,8 @@ _CALENDAR_FORMATS = (
         for fraction in ("%.f", "%3f", "%3f%3f")
     ),
 )
+# From 032900 to 072999, these have the magnitude of spreadsheet day numbers.
+_SHORT_DATE_FORMATS = ("%m%d%y", "%d%m%y")
 # Of Unix times that span a few minutes or more, at most 60% match any one calendar format.
 _MIN_CALENDAR_SHARE = 0.8
 _MIN_TRANSACTION_YEAR = 2000
@@ -78,7 +82,7 @@ def match_plausible_times(times: pl.Series) -> pl.Series:
 
 
 class UnixTimeValidator:
-    """Rejects a column of numbers that are valid Unix times but probably mean something else.
+    """Rejects a column of valid Unix times or day numbers that probably mean something else.
 
     Each rule is a share of the whole column. A column reaches a share only if one of its batches
     does, so the table is read ahead only then, and row order and batch size do not matter.
@@ -88,6 +92,7 @@ class UnixTimeValidator:
         self._table = table
         self._name = name
         self._passed_rules: set[str] = set()
+        self._first_day_number: float | None = None
 
     def reject_calendar_digits(self, batch: RawBatch, text: pl.Series) -> None:
         """Raise DataError if the numbers are calendar digits too."""
@@ -105,6 +110,30 @@ class UnixTimeValidator:
                     f"{describe_option('timestamp_format', UNIX_TIME_FORMAT)} for Unix time, or "
                     'the layout, such as "%y%m%d%H%M".',
                 )
+
+    def reject_short_dates(self, batch: RawBatch, text: pl.Series) -> None:
+        """Raise DataError if spreadsheet day numbers are probably dates such as 041526."""
+        numbers = text.cast(pl.Float64, strict=False)
+        if self._first_day_number is None and numbers.count():
+            self._first_day_number = numbers.drop_nulls()[0]
+        first_number = self._first_day_number or 0
+
+        def match_same_year(values: pl.Series) -> pl.Series:
+            differences = values.cast(pl.Float64, strict=False) - first_number
+            return _match_short_dates(values) & (differences % 100 == 0)
+
+        # Without the leading zero, several dates of one year still share their last two digits.
+        if self._reaches_share("padded", _match_padded_dates, _MIN_CALENDAR_SHARE, text) or (
+            (numbers != first_number).any()
+            and self._reaches_share("same_year", match_same_year, 1, text)
+        ):
+            raise batch.create_error(
+                self._name,
+                _match_short_dates(text),
+                "is ambiguous: it is valid as a spreadsheet day number and as the digits of a "
+                "date. Export the column as 2026-01-31, or state its layout, such as "
+                f"{describe_option('timestamp_format', '%m%d%y')}.",
+            )
 
     def reject_other_epoch(self, batch: RawBatch, text: pl.Series) -> None:
         """Raise DataError if half of the times are after next year, or none is from 2000 to it."""
@@ -156,13 +185,23 @@ class UnixTimeValidator:
         return rule not in self._passed_rules
 
 
-def _match_calendar_digits(calendar_formats: tuple[str, ...], text: pl.Series) -> pl.Series:
+def _match_calendar_digits(
+    calendar_formats: tuple[str, ...], text: pl.Series, min_digit_count: int = 10
+) -> pl.Series:
     pattern = "|".join(calendar_formats)
     for directive, field_pattern in _FIELD_PATTERNS.items():
         pattern = pattern.replace(directive, field_pattern)
     # A numeric column has lost a leading zero, so the digits may match with one more.
-    digits = "0" + text.str.replace(r"\.0+$", "").str.zfill(10)
+    digits = "0" + text.str.replace(r"\.0+$", "").str.zfill(min_digit_count)
     return digits.str.contains(f"^0?(?:{pattern})$")
+
+
+def _match_short_dates(text: pl.Series) -> pl.Series:
+    return _match_calendar_digits(_SHORT_DATE_FORMATS, text, min_digit_count=6)
+
+
+def _match_padded_dates(text: pl.Series) -> pl.Series:
+    return text.str.starts_with("0") & _match_short_dates(text)
 
 
 def _match_future_times(text: pl.Series) -> pl.Series:

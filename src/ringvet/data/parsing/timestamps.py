@@ -231,6 +231,7 @@ class TimestampParser:
                 self._unix_times.reject_other_epoch(batch, text)
             return _WrittenTimes(times, create_offsets(times, 0), is_unix_time=True)
         if (times := convert_serial_dates(text)).count():
+            self._unix_times.reject_short_dates(batch, text)
             has_time = times != times.dt.truncate("1d")
             return _WrittenTimes(times, create_offsets(times, None), has_time=has_time)
         return None

@@ -1,0 +1,17 @@
+# `041526` was read as a spreadsheet day number
+
+**Found by** an independent test of scoring. In a second quarter written as MMDDYY, 2,389 of 3,000 scores changed and 69 of 103 alerts were lost, without a warning.
+
+**Cause.** Only Unix times were checked for calendar digits. That check also lacked `1YYDDDHHMM`, and `1YYMMDDHHMMSS` with a fraction.
+
+**Fix.** Day numbers are refused if 80% of the column are MMDDYY or DDMMYY with a leading zero, or if it has several values, all such dates of one year.
+The new Unix-time layouts take only the years 2000 to 2039, so no real Unix time after 2014 matches them.
+
+**Cost.** Of 1,500 generated files of real Unix times from 2000 to 2026, 4 are newly refused. Each has one row, from 2006 to 2012. None of 1,000 files of real day numbers is.
+
+**Rejected.** Refusing the digits without a leading zero in any year would refuse nearly all real day numbers from 2009 to 2018.
+
+**Open.** A column whose only value is `41526` is equally a real day number, and is read as one
+(`test_single_short_date_without_its_leading_zero_is_read_or_refused`).
+
+**Test.** `tests/unit/test_time_short_dates.py`, and `test_digits_after_a_century_digit_are_not_unix_time` in `tests/unit/test_data_times.py`.
