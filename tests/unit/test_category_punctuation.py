@@ -80,6 +80,24 @@ def test_missing_value_matches_a_code_with_three_decimals(tmp_path, fields, dtyp
     assert actual == expected, "promise: a file gives the rows of its clean equivalent"
 
 
+@pytest.mark.parametrize(
+    ("dtype", "levels"),
+    [
+        (pl.Decimal(10, 3), ("1", "1000")),
+        pytest.param(pl.Decimal(10, 3), ("1000",), marks=BROKEN_PROMISE),
+        pytest.param(pl.String, ("1", "1000"), marks=BROKEN_PROMISE),
+    ],
+)
+def test_code_with_three_decimals_is_not_a_thousands_group(tmp_path, dtype, levels):
+    expected = read_categories(tmp_path, ["1", "1000", None], 3, {"levels": levels})
+    values = pl.Series(["1.000", "1000.000", None]).cast(dtype)
+    actual = read_categories(tmp_path, values, 3, {"levels": levels})
+    assert actual == expected, "promise: a file gives the rows of its clean equivalent"
+    schema = Schema(version=3, label="y", columns=(CategoricalColumn(name="shop", levels=levels),))
+    rows, _ = encode_frame(pl.DataFrame({"shop": values, "y": 0}), schema)
+    assert rows[:, 0].tolist() == expected
+
+
 @pytest.mark.parametrize("fields", [{"levels": ("9000",)}, {"bucket_count": 4096}])
 def test_code_with_a_thousands_separator_is_not_a_missing_value(tmp_path, fields):
     expected = read_categories(tmp_path, ["9.000", None], 3, fields)

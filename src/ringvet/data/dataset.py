@@ -164,7 +164,7 @@ def encode_frame(frame: pl.DataFrame, schema: Schema) -> tuple[Tensor, Tensor]:
             )
     labels = frame[schema.label].to_numpy().astype(np.float32)
     frame = frame.with_columns(
-        normalize_punctuation(frame[column.source], DEFAULT_INPUT_OPTIONS)
+        normalize_punctuation(frame[column.source], DEFAULT_INPUT_OPTIONS, column.levels)
         for column in schema.columns
         if column.kind == "categorical" and schema.version >= 3
     )

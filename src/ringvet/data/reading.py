@@ -80,7 +80,9 @@ class FileReader:
         options = self.table.options
         values = get_values(batch, column.name, options)
         # Models with an earlier schema were trained on the hashes of the original punctuation.
-        return normalize_punctuation(values, options) if self._schema.version >= 3 else values
+        if self._schema.version < 3:
+            return values
+        return normalize_punctuation(values, options, column.levels)
 
     def iterate_labelled_rows(self) -> Iterator[tuple[NDArray[np.float32], NDArray[np.float32]]]:
         """Yield (encoded rows, labels) in file order."""

@@ -33,14 +33,20 @@ def get_values(batch: RawBatch, name: str, options: InputOptions) -> pl.Series:
     return _mask_missing_values(values, options.missing_values)
 
 
-def normalize_punctuation(values: pl.Series, options: InputOptions) -> pl.Series:
+def normalize_punctuation(
+    values: pl.Series, options: InputOptions, levels: Sequence[str] = ()
+) -> pl.Series:
     """Return values as text with ASCII quotes and dashes, and options.missing_values as null.
 
-    Integers in scientific notation are written in full.
+    Integers in scientific notation are written in full. So that the DECIMAL value 1.000 does not
+    match the level 1000, it is written as 1 if that is one of levels.
     """
+    text = values.cast(pl.String)
+    if levels and isinstance(values.dtype, pl.Decimal):
+        text = text.replace({f"{key}.000": key for key in map(normalize_level, levels)})
     table = str.maketrans(ASCII_PUNCTUATION)
     return _mask_missing_values(
-        _expand_exponents(values.cast(pl.String)).str.replace_many(ASCII_PUNCTUATION),
+        _expand_exponents(text).str.replace_many(ASCII_PUNCTUATION),
         [value.translate(table) for value in options.missing_values],
     )
 
