@@ -214,18 +214,20 @@ are from a review of the project's records.
 | New: slow owed turns starve a release | Partly fixed | `test_owed_turns_after_failed_audit.py`, [slow-banks-starve-release](slow-banks-starve-release.md) |
 | New: link outages in a large ring, a moved kit, a frozen deletion | Open | [large-ring-link-outages](large-ring-link-outages.md), [moved-operator-kit](moved-operator-kit.md), [deletion-blocks-event-loop](deletion-blocks-event-loop.md) |
 | New, in `simulate` after a recovery, and in its test | Fixed | [simulate-repeats-ended-suspension](simulate-repeats-ended-suspension.md), [simulate-abandoned-export](simulate-abandoned-export.md), [simulation-lock-test-race](simulation-lock-test-race.md) |
-| New, in loading files | Fixed, but for the cases that each entry names | [decimal-zero-code](decimal-zero-code.md), [leading-zero-digits-as-unix-time](leading-zero-digits-as-unix-time.md), [currency-dot-as-decimal-point](currency-dot-as-decimal-point.md), [second-date-column](second-date-column.md), [held-file-hides-full-disk](held-file-hides-full-disk.md), [bank-restore-misses-partial-input-table](bank-restore-misses-partial-input-table.md) |
+| New, in loading files | Fixed, but for the cases that each entry names | [decimal-zero-code](decimal-zero-code.md), [leading-zero-digits-as-unix-time](leading-zero-digits-as-unix-time.md), [currency-dot-as-decimal-point](currency-dot-as-decimal-point.md), [held-file-hides-full-disk](held-file-hides-full-disk.md), [bank-restore-misses-partial-input-table](bank-restore-misses-partial-input-table.md) |
 | New: a local model of misread rows | Partly fixed | `test_undetectable_inputs.py`, [bank-local-model-of-misread-rows](bank-local-model-of-misread-rows.md) |
 | New: a first turn aborted without a fault; two damaged objects; `enrol install --data` | Fixed | [first-turn-aborted-by-roster](first-turn-aborted-by-roster.md), [unreadable-keyframe](unreadable-keyframe.md), [corrupt-object-on-read-only-volume](corrupt-object-on-read-only-volume.md), [enrol-install-ignored-data](enrol-install-ignored-data.md) |
 | New, in `simulate` during and after a recovery, and in a test | Fixed | [simulate-recovery-while-running](simulate-recovery-while-running.md), [simulate-flag-dropped-in-outage](simulate-flag-dropped-in-outage.md), [simulate-refused-repetition](simulate-refused-repetition.md), [simulate-suspension-after-resumption](simulate-suspension-after-resumption.md), [paused-ring-test-race](paused-ring-test-race.md) |
 | New: a flag from before the upgrade is undone silently; takeovers delay releases | Open | [flag-from-before-upgrade](flag-from-before-upgrade.md), [takeovers-delay-releases](takeovers-delay-releases.md) |
 | Leads, read in the code: `ObjectStore.contains` raises on `EIO` in a ledger observer; a single replica's truncated WAL goes unmarked if a kill comes first; a repair may keep no entries while a backup has the database open; `simulate` may fail at every resume after a lost admission and flag of one bank | Not tried | |
-| Lead, seen once: `predict --output` overwrote a backup's `.spent` file | Not tried | |
+| New: `--output` replaced a budget record in a bank's backup | Fixed | [output-replaces-budget-record](output-replaces-budget-record.md) |
+| New: three fixes of file reading caused bugs | Fixed; one by undoing it, so its old bug is open | [second-date-swapped](second-date-swapped.md), [second-date-column](second-date-column.md), [decimal-quantity-dropped](decimal-quantity-dropped.md), [text-codes-as-decimal-zero](text-codes-as-decimal-zero.md) |
+| New: six-digit dates; a decimal code as a thousands group | Fixed, but for the cases that each entry names | [six-digit-date-as-day-number](six-digit-date-as-day-number.md), [decimal-code-as-thousands-group](decimal-code-as-thousands-group.md) |
 | New: an accounting zero, and short unmarked UTF-8 | Open | `test_ambiguous_text.py`, [accounting-zero-read-as-missing](accounting-zero-read-as-missing.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md) |
 | Leads: `encode_frame` keeps placeholders; a stored schema lists `na` | Not a bug | The function takes parsed frames, and a listed level has precedence. Both are documented. |
-| Leads, seen once: `demo` printed "Event loop is closed"; a leader with a lossy link to 5 of 8 banks kept its term for 110 s; an operator's own rotation prints a false warning; a bank without `cache/` exits on a full disk; a Parquet DECIMAL(10,3) code 1 matches a listed level `1000`; decimals of over 38 digits are unreadable | Not tried | |
+| Leads, seen once: `demo` printed "Event loop is closed"; a leader with a lossy link to 5 of 8 banks kept its term for 110 s; an operator's own rotation prints a false warning; a bank without `cache/` exits on a full disk; decimals of over 38 digits are refused; `schema infer` does not take `20260101.0` for a date | Not tried | |
 | Leads, read in the code: `simulate` may exit at a lost flag whose vote is open again, and may keep an abandoned export if a turn's retrained copy is flagged; a Parquet directory without its last part may pass the truncation check; a release may precede a recovered bank's owed turns; `create_directory` does not sync the parent of an existing directory | Not tried | |
-| New: a path that is not UTF-8 gave a traceback | Fixed; open for percent-encoded partitions | `test_misread_files.py`, [undecodable-paths](undecodable-paths.md) |
+| New: a path that is not UTF-8 gave a traceback | Fixed | [undecodable-paths](undecodable-paths.md), [percent-encoded-partition](percent-encoded-partition.md) |
 | Lead: a leader's slow link costs every lap | Fixed, unless every link or bank is slow | `test_slow_ring.py`, [slow-leader-link](slow-leader-link.md) |
 | Lead: a different old entry is damaged at each replica | Fixed, unless all are damaged at once | `test_ledger_recovery.py`, [unnoticed-ledger-corruption](unnoticed-ledger-corruption.md) |
 | Lead: a frozen `objects/` volume | Fixed | [frozen-objects-volume](frozen-objects-volume.md) |

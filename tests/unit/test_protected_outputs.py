@@ -143,7 +143,10 @@ def test_configuration_in_a_copied_run_names_the_copy():
     assert config.kit_directory == Path("copy/banks/bank-000/kit").absolute()
 
 
-@pytest.mark.parametrize("name", ["witness.txt", "expert-source.txt", "trained-data.json"])
+@pytest.mark.parametrize(
+    "name",
+    ["witness.txt", "expert-source.txt", "trained-data.json", "1.ab12.spent", "7.ab12cd34.json"],
+)
 def test_small_state_file_is_not_replaced(tmp_path, name):
     (tmp_path / name).touch()
     with pytest.raises(outputs.ProtectedPathError):
