@@ -10,7 +10,7 @@
 the last flag.
 
 The first fix looked for the digest alone. A second independent test showed that a recovered ring can propose the same weights under another id,
-and the export then stayed (2 of 2 runs).
+and the export then stayed (2 of 2 runs). A third showed the same for a flag of that new release, which now deletes the export too.
 
 **Cost.** The abandoned release's lineage is not read, so a turn that was flagged before that release, with any flag after the recovery, also deletes it.
 

@@ -11,7 +11,12 @@ The new Unix-time layouts take only the years 2000 to 2039, so no real Unix time
 
 **Rejected.** Refusing the digits without a leading zero in any year would refuse nearly all real day numbers from 2009 to 2018.
 
-**Open.** A column whose only value is `41526` is equally a real day number, and is read as one
-(`test_single_short_date_without_its_leading_zero_is_read_or_refused`).
+A share of 80% in one year would refuse a real file from those years whose rows are mostly of one day, and no option would read it.
+
+**Second fix.** Another independent test showed that `41926.0000000000` did not match a stated `%m%d%y`, and `41526,00` escaped the check. In a file
+of one day, 995 of 1,000 scores changed. Both now remove any zero decimals.
+
+**Open.** Without a format, `41526` is read as a day number if it is the column's only value, or if a row has another year
+(`test_short_date_without_its_leading_zero_is_read_or_refused`). The second independent test also saw 12 of 40 files of real day numbers with a leading zero refused.
 
 **Test.** `tests/unit/test_time_short_dates.py`, and `test_digits_after_a_century_digit_are_not_unix_time` in `tests/unit/test_data_times.py`.

@@ -514,13 +514,25 @@ def test_failed_start_after_a_recovery_keeps_the_lap_count(copy):
     assert load_stored_options(copy / "run")["lap_count"] == 3
 
 
+def load_manifest_with_another_id(path):
+    manifest = load_manifest(path)
+    manifest.release["checkpoint_id"] += 1
+    return manifest
+
+
+def test_flag_of_a_release_deletes_an_export_of_its_weights_under_another_id(copy, monkeypatch):
+    release_id = load_manifest(copy / "run/banks/d/model").release["checkpoint_id"]
+    monkeypatch.setattr(run, "load_manifest", load_manifest_with_another_id)
+    actions = [FlagCheckpoint(checkpoint_id=release_id)]
+
+    with LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        asyncio.run(RunMonitor(cluster, None, actions).wait_for_completion())
+
+    assert not (copy / "run/banks/d/model").exists()
+
+
 @pytest.mark.parametrize("has_same_weights", [False, True])
 def test_flag_deletes_the_export_of_an_abandoned_release(copy, monkeypatch, has_same_weights):
-    def load_manifest_with_another_id(path):
-        manifest = load_manifest(path)
-        manifest.release["checkpoint_id"] += 1
-        return manifest
-
     with abandon_entries(copy):
         if has_same_weights:
             monkeypatch.setattr(run, "load_manifest", load_manifest_with_another_id)

@@ -3,6 +3,8 @@
 from contextlib import suppress
 from datetime import UTC, datetime
 
+import pytest
+
 from ringvet.data.errors import DataError
 from ringvet.data.inference import infer_schema
 from ringvet.data.schema import NumericColumn, Schema
@@ -71,8 +73,9 @@ def test_ambiguous_second_date_column_is_read_with_an_option(tmp_path):
     assert datetime(2026, 3, 6) in dates, "promise: an option reads an ambiguous date"
 
 
-def test_single_short_date_without_its_leading_zero_is_read_or_refused(tmp_path):
+@pytest.mark.parametrize("other_values", [[], [41626, 61525]])
+def test_short_date_without_its_leading_zero_is_read_or_refused(tmp_path, other_values):
     with suppress(DataError):
-        actual = read_weekdays(tmp_path, [41526])
+        actual = read_weekdays(tmp_path, [41526, *other_values])[:1]
         expected = [datetime(2026, 4, 15).isoweekday()]
         assert actual == expected, "promise: the rows of the clean equivalent, or an error"

@@ -80,6 +80,15 @@ def test_missing_value_matches_a_code_with_three_decimals(tmp_path, fields, dtyp
     assert actual == expected, "promise: a file gives the rows of its clean equivalent"
 
 
+@pytest.mark.parametrize("version", [2, 3])
+def test_missing_value_with_three_decimals_matches_a_decimal_code(tmp_path, version):
+    fields = {"levels": ("742", "999")}
+    expected = read_categories(tmp_path, ["742", None], version, fields)
+    values = pl.Series(["742.000", "999.000"]).cast(pl.Decimal(6, 3))
+    actual = read_categories(tmp_path, values, version, fields, missing_values=("999.000",))
+    assert actual == expected
+
+
 @pytest.mark.parametrize(
     ("dtype", "levels"),
     [

@@ -38,6 +38,12 @@ def test_scale_does_not_change_the_kind(tmp_path, scale):
     assert infer_kinds(tmp_path / "bank.parquet") == EXPECTED_KINDS
 
 
+def test_dotted_code_that_ends_in_zeros_is_no_decimal(tmp_path):
+    codes = pl.Series([f"01.{4100 + 50 * (index % 5)}.0000" for index in INDEXES])
+    FRAME.select("overdraft", gl=codes).hstack([LABELS]).write_csv(tmp_path / "bank.csv")
+    assert infer_kinds(tmp_path / "bank.csv") == {"overdraft": "numeric", "gl": "categorical"}
+
+
 def test_thousands_group_counts_as_digits(tmp_path):
     numbers = [f"{(10**9 + index**3) * 1000:,}" for index in INDEXES]
     frame = FRAME.select("overdraft", thirteen_digits=pl.Series(numbers))

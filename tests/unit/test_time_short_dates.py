@@ -36,6 +36,14 @@ def test_short_dates_are_read_only_with_their_format(tmp_path, pattern, convert,
     assert read_weekdays(tmp_path, values, timestamp_format=pattern) == expected
 
 
+@pytest.mark.parametrize("suffix", [",00", ".000", ".0000000000"])
+def test_zero_decimals_do_not_hide_short_dates(tmp_path, suffix):
+    values = [f"41926{suffix}", f"42026{suffix}"]
+    with pytest.raises(DataError, match=CAUSE):
+        read_weekdays(tmp_path, values)
+    assert read_weekdays(tmp_path, values[:1], timestamp_format="%m%d%y") == [7]
+
+
 def test_whole_column_decides_for_unpadded_dates(tmp_path, monkeypatch):
     monkeypatch.setattr(delimited, "BLOCK_CHARACTER_COUNT", 1)
     with pytest.raises(DataError, match=CAUSE):

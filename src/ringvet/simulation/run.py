@@ -304,9 +304,12 @@ def delete_flagged_models(
             manifest = load_manifest(path := get_model_path(cluster, bank))
             release_id, digest = map(manifest.release.get, ("checkpoint_id", "digest"))
             is_flagged = release_id in flagged_ids
-            if release_id in refused_ids or release_id not in _list_sealed_ids(lines, str(digest)):
+            sealed_ids = _list_sealed_ids(lines, str(digest))
+            if release_id in refused_ids or release_id not in sealed_ids:
                 # A recovery abandoned the release. It may have any turn of an earlier epoch.
-                is_flagged = any(entries[item].epoch < flag_epoch for item in flagged_ids)
+                is_flagged = any(
+                    item in sealed_ids or entries[item].epoch < flag_epoch for item in flagged_ids
+                )
             if is_flagged or flagged_authors & manifest.expert_digests.keys():
                 for name in ("report.html", "report.json"):
                     (cluster.directory / name).unlink(missing_ok=True)

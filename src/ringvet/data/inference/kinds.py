@@ -172,7 +172,7 @@ def _strip_zero_decimals(text: pl.Series) -> pl.Series:
     # 235.000 may have a thousands group, unless a value such as 0.000 or 1234.000 shows the scale.
     min_scale = 3 if text.str.contains(r"^-?(?:0|[0-9]{4,})[.,]000$").any() else 4
     integers = text.str.replace(rf"([0-9])[.,]0{{{min_scale},}}([)-]?)$", "${1}${2}")
-    return integers.str.replace(DECIMAL_ZERO_PATTERN, "0")
+    return integers.zip_with(match_numbers(text), text).str.replace(DECIMAL_ZERO_PATTERN, "0")
 
 
 def _extract_digits(text: pl.Series) -> pl.Series:

@@ -67,10 +67,13 @@ def convert_epoch_times(text: pl.Series) -> pl.Series:
     return pl.select((seconds * 1000).round().cast(pl.Int64).cast(TIME_DTYPE)).to_series()
 
 
+def _parse_day_numbers(text: pl.Series) -> pl.Series:
+    return text.str.replace(",", ".", literal=True).cast(pl.Float64, strict=False)
+
+
 def convert_serial_dates(text: pl.Series) -> pl.Series:
     """Return spreadsheet day numbers as Datetime, and null for any other value."""
-    days = text.str.replace(",", ".", literal=True).cast(pl.Float64, strict=False)
-    seconds = ((days - _SERIAL_DAY_OF_EPOCH) * 86400).round()
+    seconds = ((_parse_day_numbers(text) - _SERIAL_DAY_OF_EPOCH) * 86400).round()
     return convert_epoch_times(
         seconds.set((seconds > _EPOCH_SECONDS_RANGE[1]).fill_null(False), None)
     )
@@ -113,13 +116,13 @@ class UnixTimeValidator:
 
     def reject_short_dates(self, batch: RawBatch, text: pl.Series) -> None:
         """Raise DataError if spreadsheet day numbers are probably dates such as 041526."""
-        numbers = text.cast(pl.Float64, strict=False)
+        numbers = _parse_day_numbers(text)
         if self._first_day_number is None and numbers.count():
             self._first_day_number = numbers.drop_nulls()[0]
         first_number = self._first_day_number or 0
 
         def match_same_year(values: pl.Series) -> pl.Series:
-            differences = values.cast(pl.Float64, strict=False) - first_number
+            differences = _parse_day_numbers(values) - first_number
             return _match_short_dates(values) & (differences % 100 == 0)
 
         # Without the leading zero, several dates of one year still share their last two digits.
@@ -192,7 +195,7 @@ def _match_calendar_digits(
     for directive, field_pattern in _FIELD_PATTERNS.items():
         pattern = pattern.replace(directive, field_pattern)
     # A numeric column has lost a leading zero, so the digits may match with one more.
-    digits = "0" + text.str.replace(r"\.0+$", "").str.zfill(min_digit_count)
+    digits = "0" + text.str.replace(r"[.,]0+$", "").str.zfill(min_digit_count)
     return digits.str.contains(f"^0?(?:{pattern})$")
 
 

@@ -67,8 +67,9 @@ def _mask_missing_values(values: pl.Series, missing_values: Sequence[str]) -> pl
         return values
     spellings = dict.fromkeys(map(normalize_level, missing_values), 1.0)
     text = values
-    if isinstance(values.dtype, pl.Decimal) and values.dtype.scale:
+    if isinstance(values.dtype, pl.Decimal) and values.dtype.scale == 3:
         text = values.cast(pl.String).str.strip_suffix(".000")  # As text, 999.000 may be 999000.
+        spellings |= {normalize_level(item.removesuffix(".000")): 1.0 for item in missing_values}
     return values.set(pl.Series(map_spellings(text, spellings) == 1), None)
 
 
