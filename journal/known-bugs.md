@@ -225,6 +225,7 @@ are from a review of the project's records.
 | New: six-digit dates; a decimal code as a thousands group | Fixed, but for the cases that each entry names | [six-digit-date-as-day-number](six-digit-date-as-day-number.md), [decimal-code-as-thousands-group](decimal-code-as-thousands-group.md) |
 | New: two more fixes of file reading caused bugs | Fixed | [decimal-missing-value-ignored](decimal-missing-value-ignored.md), [dotted-codes-as-decimals](dotted-codes-as-decimals.md) |
 | Lead: `schema infer` takes grouped quantities such as `12,345.000` for account numbers | Not tried | |
+| Leads: a stale replica may answer the ledger check of `simulate` after the others have recovered; an unreadable expert counts as present; a `bank.toml` without `data_path` gets the error `state_directory: unknown key` | Not tried | |
 | New: an accounting zero, and short unmarked UTF-8 | Open | `test_ambiguous_text.py`, [accounting-zero-read-as-missing](accounting-zero-read-as-missing.md), [utf8-read-as-legacy-encoding](utf8-read-as-legacy-encoding.md) |
 | Leads: `encode_frame` keeps placeholders; a stored schema lists `na` | Not a bug | The function takes parsed frames, and a listed level has precedence. Both are documented. |
 | Leads, seen once: `demo` printed "Event loop is closed"; a leader with a lossy link to 5 of 8 banks kept its term for 110 s; an operator's own rotation prints a false warning; a bank without `cache/` exits on a full disk; decimals of over 38 digits are refused; `schema infer` does not take `20260101.0` for a date | Not tried | |
