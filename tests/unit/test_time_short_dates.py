@@ -6,6 +6,7 @@ import polars as pl
 import pytest
 
 from ringvet.data.errors import DataError
+from ringvet.data.parsing.time_text import parse_stated_format
 from ringvet.data.schema import Schema
 from ringvet.data.tables import delimited
 from tests.unit.test_data_times import SCHEMA, format_times, read_path
@@ -42,6 +43,20 @@ def test_zero_decimals_do_not_hide_short_dates(tmp_path, suffix):
     with pytest.raises(DataError, match=CAUSE):
         read_weekdays(tmp_path, values)
     assert read_weekdays(tmp_path, values[:1], timestamp_format="%m%d%y") == [7]
+
+
+@pytest.mark.parametrize(
+    ("timestamp_format", "value"),
+    [
+        ("%H%M%S", "3.0000000000"),
+        ("%H%M%S", "45858.00"),
+        ("%y%j", "46113.00"),
+        ("%y%m%d", "412.00"),
+    ],
+)
+def test_other_formats_do_not_match_a_number_with_zero_decimals(timestamp_format, value):
+    times, _ = parse_stated_format(pl.Series([value]), timestamp_format)
+    assert times.to_list() == [None]
 
 
 def test_whole_column_decides_for_unpadded_dates(tmp_path, monkeypatch):
