@@ -223,7 +223,7 @@ are from a review of the project's records.
 | New: `--output` replaced a budget record in a bank's backup | Fixed | [output-replaces-budget-record](output-replaces-budget-record.md) |
 | New: three fixes of file reading caused bugs | Fixed; one by undoing it, so its old bug is open | [second-date-swapped](second-date-swapped.md), [second-date-column](second-date-column.md), [decimal-quantity-dropped](decimal-quantity-dropped.md), [text-codes-as-decimal-zero](text-codes-as-decimal-zero.md) |
 | New: six-digit dates; a decimal code as a thousands group | Fixed, but for the cases that each entry names | [six-digit-date-as-day-number](six-digit-date-as-day-number.md), [decimal-code-as-thousands-group](decimal-code-as-thousands-group.md) |
-| New: three more fixes of file reading caused bugs | Fixed | [decimal-missing-value-ignored](decimal-missing-value-ignored.md), [dotted-codes-as-decimals](dotted-codes-as-decimals.md), [zero-decimals-match-time-format](zero-decimals-match-time-format.md) |
+| New: three more fixes of file reading caused bugs | Fixed; one by undoing it, so its old bug is open | [decimal-missing-value-ignored](decimal-missing-value-ignored.md), [dotted-codes-as-decimals](dotted-codes-as-decimals.md), [zero-decimals-match-time-format](zero-decimals-match-time-format.md) |
 | Leads: a second date column of plain day numbers, such as `46113`, may match a stated `%y%j`; for decimal codes with a scale of 3, the missing value `1.000` masks 1 and 1000, and `999,000` does not mask 999; `schema infer` takes codes such as `1.9.0000` for dates | Not tried | |
 | Lead: `schema infer` takes grouped quantities such as `12,345.000` for account numbers | Not tried | |
 | Leads: a stale replica may answer the ledger check of `simulate` after the others have recovered; an unreadable expert counts as present; a `bank.toml` without `data_path` gets the error `state_directory: unknown key` | Not tried | |

@@ -14,7 +14,7 @@ The new Unix-time layouts take only the years 2000 to 2039, so no real Unix time
 A share of 80% in one year would refuse a real file from those years whose rows are mostly of one day, and no option would read it.
 
 **Second fix.** Another independent test showed that `41926.0000000000` did not match a stated `%m%d%y`, and `41526,00` escaped the check. In a file
-of one day, 995 of 1,000 scores changed. Both now ignore zero decimals, [for these two formats only](zero-decimals-match-time-format.md).
+of one day, 995 of 1,000 scores changed. The check now ignores zero decimals. Matching them with the format [was undone](zero-decimals-match-time-format.md).
 
 **Open.** Without a format, `41526` is read as a day number if it is the column's only value, or if a row has another year
 (`test_short_date_without_its_leading_zero_is_read_or_refused`). The second independent test also saw 12 of 40 files of real day numbers with a leading zero refused.

@@ -79,3 +79,10 @@ def test_short_date_without_its_leading_zero_is_read_or_refused(tmp_path, other_
         actual = read_weekdays(tmp_path, [41526, *other_values])[:1]
         expected = [datetime(2026, 4, 15).isoweekday()]
         assert actual == expected, "promise: the rows of the clean equivalent, or an error"
+
+
+def test_short_date_with_zero_decimals_follows_its_format(tmp_path):
+    with suppress(DataError):
+        actual = read_weekdays(tmp_path, ["41526.00"], timestamp_format="%m%d%y")
+        expected = [datetime(2026, 4, 15).isoweekday()]
+        assert actual == expected, "promise: the rows of the clean equivalent, or an error"

@@ -42,7 +42,6 @@ def test_zero_decimals_do_not_hide_short_dates(tmp_path, suffix):
     values = [f"41926{suffix}", f"42026{suffix}"]
     with pytest.raises(DataError, match=CAUSE):
         read_weekdays(tmp_path, values)
-    assert read_weekdays(tmp_path, values[:1], timestamp_format="%m%d%y") == [7]
 
 
 @pytest.mark.parametrize(
@@ -52,9 +51,10 @@ def test_zero_decimals_do_not_hide_short_dates(tmp_path, suffix):
         ("%H%M%S", "45858.00"),
         ("%y%j", "46113.00"),
         ("%y%m%d", "412.00"),
+        ("%m%d%y", "42015.00"),
     ],
 )
-def test_other_formats_do_not_match_a_number_with_zero_decimals(timestamp_format, value):
+def test_format_of_digits_does_not_match_a_number_with_zero_decimals(timestamp_format, value):
     times, _ = parse_stated_format(pl.Series([value]), timestamp_format)
     assert times.to_list() == [None]
 

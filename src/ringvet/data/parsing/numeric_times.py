@@ -45,7 +45,7 @@ _CALENDAR_FORMATS = (
     ),
 )
 # From 032900 to 072999, these have the magnitude of spreadsheet day numbers.
-SHORT_DATE_FORMATS = ("%m%d%y", "%d%m%y")
+_SHORT_DATE_FORMATS = ("%m%d%y", "%d%m%y")
 # Of Unix times that span a few minutes or more, at most 60% match any one calendar format.
 _MIN_CALENDAR_SHARE = 0.8
 _MIN_TRANSACTION_YEAR = 2000
@@ -200,7 +200,7 @@ def _match_calendar_digits(
 
 
 def _match_short_dates(text: pl.Series) -> pl.Series:
-    return _match_calendar_digits(SHORT_DATE_FORMATS, text, min_digit_count=6)
+    return _match_calendar_digits(_SHORT_DATE_FORMATS, text, min_digit_count=6)
 
 
 def _match_padded_dates(text: pl.Series) -> pl.Series:

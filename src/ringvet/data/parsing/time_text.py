@@ -8,11 +8,7 @@ import polars as pl
 
 from ringvet.data.errors import DataError, quote_text
 from ringvet.data.options import InputOptions, list_time_zones
-from ringvet.data.parsing.numeric_times import (
-    SHORT_DATE_FORMATS,
-    UNIX_TIME_FORMAT,
-    convert_epoch_times,
-)
+from ringvet.data.parsing.numeric_times import UNIX_TIME_FORMAT, convert_epoch_times
 from ringvet.data.parsing.time_zones import (
     TIME_DTYPE,
     compute_zone_offsets,
@@ -122,8 +118,6 @@ def parse_stated_format(values: pl.Series, timestamp_format: str) -> tuple[pl.Se
         # In a numeric column, 0502261430 has become 502261430 or 502261430.0.
         digit_count = sum(map(_DIGIT_COUNTS.__getitem__, directives))
         text = text.str.replace(r"\.0$", "")
-        if pattern in SHORT_DATE_FORMATS:  # Unmatched, 41926.00 would be read as a day number.
-            text = text.str.replace(r"^([0-9]{5,6})[.,]0+$", "${1}")
         text = text.str.zfill(digit_count).zip_with(text.str.contains("^[0-9]+$"), text)
     if UNIX_TIME_FORMAT in directives:
         text = _convert_to_unix_seconds(text, pattern)
