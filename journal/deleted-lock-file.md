@@ -12,6 +12,6 @@ a gap just after the deletion, when an operator would restore.
 
 **Cost.** A restore into another state directory needs a copy of the kit while the replica runs.
 
-**Not covered.** The replicas of `simulate` do not lock their kits. After such a deletion, `replica backup` takes the replica for a stopped one.
+**Not covered.** The replicas of `simulate` do not lock their kits (`test_replace_refuses_a_running_replica_of_a_simulation` has an expected failure). After such a deletion, `replica backup` takes the replica for a stopped one.
 
 **Test.** `test_command_refuses_a_running_replica_whose_state_directory_was_deleted` in `tests/unit/test_replica_backup.py`.

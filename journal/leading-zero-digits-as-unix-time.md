@@ -9,5 +9,6 @@
 **Cost.** A few rows of real Unix milliseconds from 2002 to 2011 can match, and then need `"%s"`. Times from 2012 to 2032 match no new layout.
 
 **Not done.** `MMDDYYHHMMSS` with two digits of a fraction has no century to check, so it would refuse far more real Unix times of those years.
+`test_short_calendar_digits_with_hundredths_are_read_or_refused` is an expected failure.
 
 **Test.** `test_calendar_digits_with_a_leading_zero_are_not_unix_time` in `tests/unit/test_data_times.py`.

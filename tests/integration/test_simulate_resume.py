@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import subprocess
 import time
 from contextlib import contextmanager
 from dataclasses import replace
@@ -32,7 +33,7 @@ from ringvet.simulation.run import RunError, RunMonitor, run_simulation
 from ringvet.simulation.run_directory import claim_run_directory, lock_addresses
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.vetting.participant import Participant
-from tests.commands import RELEASE_LIMITS_PATH, run_command
+from tests.commands import RELEASE_LIMITS_PATH, RINGVET, run_command
 from tests.integration.test_simulate_inputs import SCHEMA, create_rows, simulate
 from tests.known_issues.marks import BROKEN_PROMISE
 
@@ -462,6 +463,19 @@ def test_lost_flag_from_before_an_upgrade_is_repeated(copy):
 
     is_repeated = b"flag_banks" in (copy / "run/ledger.jsonl").read_bytes()
     assert is_repeated, "promise: a flag that a recovery undid is repeated"
+
+
+@pytest.mark.parametrize("is_lock_deleted", [False, pytest.param(True, marks=BROKEN_PROMISE)])
+def test_replace_refuses_a_running_replica_of_a_simulation(copy, is_lock_deleted):
+    directory = copy / "run/replicas/replica-0"
+    with LocalCluster(copy / "run", plan_run(copy)) as cluster:
+        asyncio.run(RunMonitor(cluster, None).wait_for_completion())
+        if is_lock_deleted:
+            (directory / "state/lock").unlink()
+        command = [RINGVET, "replica", "replace"]
+        result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+
+    assert "Stop it first" in result.stderr, "promise: a running replica's state is not replaced"
 
 
 def test_running_monitor_notices_that_a_recovery_abandoned_its_entries(copy):

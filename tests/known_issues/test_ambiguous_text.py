@@ -86,3 +86,11 @@ def test_short_date_with_zero_decimals_follows_its_format(tmp_path):
         actual = read_weekdays(tmp_path, ["41526.00"], timestamp_format="%m%d%y")
         expected = [datetime(2026, 4, 15).isoweekday()]
         assert actual == expected, "promise: the rows of the clean equivalent, or an error"
+
+
+def test_short_calendar_digits_with_hundredths_are_read_or_refused(tmp_path):
+    days = range(12, 19)
+    with suppress(DataError):
+        actual = read_weekdays(tmp_path, [f"01{day}2614305512" for day in days], time_zone="UTC")
+        expected = [datetime(2026, 1, day).isoweekday() for day in days]
+        assert actual == expected, "promise: the rows of the clean equivalent, or an error"
