@@ -1,13 +1,11 @@
-"""Time a bank's expert and local model, and `ringvet predict` with many experts.
+"""Time a bank's expert and local model. export_largest_bank serves the scoring benchmarks.
 
-Usage: taskset -c 0-3 python benchmarks/ensemble_speed.py train|predict [--generator segments]
+Usage: taskset -c 0-3 python benchmarks/ensemble_speed.py [--generator segments]
 """
 
 import multiprocessing
 import os
 import re
-import subprocess
-import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -22,8 +20,8 @@ from ringvet.data.dataset import open_dataset
 from ringvet.data.schema import load_schema
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.ensemble import fit_ensemble, select_calibration_rows
-from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.model.ensemble.local_model import train_local_model
+from ringvet.model.experts.training import train_expert
 from ringvet.model.export import SerializedEnsemble, export_model, load_parts
 from ringvet.protocol.rules import RingRules
 from ringvet.simulation.attacks.expert_cache import ExpertCache
@@ -57,7 +55,7 @@ def time_training(directory: Path) -> str:
     )
 
 
-@app.command("train")
+@app.command()
 def measure_training(generator: str = "transactions", rows: int = 2_000_000, repeats: int = 3):
     """Train an expert and a local model on one bank's file, and report time and peak memory."""
     config = GenerationConfig(
@@ -70,11 +68,13 @@ def measure_training(generator: str = "transactions", rows: int = 2_000_000, rep
                 print(pool.submit(time_training, Path(directory)).result(), flush=True)
 
 
-def export_largest_bank(directory: Path, workload: Workload, expert_count: int) -> None:
-    """Export the small model with expert_count experts, each trained with its own seed."""
+def export_largest_bank(
+    directory: Path, workload: Workload, expert_count: int, model: str = "small"
+) -> None:
+    """Export the preset model with expert_count experts, each trained with its own seed."""
     schema = workload.schema
     datasets = sorted(workload.create_datasets().values(), key=lambda item: -item.fraud_count)
-    settings, _ = plan_learning([dataset.row_count for dataset in datasets], schema)
+    settings, _ = plan_learning([dataset.row_count for dataset in datasets], schema, model=model)
     with create_worker_pool(CORE_COUNT) as pool:
         futures = [
             pool.submit(ExpertCache(settings, seed, None).train_expert, datasets[seed % BANK_COUNT])
@@ -82,9 +82,12 @@ def export_largest_bank(directory: Path, workload: Workload, expert_count: int) 
         ]
         experts = {f"bank-{index}": future.result() for index, future in enumerate(futures)}
     ring = train_plain_ring(settings.model, settings.training, schema.level_counts, datasets, 1, 0)
+    weights = ring.release
+    if resolution := settings.model.weight_resolution:  # As in a release of a real ring.
+        weights = ((weights.float() / resolution).round() * resolution).half()
     local_model = train_local_model(datasets[0], schema.level_counts, CORE_COUNT).to_bytes()
     rows, labels = select_calibration_rows(datasets[0])
-    logits = create_scorer(settings.model, ring.release, ring.end_layers[0])(rows)
+    logits = create_scorer(settings.model, weights, ring.end_layers[0])(rows)
     parts = load_parts(experts, local_model, schema)
     count = RingRules().count_malicious_banks(len(parts[0]))
     calibration = fit_ensemble(
@@ -92,30 +95,8 @@ def export_largest_bank(directory: Path, workload: Workload, expert_count: int) 
     ).calibration
     ensemble = SerializedEnsemble(experts, local_model, calibration)
     export_model(
-        directory, settings.model, schema, ring.release, ring.end_layers[0], {}, ensemble=ensemble
+        directory, settings.model, schema, weights, ring.end_layers[0], {}, ensemble=ensemble
     )
-
-
-@app.command("predict")
-def measure_prediction(
-    generator: str = "transactions", rows: int = 2_000_000, experts: int = 240, repeats: int = 3
-):
-    """Time the whole `ringvet predict` command on a Parquet file, start-up included."""
-    workload = Workload(generator, BANK_COUNT, MEAN_ROW_COUNT, 0)
-    with TemporaryDirectory() as directory:
-        model, data, scores = (Path(directory, name) for name in ("model", "x.parquet", "y.csv"))
-        export_largest_bank(model, workload, experts)
-        workload.generator.generate_test_set(rows).write_parquet(data)
-        command = [Path(sys.executable).with_name("ringvet"), "predict", model, data]
-        for flags in [[], ["--parts"]] * repeats:
-            start_time = time.perf_counter()
-            subprocess.check_output([*command, "--output", scores, *flags])
-            seconds = time.perf_counter() - start_time
-            print(
-                f"{' '.join(['predict', *flags])}, {experts} experts on {CORE_COUNT} cores: "
-                f"{rows:,} rows in {seconds:.1f} s, {rows / seconds:,.0f} rows/s",
-                flush=True,
-            )
 
 
 if __name__ == "__main__":

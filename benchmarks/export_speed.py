@@ -20,19 +20,19 @@ import polars as pl
 import torch
 import typer
 
-from ringvet.bank.calibration_cache import CALIBRATION_DIRECTORY
-from ringvet.bank.expert_exchange import publish_expert
-from ringvet.bank.release_download import EXPERT_CACHE_DIRECTORY
+from ringvet.bank.experts.exchange import EXPERT_CACHE_DIRECTORY, publish_expert
+from ringvet.bench.expert_banks import connect_expert_bank
 from ringvet.consortium.config import save_config
 from ringvet.data.dataset import open_dataset
 from ringvet.data.schema import load_schema
 from ringvet.logs import configure_logging
-from ringvet.model.ensemble.expert import Expert
-from ringvet.model.ensemble.expert_bins import BinLayout
-from ringvet.model.ensemble.expert_training import train_expert
+from ringvet.model.experts.bins import BinLayout
+from ringvet.model.experts.expert import Expert
+from ringvet.model.experts.training import train_expert
 from ringvet.protocol.commands import PauseRing, ResumeRing, SetMemberStatus
+from ringvet.protocol.timeouts import Timeouts
+from ringvet.serving.calibration_cache import CALIBRATION_DIRECTORY
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
-from ringvet.simulation.expert_banks import connect_expert_bank
 from ringvet.simulation.generators.files import GenerationConfig, write_consortium_data
 from ringvet.simulation.planning import find_bank_files, plan_simulation
 from ringvet.simulation.run import RunMonitor, train_and_export
@@ -55,7 +55,10 @@ def create_spec(directory: Path, model: str, row_count: int, expert_count: int) 
     )
     authors = {f"author-{index}": files["bank-001"] for index in range(expert_count - len(files))}
     settings = spec.settings.model_copy(update={"training": training})
-    return replace(spec, bank_files=files | authors, settings=settings)
+    # One event loop sends the heartbeats of all authors, and the leader must not find them dead.
+    seconds = max(spec.timeouts.heartbeat_timeout_seconds, expert_count / 50)
+    timeouts = Timeouts(heartbeat_interval_seconds=seconds / 5, heartbeat_timeout_seconds=seconds)
+    return replace(spec, bank_files=files | authors, settings=settings, timeouts=timeouts)
 
 
 async def publish_experts(cluster: LocalCluster, authors: list[str]) -> None:
@@ -67,8 +70,7 @@ async def publish_experts(cluster: LocalCluster, authors: list[str]) -> None:
     print(f"Each expert has {len(expert.biases)} detectors.")
     # A thread for each panel member would spend most of its time waiting for the GIL.
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
-    async with AsyncExitStack() as stack:
-        operator = await stack.enter_async_context(cluster.create_operator_client())
+    async with cluster.create_operator_client() as operator, AsyncExitStack() as stack:
         clients = []
         for author in authors:
             if author == authors[-1]:  # The last connection would start a turn.
@@ -79,6 +81,7 @@ async def publish_experts(cluster: LocalCluster, authors: list[str]) -> None:
             for client in clients:
                 copy = Expert(expert.weights, expert.biases - torch.rand(len(expert.biases)))
                 group.create_task(publish_expert(client, client.credentials, 1, copy.to_bytes()))
+        await stack.aclose()  # A removed author would keep reconnecting.
         for author in authors:
             await operator.submit_command(SetMemberStatus(name=author, status="removed"))
         await operator.submit_command(ResumeRing())

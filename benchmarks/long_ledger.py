@@ -12,12 +12,12 @@ import sys
 import time
 from contextlib import closing
 from pathlib import Path
-from types import SimpleNamespace
 
 import torch
 
 from ringvet.consortium.kits import load_charter
-from ringvet.model.delta import encode_delta
+from ringvet.ledger.entry_log import connect_database, insert_entries
+from ringvet.model.codec.delta import encode_delta
 from ringvet.model.weights import create_initial_weights, serialize_weights
 from ringvet.protocol import decisions, records
 from ringvet.protocol.document import compute_digest, encode_json
@@ -29,11 +29,10 @@ from ringvet.protocol.statements import Completion, Receipt, Verdict
 from ringvet.protocol.transitions import apply_record
 from ringvet.replica.object_index import KEYFRAME_INTERVAL
 from ringvet.replica.recovery.layout import StateLayout
+from ringvet.settings import LearningSettings
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
-from ringvet.storage.entry_log import connect_database, insert_entries
 from ringvet.transport.checkpoints import build_candidate
 from ringvet.transport.credentials import Credentials
-from ringvet.vetting.settings import LearningSettings
 
 BATCH_ENTRY_COUNT = 1000
 WORKER_COUNT = 5
@@ -54,7 +53,7 @@ class LedgerBuilder:
         self.turns = itertools.cycle(
             (template[record.attempt_id], record)
             for record in template
-            if isinstance(record, records.CheckpointAccepted)
+            if isinstance(record, records.CheckpointAccepted) and template[record.attempt_id].bank
         )
         self.state, self.worker_index = None, worker_index
         torch.manual_seed(0)
@@ -66,7 +65,7 @@ class LedgerBuilder:
 
     def sign_statement(self, statement_type, signer, **fields):
         if not self.is_own_batch():
-            return SimpleNamespace(signer=signer, **fields)
+            return statement_type.model_construct(signer=signer, **fields)
         return statement_type.create(self.signers[signer], self.charter.run_id, **fields)
 
     def store_object(self, data):
@@ -118,8 +117,9 @@ class LedgerBuilder:
         weights, digest = build_candidate(self.weights, self.delta)
         completion = None
         if bank := attempt.opening.bank:
+            start_id = next(iter(self.state.list_lineage_turns(bank)), None)
             completion = self.sign_statement(
-                Completion, bank, attempt_id=attempt.id, end_layer_attempt_id=None
+                Completion, bank, attempt_id=attempt.id, end_layer_attempt_id=start_id
             )
             self.weights = weights
             if (self.state.tip.height + 1) % KEYFRAME_INTERVAL == 0:
@@ -163,15 +163,24 @@ class LedgerBuilder:
 
 
 def produce_batches(builder_arguments, queue):
-    values = filter(None, LedgerBuilder(*builder_arguments).iterate_records())
-    while True:
-        queue.put(list(itertools.islice(values, BATCH_ENTRY_COUNT)))
+    try:
+        values = filter(None, LedgerBuilder(*builder_arguments).iterate_records())
+        while True:
+            queue.put(list(itertools.islice(values, BATCH_ENTRY_COUNT)))
+    finally:
+        queue.put(None)
+
+
+def receive_batch(queue):
+    if (batch := queue.get(timeout=600)) is None:
+        raise SystemExit("a worker failed; its traceback is above")
+    return batch
 
 
 def iterate_entries(queues, kit):
     """Chain and sign the workers' records. LedgerEntry.create takes three times as long."""
     signer, run_id, previous_hash = Credentials.load(kit), load_charter(kit).run_id, ""
-    values = (value for queue in itertools.cycle(queues) for value in queue.get(timeout=600))
+    values = (value for queue in itertools.cycle(queues) for value in receive_batch(queue))
     for index, value in enumerate(values):
         fields = {
             "version": records.LEDGER_VERSION,

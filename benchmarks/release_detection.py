@@ -28,16 +28,17 @@ from ringvet.model.weights import Weights
 from ringvet.protocol.document import Document
 from ringvet.protocol.order import select_verifiers
 from ringvet.protocol.state import RingState
+from ringvet.settings import LearningSettings
 from ringvet.simulation.attacks.verifiers import invent_audit
 from ringvet.simulation.attacks.workload import GENERATOR_PREVALENCE
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.simulation.planning import plan_learning
 from ringvet.storage.files import write_atomically
-from ringvet.vetting.context import FINDING_COUNT, AuditFigures, Evidence, Finding
+from ringvet.vetting.context import FINDING_COUNT, AuditFigures, Evidence, TriggerFinding
 from ringvet.vetting.evidence import History, Report, VettedUpdate
 from ringvet.vetting.participant import Participant
 from ringvet.vetting.policies import create_policy
-from ringvet.vetting.settings import LearningSettings
+from ringvet.vetting.release import DELAYED_AUDIT_COUNT
 
 FILE_DATA_NAMES = ("sparkov", "handbook")
 RINGS = (
@@ -178,7 +179,9 @@ def create_reports(model: ModelFigures, served: ModelFigures | None) -> dict[str
             training_quality=figures.training_quality,
             reference_training_quality=reference.training_quality,
         )
-        evidence = Evidence(findings=(Finding(probes=(), effect=0),) * FINDING_COUNT, audit=audit)
+        evidence = Evidence(
+            findings=(TriggerFinding(probes=(), effect=0),) * FINDING_COUNT, audit=audit
+        )
         reports[name] = Report.from_score(0, evidence.to_bytes())
     return reports
 
@@ -245,7 +248,8 @@ def measure_detection_row(case: Case, is_flagged: bool) -> list[str]:
         percent: [count_refusals(case, percent, is_flagged, liars) for liars in (False, True)]
         for percent in (0, *LOSS_PERCENTS)
     }
-    columns = [*product(LOSS_PERCENTS, [MAX_AUDIT_COUNT]), (0, 1), (0, MAX_AUDIT_COUNT)]
+    audit_count = DELAYED_AUDIT_COUNT if is_flagged else MAX_AUDIT_COUNT
+    columns = [*product(LOSS_PERCENTS, [audit_count]), (0, 1), (0, audit_count)]
     cells = [
         " / ".join(format_percent(item, min_refusal_count) for item in counts[percent])
         for percent, min_refusal_count in columns

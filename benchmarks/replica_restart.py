@@ -9,21 +9,25 @@ import asyncio
 import itertools
 import os
 import signal
-import subprocess
 import sys
 import time
+from contextlib import closing
 from pathlib import Path
 
 import psutil
 
 from ringvet.consortium.config import load_config, load_replica_config
 from ringvet.consortium.connection import call_ring
-from ringvet.replica import fold_snapshot
+from ringvet.consortium.kits import load_charter
+from ringvet.ledger.entry_log import iterate_entries
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.replica.fold_snapshot import SNAPSHOT_INTERVAL_ENTRIES, SnapshotStore
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.operations import request_recovery
-from ringvet.storage.entry_log import open_entry_log
+from ringvet.transport.credentials import Credentials
 
 POLL_INTERVAL_SECONDS = 0.05
+CASES = (("stop", "warm"), ("crash", "warm"), ("crash", "cold"))
 
 
 class ReplicaProcesses:
@@ -43,6 +47,11 @@ class ReplicaProcesses:
         for process in processes:
             process.send_signal(signal_number)
         psutil.wait_procs(processes + children, timeout=30)
+
+    def kill_replicas(self):
+        for process in self.processes.values():
+            if process.poll() is None:
+                process.kill()
 
     def evict_files(self, name):
         state_directory = self.directories[name] / "state"
@@ -70,12 +79,22 @@ class ReplicaProcesses:
 
 
 async def store_lagging_snapshot(directory):
-    path = StateLayout(directory / "state").ledger_path
-    async with open_entry_log(path) as log:
-        # A few entries remain for this benchmark to append before the next snapshot is due.
-        length = log.length - fold_snapshot.SNAPSHOT_INTERVAL_ENTRIES + 8
-    command = [sys.executable, "-m", fold_snapshot.__name__, path, str(length)]
-    await asyncio.to_thread(subprocess.run, command, check=True)
+    """Fold the ledger as a replica does, but stop a whole interval before its end."""
+    config = load_replica_config(directory / "replica.toml")
+    path, interval = StateLayout(config.state_directory).ledger_path, SNAPSHOT_INTERVAL_ENTRIES
+    root, signer = (
+        load_charter(config.kit_directory).root_certificate,
+        Credentials.load(config.kit_directory),
+    )
+    # A few entries remain for this benchmark to append before the next snapshot is due.
+    length = LedgerEntry.from_bytes(next(iterate_entries(path, -1))).index - interval + 8
+    with closing(SnapshotStore(path, root, signer)) as store:
+        fold = await store.load()
+        while fold.length < length:
+            entries = iterate_entries(path, fold.length, min(interval, length - fold.length))
+            for entry in map(LedgerEntry.from_bytes, entries):
+                fold.apply_entry(fold.validate_stored_entry(entry), entry)
+            await store.store(fold)
 
 
 async def measure_restarts(client, replicas, round_count):
@@ -84,8 +103,7 @@ async def measure_restarts(client, replicas, round_count):
     config = load_replica_config(replicas.directories[names[0]] / "replica.toml")
     request_recovery(config)  # The built ledger has no etcd data.
     await replicas.time_start(client, names, "all, with a forced recovery")
-    cases = (("stop", "warm"), ("crash", "warm"), ("crash", "cold"))
-    for _, scope, (cause, cache) in itertools.product(range(round_count), ("leader", "all"), cases):
+    for _, scope, (cause, cache) in itertools.product(range(round_count), ("leader", "all"), CASES):
         statuses = await client.get_statuses()
         selected = [name for name in names if scope == "all" or statuses[name].is_leader]
         replicas.stop_replicas(selected, signal.SIGKILL if cause == "crash" else signal.SIGTERM)
@@ -100,9 +118,7 @@ def main(directory, round_count=3):
     try:
         call_ring(config, lambda client: measure_restarts(client, replicas, round_count))
     finally:
-        for process in replicas.processes.values():
-            if process.poll() is None:
-                process.kill()
+        replicas.kill_replicas()
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.generators.files import write_bank_file
 
 WARMUP_TURN_COUNT, TURN_COUNT = 4, 12
+SMALL_BANK_COUNT = 24
 TIMEOUT_SECONDS = 1800
 
 
@@ -79,7 +80,7 @@ def measure_handoff_seconds(directory, bank_count, seed):
 
 def main(directory, bank_count=1000, round_count=3):
     directory.mkdir(parents=True, exist_ok=True)
-    samples = {24: [], bank_count: []}
+    samples = {SMALL_BANK_COUNT: [], bank_count: []}
     for seed in range(100, 100 + round_count):
         for count, durations in samples.items():
             with tempfile.TemporaryDirectory(dir=directory) as run_directory:

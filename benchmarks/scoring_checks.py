@@ -145,7 +145,7 @@ def main() -> None:
                 cases.append((False, f"{kind}, up to {count} rows", detail, statistics))
         for is_clean, kind, detail, statistics in cases:
             findings = check_batch(statistics, None if arguments.schema_only else profile)
-            outcome = "silent" if not findings else "refused" if findings[0].is_gross else "warned"
+            outcome = "silent" if not findings else "refused" if findings[0].is_error else "warned"
             outcomes[kind][outcome] += 1
             if arguments.verbose and outcome != ("silent" if is_clean else "refused"):
                 messages = [finding.message for finding in findings]

@@ -2,14 +2,16 @@
 
 import asyncio
 import signal
+import threading
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Container, Coroutine, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Awaitable, Callable, Container, Coroutine, Iterable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, Generic, ParamSpec, TypeVar
 
 import uvloop
 
+Item = TypeVar("Item")
 Result = TypeVar("Result")
 Parameters = ParamSpec("Parameters")
 
@@ -54,6 +56,21 @@ class ComputeThread:
         **kwargs: Parameters.kwargs,
     ) -> Result:
         return await asyncio.wrap_future(self._executor.submit(function, *args, **kwargs))
+
+
+def run_in_daemon_thread(function: Callable[..., Result], *arguments: object) -> Awaitable[Result]:
+    """For a call that may never return, such as one to a hung volume. It cannot prevent an exit."""
+    future = Future[Result]()
+    future.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return asyncio.wrap_future(future)
 
 
 class AsyncCache(Generic[Result]):
@@ -109,6 +126,30 @@ class AsyncCache(Generic[Result]):
             del self._loads[key]
 
 
+class SharedCall:
+    """Runs function at most once in interval_seconds, for all who wait.
+
+    Each caller gets the outcome of a run that began after its own call.
+    """
+
+    def __init__(self, function: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
+        self._function, self._interval_seconds = function, interval_seconds
+        self._next_run: asyncio.Task[None] | None = None
+        self._next_time = 0.0
+
+    async def wait_for_run(self) -> None:
+        if self._next_run is None:
+            self._next_run = asyncio.create_task(self._run_function())
+            self._next_run.add_done_callback(lambda done: done.cancelled() or done.exception())
+        await asyncio.shield(self._next_run)
+
+    async def _run_function(self) -> None:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(self._next_time - loop.time())
+        self._next_run, self._next_time = None, loop.time() + self._interval_seconds
+        await self._function()
+
+
 async def cancel_tasks(tasks: Sequence[asyncio.Task[Any]]) -> None:
     """Cancel tasks repeatedly, until all of them have ended.
 
@@ -138,6 +179,56 @@ async def run_until_first_completes(*coroutines: Coroutine[Any, Any, Result]) ->
     finally:
         await cancel_tasks(tasks)
     return next(task for task in tasks if task in done).result()
+
+
+async def run_for_each(
+    function: Callable[[Item], Coroutine[Any, Any, None]],
+    list_items: Callable[[], Iterable[Item]],
+    changes: ChangeNotifier,
+) -> None:
+    """Keep one call of function running for each item, and return when a call returns or raises.
+
+    changes must be notified whenever the result of list_items changes.
+    """
+    tasks: dict[Item, asyncio.Task[None]] = {}
+
+    async def wait_for_change() -> None:
+        await changes.wait_until(lambda: set(list_items()) != tasks.keys())
+
+    async def wait_for_task() -> None:
+        await asyncio.wait(
+            [*tasks.values(), asyncio.Future[None]()], return_when=asyncio.FIRST_COMPLETED
+        )
+
+    try:
+        while not (done := [task for task in tasks.values() if task.done()]):
+            items = list(list_items())
+            if obsolete := [tasks.pop(item) for item in list(tasks) if item not in items]:
+                await cancel_tasks(obsolete)
+            tasks |= {
+                item: asyncio.create_task(function(item)) for item in items if item not in tasks
+            }
+            await run_until_first_completes(wait_for_change(), wait_for_task())
+        done[0].result()
+    finally:
+        await cancel_tasks(list(tasks.values()))
+
+
+async def map_concurrently(
+    function: Callable[[Item], Awaitable[object]], items: Iterable[Item], limit: int
+) -> None:
+    """Call function for items in order, limit at a time. An error cancels the other calls."""
+    iterator = iter(items)
+
+    async def process_items() -> None:
+        for item in iterator:
+            await function(item)
+
+    tasks = [asyncio.create_task(process_items()) for _ in range(limit)]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        await cancel_tasks(tasks)
 
 
 def run_until_signalled(service: Coroutine[Any, Any, None]) -> None:

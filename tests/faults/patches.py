@@ -11,29 +11,31 @@ from pathlib import Path
 import grpc
 from aetcd import rpc
 
+from ringvet.archive.targets import ArchiveTarget
 from ringvet.bank.agent import BankAgent
 from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.release_audit import ReleaseAuditor
 from ringvet.bank.verifier import Verifier
+from ringvet.bench.history.recorder import wrap_attribute
+from ringvet.ledger.etcd_client import EtcdClient
+from ringvet.ledger.etcd_ledger import EtcdLeadership
 from ringvet.model.backbone import Backbone
+from ringvet.model.codec.delta import encode_delta
 from ringvet.model.config import MODEL_PRESETS
-from ringvet.model.delta import encode_delta
 from ringvet.model.sessions import BackboneTrainer, BankSession
+from ringvet.model.sessions.backbone_optimizer import BackboneOptimizer
 from ringvet.model.sessions.frames import FrameCodec
 from ringvet.protocol import decisions, transitions
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.status import ReplicaStatus
-from ringvet.replica.candidates import CandidateBuilder
+from ringvet.replica.leader.candidates import CandidateBuilder
 from ringvet.replica.recovery import operations
 from ringvet.replica.recovery.backup_objects import ObjectCopy
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import AttackScenario
-from ringvet.simulation.history.recorder import wrap_attribute
-from ringvet.storage.etcd_client import EtcdClient
-from ringvet.storage.etcd_ledger import EtcdLeadership
 from ringvet.storage.objects import ObjectStore, hash_object
-from ringvet.transport import ring_pb2
+from ringvet.transport import ring_pb2, upload
 from ringvet.transport.compression import decompress_chunk
 from ringvet.vetting.participant import Participant
 from ringvet.vetting.ringvet_policy import RingvetPolicy
@@ -107,8 +109,19 @@ def plant_silence_as_vote(role: str, name: str) -> None:
     delay_most_verdicts(role, name)
 
     @wrap_attribute(decisions, "count_committee_vote")
-    def count_committee_vote(original, seats, votes, *arguments):
-        return original(seats, dict.fromkeys(seats, True) | votes, *arguments)
+    def count_committee_vote(original, verifiers, votes, *arguments):
+        return original(verifiers, dict.fromkeys(verifiers, True) | votes, *arguments)
+
+
+def plant_stale_trainer_weights(role: str, name: str) -> None:
+    """Keep the previous turn's weights in the trainer, as after the preload of a refused one."""
+    loaded_optimizers = set()
+
+    @wrap_attribute(BackboneOptimizer, "load_base")
+    def load_base(original, optimizer, base):
+        if optimizer not in loaded_optimizers:
+            loaded_optimizers.add(optimizer)
+            original(optimizer, base)
 
 
 def plant_serving_flagged_release(role: str, name: str) -> None:
@@ -117,6 +130,12 @@ def plant_serving_flagged_release(role: str, name: str) -> None:
         releases = state.releases
         original(state, *arguments)
         state.releases = releases
+
+
+def plant_flag_as_withdrawal(role: str, name: str) -> None:
+    @wrap_attribute(transitions, "flag_banks")
+    def flag_banks(original, state, names):
+        original(state, names, is_planned=True)
 
 
 def plant_early_promotion(role: str, name: str) -> None:
@@ -144,6 +163,16 @@ def plant_backup_without_release(role: str, name: str) -> None:
     @wrap_attribute(ObjectCopy, "list_absent_objects")
     def list_absent_objects(original, copy):
         return [item for item in original(copy) if item != copy._state.release.delta_digest]
+
+
+def plant_archive_without_read_back(role: str, name: str) -> None:
+    """The target named second loses each write, and neither a read nor a sample notices."""
+    ArchiveTarget.contains = lambda *_: True
+
+    @wrap_attribute(ArchiveTarget, "put")
+    def put(original, target, digest, data):
+        if not target.location.endswith("second"):
+            original(target, digest, data)
 
 
 def plant_truncated_restore(role: str, name: str) -> None:
@@ -260,7 +289,7 @@ def create_faulty_participant(attack_names: dict[str, str], name: str, *argument
 def capture_messages(directory: Path, role: str, name: str) -> None:
     """Append every gRPC message that this process sends or receives as a client to a file.
 
-    Each chunk of a download is followed by its decompressed bytes. NAME.frames gets the end of
+    Each chunk of a download or an upload also appears decompressed. NAME.frames gets the end of
     each frame of activations or gradients that the process computes, whether or not it is sent.
     """
     capture = (directory / f"{name}.capture").open("ab", buffering=0)
@@ -270,6 +299,11 @@ def capture_messages(directory: Path, role: str, name: str) -> None:
     def encode(original, *arguments):
         frames.write((frame := original(*arguments))[-256:])
         return frame
+
+    @wrap_attribute(upload, "compress_chunk")
+    def compress_chunk(original, data):
+        capture.write(data)
+        return original(data)
 
     def create_method(
         original, method, request_serializer=bytes, response_deserializer=bytes, **options

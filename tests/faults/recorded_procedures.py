@@ -9,13 +9,16 @@ from concurrent.futures import ProcessPoolExecutor
 import polars as pl
 from typer.testing import CliRunner
 
+from ringvet.bench.history.events import read_json_lines
+from ringvet.bench.history.ledger_model import compute_entry_hash
+from ringvet.bench.history.storage_checks import find_intact_objects
 from ringvet.cli.main import app
-from ringvet.simulation.history.events import read_json_lines
-from ringvet.simulation.history.ledger_model import compute_entry_hash
-from ringvet.simulation.history.storage_checks import find_intact_objects
-from ringvet.storage.entry_log import iterate_entries
-from tests import procedures
-from tests.live_cluster import TIMEOUT_SECONDS
+from ringvet.ledger.entry_log import iterate_entries
+from ringvet.protocol.archive_status import ArchiveProgress
+from ringvet.replica.archiving.progress_file import PROGRESS_FILE
+from ringvet.replica.recovery.backup_files import load_manifest
+from tests.support import procedures
+from tests.support.live_cluster import TIMEOUT_SECONDS
 
 
 def invoke_command(initialize, arguments):
@@ -56,9 +59,13 @@ class RecordedProcedures:
         assert exit_code == 0 or timeout_seconds == 0, output
         for name, replica in status["replicas"].items() if exit_code == 0 else ():
             directory = self._cluster.get_state_directory(name) / "objects"
+            digests = [path.name for path in directory.iterdir()]
+            progress_path = directory / PROGRESS_FILE
+            progress = progress_path.read_bytes() if progress_path.exists() else b"{}"
             fields = {
                 "length": replica["ledger_length"],
-                "digests": [p.name for p in directory.iterdir()],
+                "digests": digests,
+                "first_local_id": ArchiveProgress.model_validate_json(progress).first_local_id,
             }
             self._writer.record("replica_healthy", process=name, **fields)
         return status
@@ -71,6 +78,7 @@ class RecordedProcedures:
             start_time=start_time,
             hashes=list(map(compute_entry_hash, read_json_lines(directory / "ledger.jsonl"))),
             digests=list(find_intact_objects(directory)),
+            first_local_id=load_manifest(directory).first_local_id,
         )
 
     async def restore_backup(self, name, directory):

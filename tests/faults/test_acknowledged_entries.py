@@ -8,15 +8,15 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from ringvet.bank.release_download import ReleaseUnavailableError
-from ringvet.bank.serving import load_release
+from ringvet.bench.faults.plan import FaultKind
+from ringvet.bench.faults.scenarios import run_scenario
+from ringvet.bench.faults.session import FaultSession
+from ringvet.bench.faults.workload import create_workload_spec
 from ringvet.consortium.status import fetch_status
 from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.replica.recovery.layout import StateLayout
-from ringvet.simulation.faults.plan import FaultKind
-from ringvet.simulation.faults.scenarios import run_scenario
-from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.workload import create_workload_spec
+from ringvet.serving.assembly import load_release
+from ringvet.serving.release_download import ReleaseUnavailableError
 from ringvet.transport.client import ClusterUnavailableError
 
 OBSERVATION_SECONDS = 6.0

@@ -7,25 +7,16 @@ from functools import partial
 
 import pytest
 
+from ringvet.bench.faults.plan import FaultKind
+from ringvet.bench.faults.scenarios import run_scenario
+from ringvet.bench.faults.workload import create_workload_spec
 from ringvet.consortium.connection import create_client
 from ringvet.protocol.commands import FlagCheckpoint
-from ringvet.simulation.faults.plan import FaultKind
-from ringvet.simulation.faults.scenarios import run_scenario
-from ringvet.simulation.faults.workload import create_workload_spec
 from ringvet.storage.files import write_atomically
 from ringvet.transport.client import RequestRefusedError
-from tests.commands import run_command
 from tests.faults import patches
-
-
-async def wait_for_audit(session, turn_count):
-    """Return the open release once turn_count turns were accepted beside its seated panel."""
-    observer = session.observer
-    await observer.wait_until("panel", lambda: observer.state.audit and observer.state.audit.panel)
-    audit = observer.state.audit
-    height = observer.state.checkpoints[audit.opening.parent_id].height + turn_count
-    await observer.wait_until("turns beside the audit", lambda: observer.state.tip.height >= height)
-    return audit
+from tests.support.audit_beside_training import wait_for_audit
+from tests.support.commands import run_command
 
 
 async def assert_not_served(session, digest):

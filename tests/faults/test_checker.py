@@ -6,13 +6,13 @@ import json
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from pathlib import Path
 
+from ringvet.bench import history as history_package
+from ringvet.bench.faults.scenarios import run_scenario
+from ringvet.bench.faults.session import FaultSession
+from ringvet.bench.faults.workload import create_workload_spec
+from ringvet.bench.history.checker import check_history
+from ringvet.bench.history.events import RecordedHistory, load_history
 from ringvet.protocol.commands import FlagCheckpoint, PauseRing, ResumeRing
-from ringvet.simulation import history as history_package
-from ringvet.simulation.faults.scenarios import run_scenario
-from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.workload import create_workload_spec
-from ringvet.simulation.history.checker import check_history
-from ringvet.simulation.history.events import RecordedHistory, load_history
 
 
 def find_record(history: RecordedHistory, record_type: str, index: int = 3) -> dict:
@@ -70,12 +70,33 @@ def reset_end_layers(history):
         event["end_layers_digest"] = started[0]["end_layers_digest"]
 
 
-def seat_two_neighbours(history):
+def assign_two_neighbours(history):
     del find_record(history, "verifiers_selected")["verifiers"][2:]
 
 
 def copy_whole_windows(history):
     history.events["object_fetched"] *= 8
+    history.events["feed_chunk_sent"] *= 8
+
+
+def repeat_unused_feeds(history):
+    history.events["feed_chunk_sent"] *= 16
+
+
+def feed_closed_attempt(history):
+    history.events["feed_chunk_sent"][0]["length"] = len(history.entries)
+
+
+def feed_before_the_last_step(history):
+    history.events["feed_chunk_sent"][0]["time"] = history.events["turn_started"][0]["time"]
+
+
+def feed_summary_to_a_bank(history):
+    history.events["feed_chunk_sent"][0]["has_summary"] = True
+
+
+def feed_other_bytes(history):
+    history.events["feed_received"][0]["digest"] = "0" * 64
 
 
 def list_release_ids(history: RecordedHistory) -> list[int]:
@@ -140,7 +161,22 @@ def repeat_base_without_spectral_limit(history):
     change_context(second, spectral_limit=None)
 
 
+def drop_stream_measurement(history):
+    del find_record(history, "candidate_sealed")["stream"]
+
+
+def lower_stream_limits(history):
+    find_record(history, "candidate_sealed", 5)["stream"]["limits"] = [1e-9] * 4
+
+
+def claim_unapplied_stream_factor(history):
+    find_record(history, "candidate_sealed", 0)["stream"]["factor"] = 0.01
+
+
 ALTERATIONS = [
+    (drop_stream_measurement, "P4", "without a stream measurement"),
+    (lower_stream_limits, "P4", "with the factor"),
+    (claim_unapplied_stream_factor, "P4", "has scale"),
     (lose_newest_entries, "P1", "is lost"),
     (drop_receipts, "P1", "0 valid receipts"),
     (lower_risk, "P1", "with risk -1.0"),
@@ -152,8 +188,13 @@ ALTERATIONS = [
     (forge_verdicts, "P4", "0 pass votes"),
     (skip_scoring, "P4", "without scoring it"),
     (reset_end_layers, "P6", "out of step"),
-    (seat_two_neighbours, "P7", "by 2 seats"),
+    (assign_two_neighbours, "P7", "by 2 seats"),
     (copy_whole_windows, "P8", "checkpoints a turn"),
+    (repeat_unused_feeds, "P8", "checkpoints a turn"),
+    (feed_closed_attempt, "P3", "the delta of the closed attempt"),
+    (feed_before_the_last_step, "P3", "could withdraw"),
+    (feed_summary_to_a_bank, "P5", "the stream summary"),
+    (feed_other_bytes, "P3", "was fed another delta"),
     (read_older_release, "P3", "was served release"),
     (export_older_release, "P3", "was served release"),
     (export_flagged_release, "P3", "the flagged release"),

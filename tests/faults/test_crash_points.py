@@ -6,12 +6,12 @@ from functools import partial
 
 import pytest
 
-from ringvet.simulation.faults import steps
-from ringvet.simulation.faults.failpoints import FailpointBoard
-from ringvet.simulation.faults.scenarios import run_scenario
-from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.workload import create_workload_spec
-from ringvet.simulation.history.events import load_history
+from ringvet.bench.faults import steps
+from ringvet.bench.faults.failpoints import FailpointBoard
+from ringvet.bench.faults.scenarios import run_scenario
+from ringvet.bench.faults.session import FaultSession
+from ringvet.bench.faults.workload import create_workload_spec
+from ringvet.bench.history.events import load_history
 from tests.faults import patches
 
 STEP_GROUPS = {
@@ -24,6 +24,8 @@ STEP_GROUPS = {
     "restore": steps.RESTORE_STEPS,
     "review": steps.REVIEW_STEPS,
 }
+TURN_GROUPS = ("leader", "bank")
+"""The groups with a crash during training, where split and local turns differ."""
 
 
 async def crash_and_recover(session: FaultSession, step: str) -> None:
@@ -31,15 +33,19 @@ async def crash_and_recover(session: FaultSession, step: str) -> None:
     await session.observer.wait_for_replicas(session.cluster.spec.replica_names)
 
 
-@pytest.mark.parametrize("group", STEP_GROUPS)
-def test_crash_at_each_step_breaks_no_promise(tmp_path, group):
+@pytest.mark.parametrize(
+    ("group", "turn_kind"),
+    [*((group, "split") for group in STEP_GROUPS), *((group, "local") for group in TURN_GROUPS)],
+)
+def test_crash_at_each_step_breaks_no_promise(tmp_path, group, turn_kind):
     async def crash_at_each_step(session: FaultSession) -> None:
         await session.observer.wait_for_turns(session.cluster.spec.rules.window_size + 2)
         for step in STEP_GROUPS[group]:
             await crash_and_recover(session, step)
         await session.observer.wait_for_turns(2)
 
-    report = run_scenario(tmp_path, create_workload_spec(tmp_path), crash_at_each_step)
+    spec = create_workload_spec(tmp_path, turn_kind=turn_kind)
+    report = run_scenario(tmp_path, spec, crash_at_each_step)
 
     assert report.violations == []
     crashed_steps = {event["step"] for event in load_history(tmp_path).events["step_failed"]}

@@ -5,17 +5,17 @@ import copy
 from contextlib import AsyncExitStack
 from dataclasses import replace
 
+from ringvet.bench.faults.experts import open_expert_workload
+from ringvet.bench.faults.plan import FaultKind
+from ringvet.bench.faults.scenarios import run_scenario
+from ringvet.bench.faults.steps import EXPERT_STEPS
+from ringvet.bench.faults.workload import create_workload_spec
+from ringvet.bench.history.events import load_history
+from ringvet.bench.history.expert_event_checks import check_expert_events
+from ringvet.bench.history.expert_ledger_checks import check_expert_records
+from ringvet.bench.history.ledger_checks import check_ledger
+from ringvet.bench.history.storage_checks import find_intact_objects
 from ringvet.protocol.commands import FlagBanks
-from ringvet.simulation.faults.experts import open_expert_workload
-from ringvet.simulation.faults.plan import FaultKind
-from ringvet.simulation.faults.scenarios import run_scenario
-from ringvet.simulation.faults.steps import EXPERT_STEPS
-from ringvet.simulation.faults.workload import create_workload_spec
-from ringvet.simulation.history.events import load_history
-from ringvet.simulation.history.expert_event_checks import check_expert_events
-from ringvet.simulation.history.expert_ledger_checks import check_expert_records
-from ringvet.simulation.history.ledger_checks import check_ledger
-from ringvet.simulation.history.storage_checks import find_intact_objects
 
 AUTHOR, READER = "bank-000", "bank-001"
 SCENARIO_TIMEOUT_SECONDS = 600
@@ -119,11 +119,12 @@ def test_experts_keep_their_promises_and_each_alteration_is_found(tmp_path):
             if entry["record"]["type"] == record_type:
                 alter(entry["record"])
         assert description in str(list(check_expert_records(entries)))
+    release_experts = model.experts.view.accepted | {READER: replaced_digests[0]}
     late_download = {"start_time": 1e12, "time": 1e12, "digests": withdrawn_digests}
     for event_type, fields, description in [
         *EVENT_ALTERATIONS,
         ("experts_fetched", late_download, "was served a withdrawn"),
-        ("model_exported", {"experts": model.experts.view.accepted}, "exported a wrong list"),
+        ("model_exported", {"experts": release_experts}, "exported a wrong list"),
     ]:
         altered = copy.copy(history.events)
         altered[event_type] = [event | fields for event in altered[event_type]]

@@ -6,14 +6,14 @@ from contextlib import closing
 
 import pytest
 
+from ringvet.bench.faults.plan import FaultKind
 from ringvet.consortium.connection import call_ring
 from ringvet.errors import RingvetError
+from ringvet.ledger import entry_log
 from ringvet.protocol.commands import SetLapCount
-from ringvet.simulation.faults.plan import FaultKind
-from ringvet.storage import entry_log
-from tests.ledger_cluster import run_in_event_loop, run_ledger_cluster
-from tests.live_cluster import wait_for
-from tests.procedures import (
+from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from tests.support.live_cluster import wait_for
+from tests.support.procedures import (
     assert_ring_is_intact,
     hold_fault,
     read_ledger,

@@ -14,9 +14,9 @@ from ringvet.consortium.status import fetch_status, wait_for_status
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.replica.store import MIN_PROBE_BYTES, CheckpointStore
 from ringvet.storage import objects
-from tests.expert_cluster import create_cluster, run_scenario
-from tests.ledger_cluster import run_in_event_loop
-from tests.scripted_bank import TIMEOUT_SECONDS
+from tests.support.expert_cluster import create_cluster, run_scenario
+from tests.support.ledger_cluster import run_in_event_loop
+from tests.support.scripted_bank import TIMEOUT_SECONDS
 
 
 @run_in_event_loop

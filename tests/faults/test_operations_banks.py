@@ -6,14 +6,20 @@ from functools import partial
 
 import pytest
 
-from ringvet.bank.training_jobs import create_honest_expert
+from ringvet.bank.experts.training_jobs import create_honest_expert
+from ringvet.bench.faults.plan import FaultKind
+from ringvet.bench.history.recorder import wrap_attribute
 from ringvet.errors import RingvetError
-from ringvet.simulation.faults.plan import FaultKind
-from ringvet.simulation.history.recorder import wrap_attribute
 from ringvet.vetting.ringvet_policy import RingvetPolicy
-from tests.commands import wait_until
-from tests.live_cluster import get_state, list_log_events, run_as_bank, run_as_operator, wait_for
-from tests.procedures import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
+    get_state,
+    list_log_events,
+    run_as_bank,
+    run_as_operator,
+    wait_for,
+)
+from tests.support.procedures import (
     assert_ring_is_intact,
     erase_disks,
     expect_log_event,

@@ -6,14 +6,14 @@ import socket
 
 import pytest
 
+from ringvet.bench.faults.disks import copy_directory
+from ringvet.bench.faults.plan import FaultKind
 from ringvet.consortium.config import split_address
 from ringvet.replica.fold_snapshot import get_snapshot_path
 from ringvet.replica.recovery.layout import StateLayout
-from ringvet.simulation.faults.disks import copy_directory
-from ringvet.simulation.faults.plan import FaultKind
-from tests.commands import wait_until
-from tests.live_cluster import get_state, wait_for
-from tests.procedures import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import get_state, wait_for
+from tests.support.procedures import (
     assert_ring_is_intact,
     erase_disks,
     expect_log_event,

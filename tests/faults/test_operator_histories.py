@@ -7,17 +7,17 @@ from functools import partial
 
 import pytest
 
+from ringvet.bench.faults.observer import STALL_TIMEOUT_SECONDS
+from ringvet.bench.faults.scenarios import run_scenario
+from ringvet.bench.history.checker import check_history
+from ringvet.bench.history.events import load_history
 from ringvet.protocol.commands import FlagCheckpoint
-from ringvet.simulation.faults.observer import STALL_TIMEOUT_SECONDS
-from ringvet.simulation.faults.scenarios import run_scenario
-from ringvet.simulation.history.checker import check_history
-from ringvet.simulation.history.events import load_history
 from ringvet.simulation.idle_training import is_training
 from ringvet.storage.files import write_atomically
 from tests.faults import patches
 from tests.faults.recorded_procedures import RecordedProcedures
-from tests.faults.test_audit_beside_training import wait_for_audit
-from tests.procedures import RELEASE_INTERVAL_TURNS, create_procedure_spec
+from tests.support.audit_beside_training import wait_for_audit
+from tests.support.procedures import RELEASE_INTERVAL_TURNS, create_procedure_spec
 
 BANK = "bank-000"
 PERMIT_FILE, GATE_DIRECTORY = "last-permitted-audit", "object-gates"

@@ -5,8 +5,8 @@ from functools import partial
 
 import pytest
 
+from ringvet.bench.faults.workload import create_workload_spec
 from ringvet.protocol.commands import FlagBanks
-from ringvet.simulation.faults.workload import create_workload_spec
 from ringvet.simulation.run import RunError, run_simulation
 from tests.faults import patches
 

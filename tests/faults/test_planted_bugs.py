@@ -5,16 +5,20 @@ from dataclasses import replace
 
 import pytest
 
+from ringvet.bench.faults.scenarios import check_run, run_scenario, run_session
+from ringvet.bench.faults.session import FaultSession
+from ringvet.bench.faults.workload import create_workload_spec
+from ringvet.bench.history.events import read_json_lines
 from ringvet.protocol.commands import FlagCheckpoint, PauseRing
-from ringvet.simulation.faults.scenarios import check_run, run_scenario, run_session
-from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.workload import create_workload_spec
-from ringvet.simulation.history.events import read_json_lines
 from tests.faults import patches
 
 
 async def train_a_few_turns(session: FaultSession) -> None:
     await session.observer.wait_for_turns(6)
+
+
+async def train_two_turns(session: FaultSession) -> None:
+    await session.observer.wait_for_turns(2)
 
 
 async def flag_a_release(session: FaultSession) -> None:
@@ -43,6 +47,7 @@ async def crash_after_storing_end_layers(session: FaultSession) -> None:
         (patches.plant_accept_before_fsync, train_a_few_turns, "P1", "had synced it"),
         (patches.plant_silence_as_vote, train_a_few_turns, "P4", "pass votes from 7 seats"),
         (patches.plant_serving_flagged_release, flag_a_release, "P3", "the flagged release"),
+        (patches.plant_stale_trainer_weights, train_two_turns, "P3", "other than its base"),
         (patches.plant_early_promotion, crash_after_storing_end_layers, "P6", "out of step"),
     ],
 )

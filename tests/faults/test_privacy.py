@@ -10,20 +10,20 @@ import pytest
 import safetensors.torch
 import torch
 
+from ringvet.bank.experts.privacy_budget import BudgetStore
 from ringvet.bank.local_model_store import load_local_model
-from ringvet.bank.privacy_budget import PrivacyBudget
 from ringvet.bank.private_seed import read_private_seed
+from ringvet.bench.faults.scenarios import run_scenario
+from ringvet.bench.faults.session import FaultSession
+from ringvet.bench.faults.workload import create_workload_spec
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.kits import load_end_layer_seed
 from ringvet.data.loading import iterate_batches
 from ringvet.data.options import InputOptions
 from ringvet.model.end_layers import EndLayers
-from ringvet.model.ensemble.expert import Expert
-from ringvet.model.ensemble.expert_bins import BinLayout
+from ringvet.model.experts.bins import BinLayout
+from ringvet.model.experts.expert import Expert
 from ringvet.simulation.cluster import ClusterSpec
-from ringvet.simulation.faults.scenarios import run_scenario
-from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.workload import create_workload_spec
 from ringvet.simulation.idle_training import is_training
 from tests.faults import patches
 from tests.faults.leaks import LeakDetector, encode_tensor
@@ -62,7 +62,7 @@ def collect_secrets(directory: Path, spec: ClusterSpec) -> dict[str, list[bytes]
 
 def collect_local_secrets(configs: list[BankConfig]) -> dict[str, list[bytes]]:
     directories = [config.state_directory for config in configs]
-    entries = [entry for directory in directories for entry in PrivacyBudget(directory).entries]
+    entries = [entry for directory in directories for entry in BudgetStore(directory).entries]
     models = filter(None, (load_local_model(config).model for config in configs))
     return {
         "a private seed": list(map(read_private_seed, directories)),
@@ -74,7 +74,8 @@ def collect_local_secrets(configs: list[BankConfig]) -> dict[str, list[bytes]]:
         "row hashes": [
             hashes.tobytes()
             for item in entries
-            for hashes in (item.row_hashes, item.labelled_hashes)
+            for hashes in (item.row_hashes, item.value_hashes)
+            if hashes is not None
         ],
     }
 
@@ -85,13 +86,14 @@ def collect_expert_weights(configs: list[BankConfig], spec: ClusterSpec) -> list
     experts = [
         Expert.from_bytes(entry.expert, layout)
         for config in configs
-        for entry in PrivacyBudget(config.state_directory).entries
+        for entry in BudgetStore(config.state_directory).entries
         if entry.expert
     ]
     return [torch.cat([expert.biases, expert.weights.flatten()]) for expert in experts]
 
 
-def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
+@pytest.mark.parametrize("turn_kind", ["split", "local"])
+def test_no_message_and_no_replica_file_contains_a_secret(tmp_path, turn_kind):
     configs = []
 
     async def train_crash_and_roll_back(session: FaultSession) -> None:
@@ -109,7 +111,7 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
         await observer.wait_until("accepted expert", lambda: observer.state.list_experts())
 
     spec = replace(
-        create_workload_spec(tmp_path),
+        create_workload_spec(tmp_path, turn_kind=turn_kind),
         process_initializer=partial(patches.capture_messages, tmp_path),
     )
     assert run_scenario(tmp_path, spec, train_crash_and_roll_back).violations == []
@@ -123,7 +125,8 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path):
         assert detector.find_leaks(path.read_bytes().rstrip(b"\0")) == set(), path
     frames = [path.read_bytes() for path in tmp_path.glob("bank-*.frames")]
     frame_detector = LeakDetector({"per-row values": frames})
-    assert any(frame_detector.find_leaks(path.read_bytes()) for path in captures)
+    has_frames = any(frame_detector.find_leaks(path.read_bytes()) for path in captures)
+    assert has_frames == (turn_kind == "split")
     # Objects cross the network compressed, and the search must see inside them.
     objects = [path.read_bytes() for path in tmp_path.glob("replicas/replica-0/state/objects/*")]
     received = (tmp_path / "bank-000.capture").read_bytes()

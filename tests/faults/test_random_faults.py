@@ -5,20 +5,22 @@ from functools import partial
 
 import pytest
 
-from ringvet.simulation.faults.experts import open_expert_workload
-from ringvet.simulation.faults.plan import FaultKind, FaultPlan, InvalidFaultError, Target
-from ringvet.simulation.faults.scenarios import FaultReport, inject_faults, run_scenario
-from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.workload import create_workload_spec
+from ringvet.bench.faults.experts import open_expert_workload
+from ringvet.bench.faults.plan import FaultKind, FaultPlan, InvalidFaultError, Target
+from ringvet.bench.faults.scenarios import FaultReport, inject_faults, run_scenario
+from ringvet.bench.faults.session import FaultSession
+from ringvet.bench.faults.workload import create_workload_spec
 from ringvet.simulation.generators.files import GenerationConfig, write_consortium_data
-from tests.commands import run_command
 from tests.faults import patches
+from tests.support.commands import run_command
 
 FAULT_COUNT = 30
 
 
-@pytest.mark.parametrize(("replica_count", "seed"), [(3, 1), (5, 2)])
-def test_random_faults_break_no_promise(tmp_path, replica_count, seed):
+@pytest.mark.parametrize(
+    ("replica_count", "seed", "turn_kind"), [(3, 1, "split"), (5, 2, "split"), (3, 1, "local")]
+)
+def test_random_faults_break_no_promise(tmp_path, replica_count, seed, turn_kind):
     async def inject_random_faults(session: FaultSession) -> None:
         async with (
             open_expert_workload(session, seed) as experts,
@@ -30,7 +32,9 @@ def test_random_faults_break_no_promise(tmp_path, replica_count, seed):
             )
         await session.observer.wait_for_turns(8)
 
-    spec = create_workload_spec(tmp_path, replica_count=replica_count, seed=seed)
+    spec = create_workload_spec(
+        tmp_path, replica_count=replica_count, seed=seed, turn_kind=turn_kind
+    )
 
     assert run_scenario(tmp_path, spec, inject_random_faults).violations == []
 

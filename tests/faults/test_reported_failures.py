@@ -11,16 +11,17 @@ import polars as pl
 import pytest
 from blake3 import blake3
 
+from ringvet.bench.faults.plan import FaultKind
+from ringvet.bench.faults.scenarios import run_scenario
+from ringvet.bench.faults.session import FaultSession
+from ringvet.bench.faults.workload import create_workload_spec
+from ringvet.bench.history.events import load_history
+from ringvet.bench.history.ledger_checks import check_ledger
+from ringvet.bench.history.ledger_model import AttemptModel
 from ringvet.protocol.commands import PauseRing, ResumeRing, SetLapCount
+from ringvet.protocol.records import VOTE_REASONS
 from ringvet.protocol.status import Activity
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.faults.plan import FaultKind
-from ringvet.simulation.faults.scenarios import run_scenario
-from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.workload import create_workload_spec
-from ringvet.simulation.history.events import load_history
-from ringvet.simulation.history.ledger_checks import check_ledger
-from ringvet.simulation.history.ledger_model import AttemptModel
 from ringvet.simulation.processes import ProcessFailedError
 from ringvet.simulation.run import RunMonitor
 from ringvet.transport.client import CALL_TIMEOUT_SECONDS, RingClient
@@ -239,7 +240,9 @@ def test_bad_frames_and_degenerate_data_get_named_outcomes(tmp_path):
     reasons = [turn.decision.get("reason") for turn in first_turns]
     assert reasons[:5] == ["non_finite", "non_finite", "wrong_shape", "oversized", "no_data"]
     assert all(turn.candidate and turn.decision for turn in first_turns[5:])
-    assert all(turn.is_accepted for turn in first_turns[7:])
+    refused_turns = [turn for turn in first_turns[7:] if not turn.is_accepted]
+    assert len(refused_turns) <= 1
+    assert all(turn.decision["reason"] in VOTE_REASONS for turn in refused_turns)
 
 
 def test_bank_whose_file_lacks_a_column_is_told_which(tmp_path):

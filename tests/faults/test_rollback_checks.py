@@ -6,6 +6,8 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
+from ringvet.bench.history.ledger_checks import check_ledger
+from ringvet.bench.history.rollback_checks import check_rollbacks
 from ringvet.consortium.authority import DEFAULT_VALIDITY, Authority
 from ringvet.consortium.kits import PrivateKeys
 from ringvet.protocol import commands, records, rollback, transitions
@@ -15,10 +17,8 @@ from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.owed_turns import find_unqueued_laps
 from ringvet.protocol.state import RingState, Slot
 from ringvet.protocol.validation import InvalidRecordError
-from ringvet.simulation.history.ledger_checks import check_ledger
-from ringvet.simulation.history.rollback_checks import check_rollbacks
-from tests.requeueing_driver import RequeueingDriver
-from tests.ring_driver import REPLICAS, RUN_ID, RingDriver, get_member
+from tests.support.requeueing_driver import RequeueingDriver
+from tests.support.ring_driver import REPLICAS, RUN_ID, RingDriver, get_member
 
 BANK_COUNT = 4
 

@@ -2,9 +2,9 @@
 
 import pytest
 
+from ringvet.bench.history.ledger_checks import check_ledger
 from ringvet.protocol import commands
-from ringvet.simulation.history.ledger_checks import check_ledger
-from tests.ring_driver import RingDriver
+from tests.support.ring_driver import RingDriver
 
 parametrize_release = pytest.mark.parametrize("release", [False, True])
 

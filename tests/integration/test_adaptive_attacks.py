@@ -7,7 +7,7 @@ import torch
 
 from ringvet.bench.floor_limits import LimitsResult, format_limits_report, list_limit_jobs
 from ringvet.bench.jobs import run_job
-from ringvet.model.ensemble.expert import ExpertSet
+from ringvet.model.experts.expert_set import ExpertSet
 from ringvet.simulation.attacks.adaptive_experts import ADAPTIVE_EXPERTS
 from ringvet.simulation.attacks.catalog import NO_ATTACK
 from ringvet.simulation.attacks.evasive_trigger import search_evasive_trigger

@@ -11,8 +11,8 @@ from ringvet.consortium.connection import fetch_state
 from ringvet.protocol.records import CommandApplied
 from ringvet.transport.client import RequestRefusedError
 from ringvet.transport.credentials import Credentials
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     admit_operator,
     create_cluster,
     get_state,

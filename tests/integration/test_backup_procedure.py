@@ -4,10 +4,16 @@ import shutil
 
 import pytest
 
-from ringvet.replica.recovery.operations import IncompleteBackupError, load_manifest
-from tests.commands import wait_until
-from tests.live_cluster import get_state, list_log_events, run_as_operator, run_command, wait_for
-from tests.procedures import (
+from ringvet.replica.recovery.backup_files import IncompleteBackupError, load_manifest
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
+    get_state,
+    list_log_events,
+    run_as_operator,
+    run_command,
+    wait_for,
+)
+from tests.support.procedures import (
     assert_ring_is_intact,
     erase_disks,
     read_ledger,

@@ -7,15 +7,16 @@ import pytest
 from ringvet.consortium.connection import call_ring
 from ringvet.protocol.records import CandidateSealed
 from ringvet.transport.client import RequestRefusedError
-from tests.commands import wait_until
-from tests.integration.test_idle_training import (
+from tests.support.commands import wait_until
+from tests.support.idle_training import (
     BATCH_ROW_COUNT,
+    ID_OPTIONS,
     create_logged_expert,
     replace_disk,
     wait_for_training,
     write_batches,
 )
-from tests.live_cluster import (
+from tests.support.live_cluster import (
     create_cluster,
     get_state,
     list_log_events,
@@ -33,9 +34,16 @@ BUDGET_BANK, COPIED_BANK = "bank-000", "bank-001"
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("old-disk")
-    cluster = create_cluster(directory, 3, 1, replica_count=1, create_expert=create_logged_expert)
+    cluster = create_cluster(
+        directory,
+        3,
+        1,
+        replica_count=1,
+        create_expert=create_logged_expert,
+        input_options={BUDGET_BANK: ID_OPTIONS},
+    )
     for bank in cluster.bank_configs:
-        write_batches(cluster, bank, 0)
+        write_batches(cluster, bank, 0, is_future=False)
     with cluster:
         wait_for(cluster, "complete")
         yield cluster
@@ -55,7 +63,7 @@ def test_rows_of_a_file_that_is_absent_at_the_start_stay_spent(cluster, tmp_path
         return sum(len(list_log_events(cluster, BUDGET_BANK, event)) for event in events)
 
     copy_state_directory(cluster, BUDGET_BANK, tmp_path / "old")
-    write_batches(cluster, BUDGET_BANK, 1)
+    write_batches(cluster, BUDGET_BANK, 1, is_future=False)
     assert len(wait_for_training(cluster, BUDGET_BANK)) == 2
 
     with replace_disk(cluster, BUDGET_BANK):
@@ -63,14 +71,16 @@ def test_rows_of_a_file_that_is_absent_at_the_start_stay_spent(cluster, tmp_path
         cluster.bank_configs[BUDGET_BANK].data_path.unlink()
         event_count = count_events()
     wait_until(lambda: count_events() > event_count)
-    write_batches(cluster, BUDGET_BANK, 1)
+    write_batches(cluster, BUDGET_BANK, 1, is_future=False)
     assert len(wait_for_training(cluster, BUDGET_BANK)) == 2
 
-    write_batches(cluster, BUDGET_BANK, 1, 2)
-    assert 0 < wait_for_training(cluster, BUDGET_BANK)[2]["row_count"] <= BATCH_ROW_COUNT
+    write_batches(cluster, BUDGET_BANK, 2)
+    assert wait_for_training(cluster, BUDGET_BANK)[2]["row_count"] == BATCH_ROW_COUNT
 
 
 def test_replica_lists_the_callers_turns_with_the_checksums_of_its_files(cluster):
+    if not get_state(cluster).list_lineage_turns("bank-002"):  # A vote refused its first turn.
+        train_lap(cluster)
     config, state = cluster.bank_configs["bank-002"], get_state(cluster)
     page = call_ring(config, lambda client: client.list_end_layer_versions(state.tip.id))
 
@@ -106,9 +116,7 @@ def turns_around_an_old_copy(cluster, tmp_path):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="an old copy looks like a lost disk")
 def test_training_continues_from_the_originals_end_layers(turns_around_an_old_copy):
     original_id, start_ids = turns_around_an_old_copy
 
-    if original_id not in start_ids:
-        raise LookupError(f"no turn started from version {original_id}, only from {start_ids}")
+    assert start_ids[-1] == original_id > start_ids[-2]

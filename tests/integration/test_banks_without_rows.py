@@ -7,12 +7,12 @@ from functools import partial
 import polars as pl
 import pytest
 
-from ringvet.bank import data_watcher
+from ringvet.bank.rows import data_watcher
 from ringvet.protocol import records
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.run import RunError, run_simulation
-from tests import live_cluster
+from tests.support import live_cluster
 
 LONG_TIMEOUTS = Timeouts(verdict_timeout_seconds=3600, startup_timeout_seconds=3600)
 """A run that waits for a bank without rows does not end."""
@@ -88,15 +88,15 @@ def test_policy_without_checks_needs_no_rows_for_a_quorum(tmp_path):
 
 
 def fail_copies_while_present(marker_path, _role, name):
-    admit_data_file = data_watcher.admit_data_file
+    import_configured_files = data_watcher.import_configured_files
 
-    def admit_unless_full(*arguments):
+    def import_unless_full(*arguments):
         if marker_path.exists():
             raise OSError(errno.ENOSPC, "No space left on device")
-        return admit_data_file(*arguments)
+        return import_configured_files(*arguments)
 
     if name == "bank-000":
-        data_watcher.admit_data_file = admit_unless_full
+        data_watcher.import_configured_files = import_unless_full
 
 
 def test_bank_whose_disk_is_full_at_the_start_keeps_its_turn(tmp_path):

@@ -3,7 +3,7 @@ import json
 import torch
 from typer.testing import CliRunner
 
-from ringvet.cli import bench
+from ringvet.bench import commands as bench
 from ringvet.model.config import MODEL_PRESETS
 
 

@@ -5,13 +5,13 @@ from functools import partial
 
 import pytest
 
+from ringvet.bench.history.recorder import wrap_attribute
 from ringvet.consortium import connection
 from ringvet.protocol.records import CommandApplied
 from ringvet.replica.service import RingService
-from ringvet.simulation.history.recorder import wrap_attribute
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     create_cluster,
     get_state,
     list_records,
@@ -144,6 +144,8 @@ def test_wait_for_running_returns_a_ready_leader_after_a_restart(cluster):
 
 
 def test_rotation_of_the_only_replica_can_be_repeated_while_it_stops_the_ring(cluster):
+    if get_state(cluster).pause_reason is not None:  # As the fixture leaves it.
+        run_as_operator(cluster, "consortium", "resume")
     address = cluster.replica_configs["replica-0"].bind_address
     rotate_key(cluster, cluster.kits.replicas["replica-0"], "--address", address, count=2)
     cluster.kill("replica-0")

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from tests.commands import run_command
-from tests.devices import requires_cuda
+from tests.support.commands import run_command
+from tests.support.devices import requires_cuda
 
 
 @requires_cuda

@@ -2,15 +2,19 @@
 
 import pytest
 
+from ringvet.cli.status import describe_progress
 from ringvet.consortium.status import ClusterStatus, summarize_progress
 from ringvet.dashboard.page import render_page
 from ringvet.protocol import commands, records
 from ringvet.protocol.identity import compute_fingerprint
+from ringvet.protocol.statements import Assessment
 from ringvet.protocol.status import Activity, ReplicaStatus
 from ringvet.protocol.summary import LedgerSummary
-from tests.browser import open_browser_page
-from tests.requeueing_driver import RequeueingDriver
-from tests.unit.test_vetting_policy import SETTINGS
+from ringvet.vetting.context import FINDING_COUNT, AuditFigures, Evidence, Quality, TriggerFinding
+from tests.support.browser import open_browser_page
+from tests.support.expert_driver import ExpertDriver
+from tests.support.requeueing_driver import RequeueingDriver
+from tests.support.vetting_policy import SETTINGS
 
 
 @pytest.fixture
@@ -114,7 +118,7 @@ def test_only_banks_that_work_now_are_shown_as_working(page):
     assert list_working_banks() == ([author], [])
     assert list_working_banks(disconnected_banks=(author,)) == ([], [])
     ring.append(ring.build_sealing())
-    ring.append(ring.build_seating())
+    ring.append(ring.build_verifier_selection())
     assert list_working_banks() == ([], verifiers)
     assert list_working_banks(banks_without_rows=verifiers[:1]) == ([], verifiers[1:])
     assert list_working_banks(leader=None) == ([], [])
@@ -201,3 +205,127 @@ def test_report_identifies_its_ledger_and_time(page, unix_seconds, expected_time
     assert f"Head hash: {state.head_hash}" in text
     assert f"Root fingerprint: {compute_fingerprint(state.root_certificate)}" in text
     assert state.release.digest in text
+
+
+VIEWPORTS = pytest.mark.parametrize("width", [1280, 390])
+VIEWPORT_HEIGHT = 800
+
+
+def is_on_first_screen(page, selector, width):
+    page.set_viewport_size({"width": width, "height": VIEWPORT_HEIGHT})
+    box = page.locator(selector).bounding_box()
+    return box["y"] + box["height"] <= VIEWPORT_HEIGHT and box["x"] + box["width"] <= width
+
+
+def accept_release(ring, recall, is_established):
+    quality = Quality(
+        pr_auc=recall,
+        recall_at_1_percent=recall,
+        recall_at_0_1_percent=recall,
+        fraud_count=100,
+        legitimate_count=10_000,
+    )
+    findings = (TriggerFinding(probes=(0,), effect=0),) * FINDING_COUNT
+    evidence = Evidence(findings=findings, audit=AuditFigures(quality=quality)).to_bytes()
+    assessment = Assessment(passed=True, score=0, evidence=evidence)
+    ring.accept_attempts(len(ring.banks))
+    verifiers = ring.open_vote(release=True).verifiers
+    verdicts = tuple(ring.build_attestation(bank, assessment=assessment) for bank in verifiers)
+    acceptance = ring.build_acceptance(verdicts)
+    ring.append(acceptance.model_copy(update={"is_quality_established": is_established}))
+
+
+@VIEWPORTS
+@pytest.mark.parametrize(
+    ("recall", "is_established", "expected_class", "expected_text"),
+    [
+        (0.01, True, "unusable", "Do not use release"),
+        (0.8, False, "unconfirmed", "quality is not established"),
+        (0.8, True, "usable", "can be used"),
+    ],
+)
+def test_first_screen_says_whether_the_release_can_be_used(
+    page, width, recall, is_established, expected_class, expected_text
+):
+    ring = RequeueingDriver(4)
+    accept_release(ring, 0.5, is_established=False)
+    accept_release(ring, recall, is_established)
+    load_page(page, ring)
+
+    assert is_on_first_screen(page, f"#quality.{expected_class}", width)
+    assert expected_text in page.inner_text("#quality")
+    assert get_figure(page, "Recall at 1%") == f"{recall:.0%}"
+    assert page.locator("#quality circle.released").count() == 2
+    load_page(page, ring, create_status(ring, phase="complete"))
+    assert bool(page.locator(".badge.complete").count()) == (expected_class != "unusable")
+
+
+def test_paused_ring_shows_its_disconnected_banks(page):
+    ring = RequeueingDriver(40)
+    apply_action(ring, commands.PauseRing())
+    absent_banks = tuple(ring.banks[5:15])
+    load_page(page, ring, create_status(ring, phase="paused", disconnected_banks=absent_banks))
+
+    assert list_marked_banks(page, "disconnected") == list(absent_banks)
+    assert page.inner_text("#activity .badge") == "paused, degraded"
+
+
+@pytest.mark.parametrize("phase", ["running", "paused", "complete"])
+@pytest.mark.parametrize("follower", [None, ReplicaStatus.create_waiting("replica-1", "a peer")])
+def test_header_is_degraded_without_a_follower(page, phase, follower):
+    status = create_status(ring := RequeueingDriver(4), phase=phase)
+    replicas = status.replicas | {"replica-1": follower}
+    load_page(page, ring, status.model_copy(update={"replicas": replicas}))
+
+    assert page.inner_text("#activity .badge.degraded") == f"{phase}, degraded"
+    assert "1 of 2 replicas are not ready: replica-1" in page.inner_text(".warning")
+
+
+@VIEWPORTS
+def test_deep_rollback_is_at_the_top_with_the_count_that_is_trained_again(page, width):
+    (ring := RequeueingDriver(4, lap_count=8, max_retraining_laps=2)).complete_run()
+    apply_action(ring, commands.FlagBanks(names=(ring.banks[1],)))
+    load_page(page, ring, create_status(ring))
+    text, height = page.inner_text("#rollback"), ring.state.tip.height
+    assert is_on_first_screen(page, "#rollback", width)
+    assert "laps up to 8" in dict(describe_progress(summarize_progress(ring.state)))["Rollback"]
+
+    ring.complete_run()
+    count = ring.state.tip.height - height
+    assert f"31 turns rolled back, {count} to train again. {count} still" in text
+    load_page(page, ring)
+    assert "None is left" in page.inner_text("#rollback")
+
+
+def test_status_counts_only_turns_that_were_rolled_back():
+    ring = RequeueingDriver(7)
+    turn_ids = ring.accept_attempts(19)
+    apply_action(ring, commands.FlagCheckpoint(checkpoint_id=turn_ids[1]))
+
+    lines = dict(describe_progress(summarize_progress(ring.state)))
+    assert lines["Rollback"] == "retraining 17 rolled-back turns before the next release"
+
+
+@VIEWPORTS
+def test_report_lists_missed_turns(page, width):
+    ring = RequeueingDriver(24, lap_count=3)
+    ring.accept_attempts(24)
+    ring.absent_banks = set(ring.banks[:10])
+    ring.complete_run()
+    load_page(page, ring)
+
+    assert is_on_first_screen(page, "#missed", width)
+    expected = [f"{bank}: laps 2, 3" for bank in ring.banks[:10]]
+    assert page.locator("#missed-turns .item").all_inner_texts() == expected
+    assert list_marked_banks(page, "missed") == list(ring.banks[:10])
+    assert "bank-00, bank-01" in dict(describe_progress(summarize_progress(ring.state)))["Missed"]
+
+
+def test_experts_are_in_use_without_a_release(page):
+    """Banks then score with the experts and their local models."""
+    ring = ExpertDriver()
+    ring.accept_experts(ring.banks[:3])
+
+    load_page(page, ring, create_status(ring))
+
+    assert get_figure(page, "Experts in use") == "3"

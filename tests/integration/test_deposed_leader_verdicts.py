@@ -6,13 +6,13 @@ from unittest.mock import AsyncMock, MagicMock, Mock, patch
 import grpc
 import pytest
 
+from ringvet.ledger.etcd_client import Term
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.service import RingService
-from ringvet.storage.etcd_client import Term
 from ringvet.transport import ring_pb2 as messages
-from tests.expert_driver import ExpertDriver
-from tests.ledger_cluster import run_in_event_loop, run_ledger_cluster
-from tests.ring_driver import get_member
+from tests.support.expert_driver import ExpertDriver
+from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from tests.support.ring_driver import get_member
 
 
 def create_verdicts():
@@ -56,6 +56,6 @@ async def test_deposed_leader_neither_acknowledges_nor_refuses_a_verdict(tmp_pat
         assert await submit_verdicts() == {error and grpc.StatusCode.INVALID_ARGUMENT}
 
         assert await ledger._backend.client.replace_term(
-            leadership.term, Term(replica="b", nonce="0")
+            leadership.term_revision, Term(replica="b", nonce="0")
         )
         assert await submit_verdicts() == {grpc.StatusCode.UNAVAILABLE}

@@ -13,8 +13,8 @@ from ringvet.simulation.cluster import find_free_address
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import PeerLimits
 from ringvet.transport.compression import decompress_chunk
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     create_cluster,
     get_state,
     list_log_events,

@@ -11,8 +11,8 @@ from ringvet.bank.service import run_bank
 from ringvet.protocol.records import CandidateSealed
 from ringvet.simulation.cluster import find_free_address
 from ringvet.simulation.processes import Child
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     create_cluster,
     get_state,
     list_log_events,

@@ -1,28 +1,11 @@
 """What reopens a complete run on real processes: objections, and a bank with owed turns."""
 
-from ringvet.consortium.connection import call_ring
 from ringvet.protocol import records
 from ringvet.protocol.decisions import is_reviewable
-from ringvet.protocol.statements import Assessment, Verdict
 from ringvet.protocol.timeouts import Timeouts
-from ringvet.transport.credentials import Credentials
-from tests import live_cluster
-from tests.live_cluster import get_state, run_as_operator, wait_for
-
-
-def submit_objection(cluster, bank, state, checkpoint):
-    verdict = Verdict.create(
-        Credentials.load(cluster.kits.banks[bank]),
-        state.run_id,
-        attempt_id=checkpoint.id,
-        parent_digest=state.checkpoints[checkpoint.parent_id].digest,
-        digest=checkpoint.digest,
-        assessment=Assessment(passed=False, score=2.0),
-    )
-    call_ring(
-        cluster.bank_configs[bank],
-        lambda client: client.submit_attestation(verdict, live_cluster.TIMEOUT_SECONDS),
-    )
+from tests.support import live_cluster
+from tests.support.end_of_run import list_turns, submit_objection
+from tests.support.live_cluster import get_state, run_as_operator, wait_for
 
 
 def test_objections_after_the_final_release_open_a_review(tmp_path):
@@ -37,11 +20,6 @@ def test_objections_after_the_final_release_open_a_review(tmp_path):
 
         conclusion = live_cluster.list_records(cluster)[-1]
     assert isinstance(conclusion, records.ReviewConcluded) and not conclusion.confirmed
-
-
-def list_turns(cluster):
-    state = get_state(cluster)
-    return {state.checkpoints[item].slot.turn: item for item in state.list_updates()}
 
 
 def test_bank_that_was_down_during_a_retraining_trains_its_turns_on_its_return(tmp_path):

@@ -10,22 +10,22 @@ from aetcd.rpc import rpc_pb2 as rpc
 from aetcd.rpc import rpc_pb2_grpc as stubs
 
 from ringvet.consortium.config import split_address
+from ringvet.ledger import etcd_settings
+from ringvet.ledger.etcd_binary import ETCD_VARIABLE, find_etcd
+from ringvet.ledger.etcd_client import EtcdClient
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import TurnSkipped
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.recovery.operations import request_recovery
 from ringvet.simulation.cluster import find_free_address
-from ringvet.storage import etcd_settings
-from ringvet.storage.etcd_binary import ETCD_VARIABLE, find_etcd
-from ringvet.storage.etcd_client import EtcdClient
-from tests.etcd_programs import (
+from tests.support.etcd_programs import (
     TESTED_RELEASES,
     list_archives,
     read_position,
     select_etcd_release,
     select_etcd_script,
 )
-from tests.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
+from tests.support.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 
 # A DNS label has at most 63 bytes, so no resolver can send a query for this name.
 UNRESOLVABLE_HOST = "x" * 64 + ".invalid"

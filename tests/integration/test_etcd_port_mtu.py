@@ -5,10 +5,10 @@ from unittest.mock import patch
 
 import pytest
 
+from ringvet.ledger.ledger import LedgerUnavailableError
 from ringvet.replica.recovery.replicated import STALLED_WRITE_REASON
-from ringvet.storage.ledger import LedgerUnavailableError
-from tests.integration.test_raft_leader_mtu import TIMEOUTS, RelayedCluster, run_relayed_cluster
-from tests.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from tests.support.raft_leader_mtu import TIMEOUTS, RelayedCluster, run_relayed_cluster
 
 APPEND_TIMEOUT_SECONDS = 10 * TIMEOUTS.heartbeat_timeout_seconds
 FAULT_COUNT = 4

@@ -12,20 +12,20 @@ from ringvet.consortium.local import provision_local_consortium
 from ringvet.consortium.settings import choose_default_settings
 from ringvet.data.schema import save_schema
 from ringvet.errors import RingvetError
+from ringvet.ledger.etcd_binary import find_etcd
 from ringvet.replica.recovery import create_etcd_settings
 from ringvet.replica.recovery.admission import Start
-from ringvet.replica.recovery.member import MAX_CRASH_COUNT, Member
+from ringvet.replica.recovery.etcd_supervisor import MAX_CRASH_COUNT, EtcdSupervisor
 from ringvet.simulation.generators import GENERATORS
-from ringvet.storage.etcd_binary import find_etcd
-from tests.commands import run_command
-from tests.etcd_programs import (
+from tests.support.commands import run_command
+from tests.support.etcd_programs import (
     TESTED_RELEASES,
     list_archives,
     read_position,
     select_etcd_release,
     select_etcd_script,
 )
-from tests.ledger_cluster import (
+from tests.support.ledger_cluster import (
     BANK_NAMES,
     LedgerCluster,
     connect_etcd,
@@ -78,7 +78,9 @@ async def test_decoded_wal_agrees_with_etcd(tmp_path, monkeypatch, release):
 
 async def crash_member(cluster, name):
     """Start the member without admission, which might replace its data before etcd reads it."""
-    member = Member(create_etcd_settings(cluster.configs[name], cluster.credentials[name]), {})
+    member = EtcdSupervisor(
+        create_etcd_settings(cluster.configs[name], cluster.credentials[name]), {}, lambda: 0
+    )
     for _ in range(MAX_CRASH_COUNT):
         async with member.run(Start.RESUME, "unused"):
             await cluster.wait_until(lambda: not member.is_running)

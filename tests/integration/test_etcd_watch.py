@@ -4,9 +4,34 @@ import asyncio
 import time
 
 import grpc
+from aetcd.rpc.rpc_pb2 import DeleteRangeRequest, PutRequest
+from aetcd.rpc.rpc_pb2_grpc import KVStub
 
-from ringvet.storage.etcd_client import EtcdClient
-from tests.ledger_cluster import run_in_event_loop
+from ringvet.ledger.etcd_client import LENGTH_KEY, MALFORMED_LENGTH, EtcdClient
+from tests.support.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
+
+
+@run_in_event_loop
+async def test_watch_reports_a_deleted_or_malformed_length_as_too_high(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster, connect_etcd(cluster, "a") as channel:
+        store, lengths = KVStub(channel), []
+
+        async def record_lengths():
+            async for length in EtcdClient(channel).watch_length():
+                lengths.append(length)
+
+        watch = asyncio.create_task(record_lengths())
+        while not (lengths or watch.done()):
+            await store.Put(PutRequest(key=LENGTH_KEY, value=b"u"))
+            await asyncio.sleep(0.1)
+        count = len(lengths)
+        await store.DeleteRange(DeleteRangeRequest(key=LENGTH_KEY))
+        await cluster.wait_until(lambda: len(lengths) > count or watch.done())
+        assert watch.cancel()
+
+        assert set(lengths) == {MALFORMED_LENGTH}
+        await cluster.append("b")
+        await cluster.check_entries(cluster.names)
 
 
 @run_in_event_loop

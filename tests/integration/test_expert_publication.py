@@ -6,21 +6,27 @@ import json
 import pytest
 from structlog.testing import capture_logs
 
-from ringvet.bank.expert_exchange import (
+from ringvet.bank.experts.exchange import (
     ExpertConflictError,
     fetch_experts,
     prune_expert_cache,
     publish_expert,
 )
 from ringvet.dashboard.page import render_page
+from ringvet.ledger.ledger_file import summarize_ledger_file
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.experts.documents import ExpertSubmission
-from ringvet.replica.recovery.operations import create_backup
-from ringvet.storage.ledger_file import summarize_ledger_file
+from ringvet.replica.recovery.backup import create_backup
 from ringvet.transport.access import PeerLimits
 from ringvet.transport.client import RequestRefusedError
-from tests.expert_cluster import LIAR, SILENT_BANK, create_cluster, run_scenario, wait_for_copies
-from tests.live_cluster import read_metrics, run_as_operator
+from tests.support.expert_cluster import (
+    LIAR,
+    SILENT_BANK,
+    create_cluster,
+    run_scenario,
+    wait_for_copies,
+)
+from tests.support.live_cluster import read_metrics, run_as_operator
 
 pytestmark = pytest.mark.xdist_group("expert_publication")
 

@@ -6,15 +6,15 @@ import shutil
 import pytest
 from aetcd.rpc import rpc_pb2 as rpc
 
+from ringvet.bench.faults.torn_writes import encode_frame, encode_message
+from ringvet.ledger import etcd_ledger
+from ringvet.ledger.etcd_client import LENGTH_KEY, EtcdClient, Term
+from ringvet.ledger.etcd_salvage import replay_raft_log
+from ringvet.ledger.etcd_wal import RecordType, iterate_records
+from ringvet.ledger.ledger import CorruptEntryError, LedgerRewoundError, add_checksum
 from ringvet.replica.recovery.operations import request_recovery
-from ringvet.simulation.faults.torn_writes import encode_frame, encode_message
-from ringvet.storage import etcd_ledger
-from ringvet.storage.etcd_client import LENGTH_KEY, EtcdClient, Term
-from ringvet.storage.etcd_salvage import replay_raft_log
-from ringvet.storage.etcd_wal import RecordType, iterate_records
-from ringvet.storage.ledger import CorruptEntryError, LedgerRewoundError, add_checksum
-from tests.etcd_programs import TESTED_RELEASES, read_position, select_etcd_release
-from tests.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
+from tests.support.etcd_programs import TESTED_RELEASES, read_position, select_etcd_release
+from tests.support.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 
 
 async def recover_replicas(cluster, names):
@@ -36,9 +36,9 @@ async def test_entries_that_only_etcd_holds_are_kept(
         await cluster.append("a", 5)
         async with connect_etcd(cluster, "a") as channel:
             client = EtcdClient(channel)
-            old_term, term = (await client.read_head()).term, Term(replica="a", nonce="2")
-            assert await client.replace_term(old_term, term)
-            assert not await client.append_entries(5, [b"deposed"], old_term, 30)
+            old_revision = (await client.read_head()).term_revision
+            assert await client.replace_term(old_revision, Term(replica="a", nonce="2"))
+            assert not await client.append_entries(5, [b"deposed"], old_revision, 30)
         await cluster.append("a", 70)
         await cluster.check_entries(cluster.names)
         directory = cluster.configs["c"].state_directory / "etcd/member"

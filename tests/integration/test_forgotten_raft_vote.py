@@ -6,10 +6,10 @@ from unittest.mock import Mock
 
 import psutil
 
-from ringvet.storage.etcd_wal import RecordType, iterate_records, parse_message
-from tests.etcd_programs import list_archives
-from tests.integration.test_raft_leader_mtu import RelayedCluster, run_relayed_cluster
-from tests.ledger_cluster import run_in_event_loop
+from ringvet.ledger.etcd_wal import RecordType, iterate_records, parse_message
+from tests.support.etcd_programs import list_archives
+from tests.support.ledger_cluster import run_in_event_loop
+from tests.support.raft_leader_mtu import RelayedCluster, run_relayed_cluster
 
 
 class FrozenCandidateCluster(RelayedCluster):

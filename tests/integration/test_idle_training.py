@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import shutil
 import signal
 import time
 from contextlib import contextmanager
@@ -12,28 +11,33 @@ from pathlib import Path
 
 import polars as pl
 import pytest
-import structlog
 from typer.testing import CliRunner
 
-from ringvet.bank import calibration_cache, release_download
+from ringvet.bank.experts.privacy_budget import BUDGET_DIRECTORY
 from ringvet.bank.local_model_store import LOCAL_MODEL_FILE, load_local_model
-from ringvet.bank.privacy_budget import BUDGET_DIRECTORY
 from ringvet.bank.private_seed import PRIVATE_SEED_FILE
-from ringvet.bank.serving import load_release
 from ringvet.cli.main import app
 from ringvet.consortium.connection import call_ring
-from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.model.export import load_manifest
-from ringvet.protocol.document import compute_digest
-from ringvet.replica.recovery.operations import create_backup, request_recovery, restore_backup
+from ringvet.replica.recovery.backup import create_backup
+from ringvet.replica.recovery.operations import request_recovery, restore_backup
+from ringvet.serving import calibration_cache, release_download
+from ringvet.serving.assembly import load_release
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.generators import GENERATORS
-from ringvet.simulation.idle_training import is_training
 from ringvet.storage.failpoints import set_failpoint_hook
 from ringvet.storage.files import write_atomically
 from ringvet.transport.client import RingClient
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.idle_training import (
+    BATCH_ROW_COUNT,
+    ID_OPTIONS,
+    create_logged_expert,
+    generate_batches,
+    replace_disk,
+    wait_for_training,
+    write_batches,
+)
+from tests.support.live_cluster import (
     create_cluster,
     get_state,
     list_log_events,
@@ -46,19 +50,6 @@ from tests.live_cluster import (
 pytestmark = pytest.mark.xdist_group("idle_training")
 
 BANKS = SCORING_BANK, CRASHING_BANK, RESTORED_BANK, FLAGGED_BANK = [f"bank-00{i}" for i in range(4)]
-BATCH_ROW_COUNT = 8000
-
-
-def create_logged_expert(name, settings, dataset, previous):
-    level_counts = settings.data_schema.level_counts
-    expert = train_expert(dataset, level_counts, settings.ensemble, previous, seed=0)
-    structlog.get_logger().info(
-        "expert_trained",
-        row_count=dataset.row_count,
-        digest=compute_digest(expert),
-        previous=previous and compute_digest(previous),
-    )
-    return expert
 
 
 def install_crash_hook(directory, role, name):
@@ -86,32 +77,6 @@ def block_at_failpoint(cluster, bank, failpoint):
         path.unlink()
 
 
-def generate_batches(bank, *indexes):
-    banks = GENERATORS["transactions"](0).generate_banks(4, 4 * BATCH_ROW_COUNT, zipf_exponent=0)
-    frames = [banks[bank].slice(index * BATCH_ROW_COUNT, BATCH_ROW_COUNT) for index in indexes]
-    return pl.concat(frames)
-
-
-def write_batches(cluster, bank, *indexes):
-    content = generate_batches(bank, *indexes).write_csv().encode()
-    write_atomically(cluster.bank_configs[bank].data_path, content)
-
-
-def wait_for_training(cluster, bank):
-    """Return the log event of each expert that bank has ever trained."""
-    schema = cluster.spec.settings.data_schema
-    wait_until(lambda: not is_training(cluster.bank_configs[bank], schema))
-    return list_log_events(cluster, bank, "expert_trained")
-
-
-@contextmanager
-def replace_disk(cluster, bank):
-    cluster.kill(bank, restart=False)
-    shutil.rmtree(cluster.get_state_directory(bank))
-    yield
-    cluster.start(bank)
-
-
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("idle")
@@ -121,6 +86,7 @@ def cluster(tmp_path_factory):
         lap_count=1,
         replica_count=1,
         create_expert=create_logged_expert,
+        input_options={RESTORED_BANK: ID_OPTIONS},
         process_initializer=partial(install_crash_hook, directory),
     )
     for bank in BANKS:
@@ -213,6 +179,7 @@ def test_bad_replacement_changes_no_score_and_spends_no_budget_until_confirmed(c
     wait_for_training(cluster, bank)
     _, expected_scores = predict_parts(cluster, bank, tmp_path / "scores.csv")
     expected_entries = set((config.state_directory / BUDGET_DIRECTORY).iterdir())
+    model_digest = load_local_model(config).file_digest
     cent_rows = generate_batches(bank, 1).with_columns((pl.col("amount") * 100).round())
 
     def assert_file_is_held(expected_reason):
@@ -234,7 +201,8 @@ def test_bad_replacement_changes_no_score_and_spends_no_budget_until_confirmed(c
     assert_file_is_held('column "amount"')
 
     assert 'column "amount"' in run_as_bank(cluster, bank, "confirm-data")
-    assert len(wait_for_training(cluster, bank)) == 2
+    assert len(wait_for_training(cluster, bank)) == 1  # Without ids, they may be spent rows.
+    assert load_local_model(config).file_digest != model_digest
     wait_until(lambda: not wait_for(cluster, "connected")["rejected_data_banks"])
 
 
@@ -380,7 +348,10 @@ def test_idle_banks_resubmit_the_experts_that_a_forced_recovery_abandoned(tmp_pa
             wait_for_training(cluster, bank)
         create_backup(replica_config, tmp_path / "backup")
         for bank in banks:
-            content = generate_batches(SCORING_BANK, 1).write_csv().encode()
+            rows = cluster.bank_configs[bank].data_path.read_text()
+            content = (
+                rows + generate_batches(SCORING_BANK, 1).write_csv(include_header=False)
+            ).encode()
             write_atomically(cluster.bank_configs[bank].data_path, content)
         for bank in banks:
             wait_for_training(cluster, bank)

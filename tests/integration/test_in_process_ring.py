@@ -4,13 +4,14 @@ import asyncio
 import math
 
 import pytest
+import torch
 
 from ringvet.model.sessions import ServerSession
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint
 from ringvet.protocol.experts.decisions import build_submission_record
 from ringvet.protocol.experts.documents import ExpertSubmission
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
-from ringvet.replica.candidates import CandidateBuilder
+from ringvet.replica.leader.candidates import CandidateBuilder
 from ringvet.replica.store import MAXIMUM_CACHE_CAPACITY
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment, create_ring, run_experiment
@@ -67,6 +68,34 @@ def test_non_finite_update_from_valid_frames_costs_only_its_turn(monkeypatch) ->
 
     assert outcomes.refusal_counts == {"non_finite": 1}
     assert outcomes.kept_honest_turn_count == 19
+
+
+def fill_device_in_turns(monkeypatch, turn_indexes: set[int]) -> None:
+    original, sessions = ServerSession.get_update, []
+
+    def get_update(session: ServerSession) -> torch.Tensor:
+        sessions.append(session)
+        if len(sessions) - 1 in turn_indexes:
+            raise torch.OutOfMemoryError("CUDA out of memory")
+        return original(session)
+
+    monkeypatch.setattr(ServerSession, "get_update", get_update)
+
+
+def test_turn_that_finds_the_device_full_is_repeated(monkeypatch) -> None:
+    fill_device_in_turns(monkeypatch, {1, 4})
+
+    outcomes = run_experiment(vary_experiment(lap_count=1)).outcomes
+
+    assert outcomes.is_released and outcomes.refusal_counts == {"interrupted": 2}
+    assert outcomes.kept_honest_turn_count == EXPERIMENT.bank_count
+
+
+def test_device_that_stays_full_ends_the_leader(monkeypatch) -> None:
+    fill_device_in_turns(monkeypatch, {1, 2})
+
+    with pytest.raises(torch.OutOfMemoryError):
+        run_experiment(vary_experiment(lap_count=1))
 
 
 def test_downloads_before_the_sealing_do_not_evict_the_only_copy_of_a_delta(monkeypatch) -> None:

@@ -9,10 +9,10 @@ import pytest
 
 from ringvet.consortium.enrolment import write_request
 from ringvet.data.schema import save_schema
-from ringvet.model import threads
+from ringvet.model import parallel
 from ringvet.protocol.identity import Role
 from ringvet.simulation.generators import GENERATORS
-from tests.commands import RELEASE_LIMITS_PATH, RINGVET, run_command
+from tests.support.commands import RINGVET, run_command
 
 GENERATOR = GENERATORS["transactions"](0)
 INFER_ARGUMENTS = ("schema", "infer", "--label", GENERATOR.schema.label)
@@ -28,10 +28,10 @@ def test_simulation_with_shadowing_modules_closed_streams_and_a_long_tmpdir(tmp_
     run_command(*INFER_ARGUMENTS, "banks/bank-0.csv", cwd=tmp_path)
     script = (
         '"$0" simulate --data banks --schema schema.toml --output run --laps 1 --model tiny '
-        '--replicas 1 --settings "$1" <&- >&- 2>&-'
+        "--replicas 1 <&- >&- 2>&-"
     )
     environment = os.environ | {"TMPDIR": str(temporary_directory), "HOME": os.devnull}
-    command = ["sh", "-c", script, RINGVET, RELEASE_LIMITS_PATH]
+    command = ["sh", "-c", script, RINGVET]
     subprocess.run(command, cwd=tmp_path, env=environment, umask=0o077, check=True)
 
     assert not (tmp_path / "executed").exists()
@@ -59,7 +59,7 @@ def test_operator_with_a_latin_1_locale_admits_a_polish_bank(tmp_path):
     ]
     paths = [write_request(tmp_path / member[0], *member)[1] for member in members]
     environment = os.environ | {"LOCPATH": str(tmp_path), "LC_ALL": "de_DE"}
-    options = ("--schema", "schema.toml", "--rows-per-bank", "300")
+    options = ("--schema", "schema.toml", "--rows-per-bank", "300", "--turns", "split")
 
     run_command(
         "consortium",
@@ -75,6 +75,6 @@ def test_operator_with_a_latin_1_locale_admits_a_polish_bank(tmp_path):
 @pytest.mark.parametrize(("quota", "expected_count"), [("50000", 1), ("250000", 3), ("max", 8)])
 def test_core_count_respects_the_cpu_quota(tmp_path, monkeypatch, quota, expected_count):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(8))
-    monkeypatch.setattr(threads, "CPU_QUOTA_PATH", tmp_path / "cpu.max")
-    threads.CPU_QUOTA_PATH.write_text(f"{quota} 100000\n")
-    assert threads.count_usable_cores() == expected_count
+    monkeypatch.setattr(parallel, "CPU_QUOTA_PATH", tmp_path / "cpu.max")
+    parallel.CPU_QUOTA_PATH.write_text(f"{quota} 100000\n")
+    assert parallel.count_usable_cores() == expected_count

@@ -3,8 +3,8 @@
 import asyncio
 from types import SimpleNamespace
 
-from tests.integration.test_impaired_leader import run_campaign, run_cluster_with_mtu_fault
-from tests.ledger_cluster import run_in_event_loop
+from tests.support.impaired_leader import run_campaign, run_cluster_with_mtu_fault
+from tests.support.ledger_cluster import run_in_event_loop
 
 TAKEOVER_TIMEOUT_SECONDS = 20
 

@@ -16,8 +16,8 @@ from ringvet.transport.channels import create_channel
 from ringvet.transport.client import RequestRefusedError, RingClient
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.versions import PROTOCOL_PACKAGE
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     TIMEOUT_SECONDS,
     create_cluster,
     get_state,

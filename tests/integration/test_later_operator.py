@@ -6,10 +6,10 @@ import pytest
 from typer.testing import CliRunner
 
 from ringvet.cli.main import app
-from tests.commands import wait_until
-from tests.integration.test_recovery_procedures import copy_disks, roll_disks_back
-from tests.live_cluster import admit_operator, create_cluster, run_command, wait_for
-from tests.procedures import erase_disks, start_processes, stop_processes
+from tests.support.commands import wait_until
+from tests.support.live_cluster import admit_operator, create_cluster, run_command, wait_for
+from tests.support.procedures import erase_disks, start_processes, stop_processes
+from tests.support.recovery_procedures import copy_disks, roll_disks_back
 
 
 def list_wait_reasons(config_path):

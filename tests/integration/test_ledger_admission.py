@@ -7,17 +7,17 @@ from contextlib import asynccontextmanager, suppress
 
 import pytest
 
+from ringvet.bench.faults.torn_writes import SECTOR_BYTES
+from ringvet.ledger.etcd_client import EtcdClient
+from ringvet.ledger.etcd_process import EtcdProcess
+from ringvet.ledger.etcd_wal import iterate_records
+from ringvet.ledger.ledger import LedgerRewoundError, LedgerUnavailableError
 from ringvet.replica.recovery import create_etcd_settings
+from ringvet.replica.recovery.etcd_supervisor import EtcdSupervisor
 from ringvet.replica.recovery.layout import StateLayout
-from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.operations import request_recovery
-from ringvet.simulation.faults.torn_writes import SECTOR_BYTES
-from ringvet.storage.etcd_client import EtcdClient
-from ringvet.storage.etcd_process import EtcdProcess
-from ringvet.storage.etcd_wal import iterate_records
-from ringvet.storage.ledger import LedgerRewoundError, LedgerUnavailableError
-from tests.etcd_programs import TESTED_RELEASES, list_archives, select_etcd_release
-from tests.ledger_cluster import (
+from tests.support.etcd_programs import TESTED_RELEASES, list_archives, select_etcd_release
+from tests.support.ledger_cluster import (
     BANK_NAMES,
     LedgerCluster,
     connect_etcd,
@@ -44,9 +44,8 @@ async def leave_entries_on_minority(
     holders, (damaged, *lagging) = cluster.names[:split], cluster.names[split:]
     await cluster.append("a", 5)
     await cluster.check_entries(cluster.names)
-    await cluster.kill([damaged])
-    cluster.copy_disk(damaged)
-    await cluster.start([damaged])
+    with cluster.pause_member(damaged):  # After a restart, etcd would refuse the copy's member id.
+        cluster.copy_disk(damaged)
     await cluster.check_entries([damaged])
     await cluster.kill(lagging)
     await cluster.append("a", 20)
@@ -199,15 +198,15 @@ async def test_torn_record_and_an_old_disk_lose_no_entry(tmp_path, monkeypatch, 
         cluster.replace_disk(old, "old")
         for name in (torn, holder):
             cluster.truncate_local_log(name, 5)
-        run_member = Member.run
+        run_member = EtcdSupervisor.run
 
         @asynccontextmanager
-        async def start_holder_late(member: Member, *arguments):
+        async def start_holder_late(member: EtcdSupervisor, *arguments):
             await asyncio.sleep(OBSERVATION_SECONDS * (member.settings.name == holder))
             async with run_member(member, *arguments):
                 yield
 
-        monkeypatch.setattr(Member, "run", start_holder_late)
+        monkeypatch.setattr(EtcdSupervisor, "run", start_holder_late)
         await cluster.start(cluster.names)
 
         await cluster.check_entries(cluster.names)
@@ -230,9 +229,9 @@ async def test_majority_of_empty_disks_waits_for_the_operator(tmp_path):
 
 @run_in_event_loop
 async def test_log_that_was_discarded_for_a_rejoin_is_no_lost_disk(tmp_path, monkeypatch):
-    remove_data, is_removed = Member.remove_data, asyncio.Event()
+    remove_data, is_removed = EtcdSupervisor.remove_data, asyncio.Event()
 
-    async def stop_after_removal(member: Member, *arguments) -> None:
+    async def stop_after_removal(member: EtcdSupervisor, *arguments) -> None:
         await remove_data(member, *arguments)
         if (member.settings.state_directory / "etcd.discarded").exists():
             is_removed.set()
@@ -242,7 +241,7 @@ async def test_log_that_was_discarded_for_a_rejoin_is_no_lost_disk(tmp_path, mon
         await cluster.append("a", 5)
         await cluster.kill("b")
         with monkeypatch.context() as patch:
-            patch.setattr(Member, "remove_data", stop_after_removal)
+            patch.setattr(EtcdSupervisor, "remove_data", stop_after_removal)
             await cluster.start("b")
             await cluster.wait_until(is_removed.is_set)
         since, peers = time.monotonic(), cluster.ledgers["a"].peers

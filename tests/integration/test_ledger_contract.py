@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from ringvet.storage.ledger import MAX_ENTRY_BYTES, LeadershipLostError
-from tests.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from ringvet.ledger.ledger import MAX_ENTRY_BYTES, LeadershipLostError
+from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
 
 pytestmark = pytest.mark.parametrize("replica_count", [1, 3], ids=["sqlite", "etcd"])
 

@@ -3,24 +3,22 @@
 import asyncio
 import os
 import signal
-import subprocess
-import sys
 
 import pytest
 from aetcd.rpc.rpc_pb2 import StatusRequest
 from aetcd.rpc.rpc_pb2_grpc import MaintenanceStub
 
 from ringvet.consortium.config import ConfigError
+from ringvet.ledger import etcd_ledger
+from ringvet.ledger.etcd_client import EtcdClient, Term
+from ringvet.ledger.etcd_process import EtcdProcess
+from ringvet.ledger.etcd_wal import read_log_position
+from ringvet.ledger.ledger import CorruptEntryError, LedgerUnavailableError
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.replica.recovery.operations import discard_replica_state
 from ringvet.simulation.cluster import find_free_address
-from ringvet.storage import etcd_ledger
-from ringvet.storage.etcd_client import EtcdClient, Term
-from ringvet.storage.etcd_process import EtcdProcess
-from ringvet.storage.etcd_wal import read_log_position
-from ringvet.storage.ledger import CorruptEntryError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.transport.credentials import Credentials
-from tests.ledger_cluster import (
+from tests.support.ledger_cluster import (
     BANK_NAMES,
     LedgerCluster,
     connect_etcd,
@@ -183,12 +181,14 @@ async def test_etcd_fences_old_terms_commits_retries_once_and_refuses_banks(tmp_
         old_term, term = Term(replica="a", nonce="1"), Term(replica="b", nonce="2")
         async with connect_etcd(cluster, "a") as channel:
             client = EtcdClient(channel)
-            assert await client.replace_term(None, old_term)
-            assert await client.replace_term(old_term, term)
-            assert not await client.replace_term(old_term, old_term)
-            assert not await client.append_entries(0, [b"deposed"], old_term, 30)
-            assert await client.append_entries(0, [b"entry"], term, 30)
-            assert await client.append_entries(0, [b"entry"], term, 30)
+            assert await client.replace_term(0, old_term)
+            old_revision = (await client.read_head()).term_revision
+            assert await client.replace_term(old_revision, term)
+            revision = (await client.read_head()).term_revision
+            assert not await client.replace_term(old_revision, old_term)
+            assert not await client.append_entries(0, [b"deposed"], old_revision, 30)
+            assert await client.append_entries(0, [b"entry"], revision, 30)
+            assert await client.append_entries(0, [b"entry"], revision, 30)
             assert (await client.read_head()).length == 1
 
         bank_credentials = Credentials.load(cluster.kits.banks["bank-0"])
@@ -234,6 +234,8 @@ async def test_member_that_hangs_at_start_is_restarted_without_a_quorum(tmp_path
     def freeze_first_start(process: EtcdProcess) -> None:
         write_pid_file(process)
         if not frozen_pids:
+            if process._settings.name == "c":
+                raise OSError("c cannot start")
             frozen_pids.append(cluster.get_etcd_pid("b"))
             os.kill(frozen_pids[0], signal.SIGSTOP)
 
@@ -244,57 +246,9 @@ async def test_member_that_hangs_at_start_is_restarted_without_a_quorum(tmp_path
         await cluster.append("a")
         await cluster.kill("b")
         await cluster.wait_for_reason("a", "no quorum")
-        # b is admitted with an empty log, so the lagging c may not start and no quorum forms.
+        # c fails once, so the empty b is admitted. Then c may not start, and no quorum forms.
         cluster.replace_disk("b", "empty")
         monkeypatch.setattr(EtcdProcess, "write_pid_file", freeze_first_start)
         await cluster.start(["b", "c"])
         await cluster.check_entries(cluster.names)
         assert frozen_pids != [cluster.get_etcd_pid("b")]
-
-
-def corrupt_entry(cluster, name, index):
-    """Use a child process, since closing the file in this one would release SQLite's locks."""
-    program = (
-        "import mmap, sys; file = open(sys.argv[1], 'r+b'); data = mmap.mmap(file.fileno(), 0)\n"
-        "data[:] = data[:].replace(sys.argv[2].encode(), b'x' * len(sys.argv[2]))"
-    )
-    path = cluster.configs[name].state_directory / "ledger.sqlite"
-    bank = LedgerEntry.from_bytes(cluster.entries[index]).record.bank
-    subprocess.run([sys.executable, "-c", program, path, bank], check=True)
-
-
-@run_in_event_loop
-async def test_running_replica_finds_and_repairs_an_entry_that_nobody_reads(tmp_path):
-    async with run_ledger_cluster(tmp_path, 3) as cluster:
-        await cluster.append("a", 50)
-        await cluster.check_entries(cluster.names)
-        await cluster.kill("c")  # Closing the database moves the entries out of its WAL.
-        await cluster.start("c")
-        await cluster.check_entries(cluster.names)
-
-        corrupt_entry(cluster, "c", 20)
-
-        with pytest.raises(LedgerRewoundError):
-            await cluster.wait_until(lambda: False)
-        await cluster.start("c")
-        await cluster.check_entries(cluster.names)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair keeps only a prefix")
-@run_in_event_loop
-async def test_replicas_with_different_corrupt_entries_repair_each_other(tmp_path):
-    async with run_ledger_cluster(tmp_path, 3) as cluster:
-        await cluster.append("a", 50)
-        await cluster.check_entries(cluster.names)
-        async with connect_etcd(cluster, "a") as channel:
-            await EtcdClient(channel).delete_entries(40)
-        await cluster.kill(cluster.names)
-        for name, index in zip(cluster.names, (10, 20, 30), strict=True):
-            corrupt_entry(cluster, name, index)
-
-        await cluster.start(cluster.names)
-
-        get_reason = cluster.ledgers["c"].get_wait_reason
-        await cluster.wait_until(lambda: not get_reason() or "ledger entry 30" in get_reason())
-        assert get_reason() is None
-        await cluster.check_entries(cluster.names)

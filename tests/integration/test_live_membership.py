@@ -14,22 +14,24 @@ import pytest
 from typer.testing import CliRunner
 
 from ringvet.bank.backup import BackupError
-from ringvet.bank.release_download import ReleaseUnavailableError
 from ringvet.cli.main import app
 from ringvet.consortium.config import ClientConfig
 from ringvet.consortium.connection import call_ring, fetch_state
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import AttemptKind
+from ringvet.serving.release_download import ReleaseUnavailableError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import PeerLimits
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_channel
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 from ringvet.transport.credentials import Credentials
-from tests.live_cluster import (
+from tests.support.live_cluster import (
     TIMEOUT_SECONDS,
     add_lap,
+    assert_next_turn_is_accepted,
     call_method,
     create_cluster,
+    fetch_outvoted_turns,
     get_state,
     rotate_key,
     run_as_bank,
@@ -45,11 +47,14 @@ PERMITTED_ROLES = {
     "Follow": {Role.BANK},
     "Train": {Role.BANK},
     "SubmitVerdict": {Role.BANK},
+    "SubmitConsent": {Role.BANK},
     "SubmitReceipt": {Role.REPLICA},
     "PlanCommand": {Role.OPERATOR},
+    "PreviewRollback": {Role.OPERATOR},
     "SubmitCommand": {Role.OPERATOR},
     "Fetch": {Role.BANK, Role.REPLICA},
     "GetState": set(Role),
+    "GetModelStatus": set(Role),
     "GetStatus": set(Role),
     "ReadLedger": set(Role),
     "ListEndLayerVersions": {Role.BANK},
@@ -131,7 +136,7 @@ def test_suspension_ends_open_streams_on_every_replica_until_it_is_lifted(cluste
 
     run_as_operator(cluster, "member", "resume", "bank-001")
     wait_for(cluster, "connected")
-    assert "bank-001" in train_lap(cluster)
+    assert_next_turn_is_accepted(cluster, "bank-001")
 
 
 def test_ring_continues_after_every_role_rotates_its_key(cluster, tmp_path):
@@ -152,7 +157,7 @@ def test_ring_continues_after_every_role_rotates_its_key(cluster, tmp_path):
     other = next(name for name in cluster.replica_configs if name != leader)
     cluster.kill(other, restart=False)
     wait_for(cluster, "connected")
-    assert "bank-002" in train_lap(cluster)
+    assert_next_turn_is_accepted(cluster, "bank-002")
     cluster.start(other)
     wait_for(cluster, "healthy")
     run_as_operator(cluster, "ledger", "export", "--output", tmp_path / "ledger.jsonl")
@@ -187,8 +192,12 @@ def test_restored_end_layers_give_the_same_scores(cluster, tmp_path):
     def predict() -> tuple[bool, bytes]:
         path = tmp_path / "scores.csv"
         arguments = ("predict", cluster.directory / "test.csv", "--output", path)
-        return "warning" in run_as_bank(cluster, "bank-003", *arguments), path.read_bytes()
+        lines = run_as_bank(cluster, "bank-003", *arguments).splitlines()
+        # test.csv has other banks' patterns, which a good backbone may catch alone.
+        lines = [line for line in lines if "score high through the backbone alone" not in line]
+        return any("warning" in line for line in lines), path.read_bytes()
 
+    wait_for(cluster, "experts")  # One that is accepted between two calls changes the scores.
     has_warning, expected = predict()
     assert not has_warning
     run_as_bank(cluster, "bank-003", "backup", tmp_path / "backup")
@@ -217,7 +226,10 @@ def test_bank_removed_during_a_lap_gets_no_further_turn_and_cannot_return(cluste
 
     checkpoints = get_state(cluster).checkpoints.values()
     turns = [item for item in checkpoints if item.kind is AttemptKind.TRAIN]
-    assert len({turn.bank for turn in turns if turn.id >= removal_length} - {"bank-004"}) == 4
+    last_lap = get_state(cluster).lap_count
+    banks = {bank for lap, bank in fetch_outvoted_turns(cluster) if lap == last_lap}
+    banks |= {turn.bank for turn in turns if turn.id >= removal_length}
+    assert len(banks - {"bank-004"}) == 4
     assert all(turn.id < removal_length for turn in turns if turn.bank == "bank-004")
     with pytest.raises(RequestRefusedError, match="not an active member"):
         run_as_bank(cluster, "bank-004", "export", "--output", cluster.directory / "model")

@@ -1,23 +1,16 @@
-"""Known issues: entries of which no running process has a copy. See journal/old-disks.md."""
+"""The limits in "Losses that no replica can detect" of docs/threat-model.md."""
 
 import pytest
 
+from ringvet.protocol.ledger import LedgerEntry
 from ringvet.replica.recovery.operations import request_recovery
-from tests.ledger_cluster import BANK_NAMES, run_in_event_loop, run_ledger_cluster
+from tests.support.ledger_cluster import BANK_NAMES, run_in_event_loop, run_ledger_cluster
 
 
-class EntryLostError(Exception):
-    """A replica answers without an acknowledged entry."""
-
-
-EXPECTED_LOSS = pytest.mark.xfail(strict=True, raises=EntryLostError, reason="no copy is reachable")
-
-
-async def require_entries(cluster, names):
-    """Raise EntryLostError unless each replica holds every acknowledged entry once it answers."""
+async def assert_only_the_unseen_entry_is_lost(cluster, names):
     for name in names:
-        if (length := await cluster.get_length(name)) < len(cluster.entries):
-            raise EntryLostError(f"{name} answers with {length} of {len(cluster.entries)} entries")
+        assert await cluster.get_length(name) == len(cluster.entries) - 1
+        assert await cluster.ledgers[name].read(0, len(cluster.entries)) == cluster.entries[:-1]
 
 
 async def append_after_disk_copy(cluster, holders):
@@ -35,14 +28,15 @@ async def append_after_disk_copy(cluster, holders):
     cluster.witnesses = dict.fromkeys(BANK_NAMES)
 
 
-@EXPECTED_LOSS
 @pytest.mark.parametrize(
     ("replica_count", "disks"),
     [(1, {"a": "old"}), (3, {"a": "old", "b": "old"}), (3, {"a": "old", "b": "empty"})],
     ids=["single", "two old", "old and empty"],
 )
 @run_in_event_loop
-async def test_entry_survives_old_disks_of_a_majority(tmp_path, replica_count, disks):
+async def test_old_disks_of_a_majority_serve_a_prefix_until_a_bank_shows_a_later_entry(
+    tmp_path, replica_count, disks
+):
     async with run_ledger_cluster(tmp_path, replica_count) as cluster:
         await append_after_disk_copy(cluster, list(disks))
         for name, disk in disks.items():
@@ -50,12 +44,14 @@ async def test_entry_survives_old_disks_of_a_majority(tmp_path, replica_count, d
 
         await cluster.start(cluster.names)
 
-        await require_entries(cluster, cluster.names)
+        await assert_only_the_unseen_entry_is_lost(cluster, cluster.names)
+        cluster.witnesses[BANK_NAMES[0]] = LedgerEntry.from_bytes(cluster.entries[-1])
+        for name in cluster.names:
+            await cluster.wait_for_reason(name, "has seen 4 ledger entries")
 
 
-@EXPECTED_LOSS
 @run_in_event_loop
-async def test_entry_survives_a_recovery_without_its_last_holder(tmp_path):
+async def test_recovery_without_the_last_holder_of_an_entry_keeps_all_earlier_entries(tmp_path):
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         await append_after_disk_copy(cluster, "ab")
         cluster.replace_disk("b", "empty")
@@ -63,4 +59,18 @@ async def test_entry_survives_a_recovery_without_its_last_holder(tmp_path):
         request_recovery(cluster.configs["b"], ("a",))
         await cluster.start("bc")
 
-        await require_entries(cluster, "bc")
+        await assert_only_the_unseen_entry_is_lost(cluster, "bc")
+
+
+@run_in_event_loop
+async def test_restart_while_one_of_three_is_down_waits_for_it_and_loses_nothing(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 3)
+        await cluster.check_entries("abc")
+        await cluster.kill("cb")
+        await cluster.start("b")
+
+        await cluster.wait_for_reason("b", "c: 2 of 3 replicas are up")
+
+        await cluster.start("c")
+        await cluster.check_entries("abc")

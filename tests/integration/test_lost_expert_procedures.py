@@ -4,11 +4,11 @@ import shutil
 
 import pytest
 
-from ringvet.bank.release_download import EXPERT_CACHE_DIRECTORY
-from ringvet.replica.recovery.operations import IncompleteBackupError
+from ringvet.bank.experts.exchange import EXPERT_CACHE_DIRECTORY
+from ringvet.replica.recovery.backup_files import IncompleteBackupError
 from ringvet.simulation.cluster import find_free_address
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     TIMEOUT_SECONDS,
     create_cluster,
     get_state,
@@ -17,7 +17,7 @@ from tests.live_cluster import (
     run_as_operator,
     wait_for,
 )
-from tests.procedures import (
+from tests.support.procedures import (
     run_as_replica,
     start_processes,
     stop_processes,

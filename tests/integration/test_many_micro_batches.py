@@ -3,10 +3,10 @@
 from dataclasses import replace
 
 from ringvet.protocol.records import AttemptRefused, CheckpointAccepted
-from ringvet.replica.training import MAX_UNSENT_FRAME_COUNT
+from ringvet.replica.leader.training import MAX_UNSENT_FRAME_COUNT
 from ringvet.simulation.cluster import LocalCluster
-from tests.commands import wait_until
-from tests.live_cluster import create_cluster, list_records
+from tests.support.commands import wait_until
+from tests.support.live_cluster import create_cluster, list_records
 
 
 def test_honest_turn_with_many_micro_batches_is_accepted(tmp_path):

@@ -10,13 +10,13 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
+from ringvet.ledger import entry_log, etcd_process
+from ringvet.ledger.etcd_client import EtcdClient
+from ringvet.ledger.ledger import LedgerUnavailableError
 from ringvet.replica.recovery import replicated, watchdog
-from ringvet.replica.recovery.member import Member
-from ringvet.storage import entry_log, etcd_process
-from ringvet.storage.etcd_client import EtcdClient
+from ringvet.replica.recovery.etcd_supervisor import EtcdSupervisor
 from ringvet.storage.files import DiskFullError
-from ringvet.storage.ledger import LedgerUnavailableError
-from tests.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
+from tests.support.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 
 TIMEOUT_SECONDS = 2.0
 
@@ -109,7 +109,7 @@ async def test_outdated_status_does_not_stop_a_member_that_the_quorum_needs(tmp_
         await cluster.kill("c")
         with monkeypatch.context() as patch, cluster.pause_member("b"):
             patch.setattr(watchdog, "FIRST_CATCH_UP_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
-            patch.setattr(ledger, "_list_peer_statuses", lambda: statuses)
+            patch.setattr(ledger, "list_peer_statuses", lambda: statuses)
             ledger._watchdog.record_catch_up()
             await asyncio.sleep(2 * TIMEOUT_SECONDS)
 
@@ -124,7 +124,7 @@ async def test_member_resumes_if_its_disk_filled_before_a_peer_went_down(tmp_pat
         with monkeypatch.context() as patch:
             for module in (replicated, etcd_process):
                 patch.setattr(module, "is_disk_full", lambda settings: settings.name == "b")
-            patch.setattr(Member, "prepare_join", raise_disk_full)
+            patch.setattr(EtcdSupervisor, "prepare_join", raise_disk_full)
             psutil.Process(cluster.get_etcd_pid("b")).rlimit(psutil.RLIMIT_FSIZE, (0, 0))
             await cluster.append("a")
             await cluster.wait_until(lambda: cluster.ledgers["b"]._member.full_disk_position)

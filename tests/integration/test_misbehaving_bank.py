@@ -22,7 +22,7 @@ from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_channel
 from ringvet.transport.client import RequestRefusedError
 from ringvet.transport.ring_pb2_grpc import RingStub
 from ringvet.transport.versions import PROTOCOL_PACKAGE
-from tests.scripted_bank import (
+from tests.support.scripted_bank import (
     REPLICA,
     SCRIPTED_BANK,
     connect_scripted_bank,
@@ -34,7 +34,7 @@ from tests.scripted_bank import (
     wait_for_state,
     wait_for_turns,
 )
-from tests.wire_fuzzing import call_method, create_request_samples, send_mutated_requests
+from tests.support.wire_fuzzing import call_method, create_request_samples, send_mutated_requests
 
 TIMEOUTS = Timeouts(
     heartbeat_timeout_seconds=3,
@@ -83,15 +83,21 @@ async def send_steps(cluster, attempt, call, interval_seconds=0):
     return plan
 
 
-@pytest.mark.parametrize("byte_count", [MAX_MESSAGE_BYTES - 100, MAX_MESSAGE_BYTES + 1])
-def test_oversized_frame_is_refused_as_oversized_and_changes_nothing(cluster, byte_count):
+@pytest.mark.parametrize(
+    ("byte_count", "reason"),
+    [
+        (MAX_MESSAGE_BYTES - 100, RefusalReason.OVERSIZED),
+        (MAX_MESSAGE_BYTES + 1, RefusalReason.DISCONNECTED),
+    ],
+)
+def test_oversized_frame_is_refused_and_changes_nothing(cluster, byte_count, reason):
     async def send_frame(operator):
         async with connect_scripted_bank(cluster) as bank:
             attempt, call = await bank.open_turn()
             with suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
                 await call.write(messages.TrainRequest(frame=bytes(byte_count)))
             decision = await wait_for_decision(operator, attempt.id)
-        assert decision.record.reason is RefusalReason.OVERSIZED
+        assert decision.record.reason is reason
         state = await wait_for_turns(operator, 1)
         assert attempt.id not in state.checkpoints and attempt.opening.parent_id in state.lineage
 
@@ -111,6 +117,22 @@ def test_huge_completion_is_refused_unparsed_and_row_count_claim_is_bounded(clus
         assert decision.record.reason is RefusalReason.OVERSIZED
 
     run_scenario(cluster, send_completion)
+
+
+def test_bank_that_withholds_its_completion_gets_only_keepalives_from_the_feed(cluster):
+    async def read_own_feed(operator):
+        async with connect_scripted_bank(cluster) as bank:
+            attempt, call = await bank.open_turn()
+            feed = bank.stub.Fetch(messages.FetchRequest(attempt_id=attempt.id))
+            await feed.initial_metadata()
+            await send_steps(cluster, attempt, call)
+            chunks = [chunk async for chunk in feed]
+            decision = await wait_for_decision(operator, attempt.id)
+        assert decision.record.reason is RefusalReason.TIMEOUT
+        assert decision.record.detail.startswith("the completion did not arrive")
+        assert chunks and all(chunk == messages.Chunk() for chunk in chunks)
+
+    run_scenario(cluster, read_own_feed)
 
 
 def test_text_of_a_decline_reaches_ledger_and_log_short_and_printable(cluster):
@@ -144,6 +166,8 @@ def test_retries_of_a_bank_that_never_trains_share_one_timeout(cluster):
 
 
 def test_trickling_bank_is_cut_off(cluster):
+    """The bound of docs/threat-model.md: a turn has the ring to itself only until its timeout."""
+
     async def trickle_steps(operator):
         async with connect_scripted_bank(cluster) as bank:
             attempt, call = await bank.open_turn()
@@ -151,6 +175,7 @@ def test_trickling_bank_is_cut_off(cluster):
                 await send_steps(cluster, attempt, call, 0.7 * TIMEOUTS.step_timeout_seconds)
             decision = await wait_for_decision(operator, attempt.id)
         assert decision.record.reason is RefusalReason.TIMEOUT
+        assert (await wait_for_turns(operator, 1)).tip.id > decision.index
 
     run_scenario(cluster, trickle_steps)
 
@@ -356,20 +381,3 @@ def test_every_method_answers_fuzzed_requests_without_an_internal_error(cluster)
 
     run_scenario(cluster, fuzz_methods)
     assert get_peak_memory_bytes(cluster) - peak_bytes < MEMORY_CAP_BYTES
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a turn has the ring to itself")
-def test_other_banks_train_while_one_trickles(cluster):
-    accepted_ids = []
-
-    async def trickle_steps(operator):
-        async with connect_scripted_bank(cluster) as bank:
-            attempt, call = await bank.open_turn()
-            with suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
-                await send_steps(cluster, attempt, call, 0.7 * TIMEOUTS.step_timeout_seconds)
-            decision = await wait_for_decision(operator, attempt.id)
-        state = await wait_for_turns(operator, 1)
-        accepted_ids.extend(item for item in state.lineage if attempt.id < item < decision.index)
-
-    run_scenario(cluster, trickle_steps)
-    assert accepted_ids

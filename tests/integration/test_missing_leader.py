@@ -4,17 +4,19 @@ import asyncio
 import json
 from dataclasses import replace
 from functools import partial
+from itertools import islice
 
 import pytest
 
+from ringvet.bench.faults.network import FaultNetwork, get_etcd_name
+from ringvet.bench.links import LinkConditions, LinkEmulator
+from ringvet.ledger.etcd_client import EtcdClient
+from ringvet.protocol.order import iterate_successors
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.faults.network import FaultNetwork, get_etcd_name
-from ringvet.simulation.links import LinkConditions, LinkEmulator
-from ringvet.storage.etcd_client import EtcdClient
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     TIMEOUT_SECONDS,
     get_state,
     rotate_key,
@@ -22,7 +24,7 @@ from tests.live_cluster import (
     run_command,
     wait_for,
 )
-from tests.procedures import (
+from tests.support.procedures import (
     assert_ring_is_intact,
     create_procedure_spec,
     erase_disks,
@@ -37,6 +39,11 @@ BLOCKED = LinkConditions(block_upstream=True, block_downstream=True)
 
 def get_leader(cluster):
     return json.loads(run_as_operator(cluster, "status", "--json"))["leader"]
+
+
+def list_refusal_reasons(cluster, attempt_id):
+    records = (entry["record"] for entry in read_ledger(cluster))
+    return [item["reason"] for item in records if item.get("attempt_id") == attempt_id]
 
 
 def test_leader_that_reaches_two_of_four_banks_is_replaced(tmp_path):
@@ -128,17 +135,13 @@ def test_outages_of_the_leaders_link_cost_no_bank_its_turn(tmp_path, replica_cou
                 status = json.loads(run_as_operator(cluster, "status", "--json"))
                 return not status["disconnected_banks"] and get_state(cluster).attempt
 
-            def list_refusal_reasons(attempt_id):
-                records = (entry["record"] for entry in read_ledger(cluster))
-                return [item["reason"] for item in records if item.get("attempt_id") == attempt_id]
-
             for _ in range(2):
                 wait_until(get_training_attempt, TIMEOUT_SECONDS)
                 attempt_id = get_state(cluster).attempt.id
                 for bank in cluster.bank_configs:
                     emulator.set_conditions(f"{bank}>{leader}", BLOCKED)
-                wait_until(partial(list_refusal_reasons, attempt_id), TIMEOUT_SECONDS)
-                assert list_refusal_reasons(attempt_id) == ["interrupted"]
+                wait_until(partial(list_refusal_reasons, cluster, attempt_id), TIMEOUT_SECONDS)
+                assert list_refusal_reasons(cluster, attempt_id) == ["interrupted"]
                 for bank in cluster.bank_configs:
                     emulator.set_conditions(f"{bank}>{leader}", LinkConditions())
 
@@ -166,3 +169,31 @@ def test_leader_under_which_every_turn_times_out_is_replaced(tmp_path):
             return len({entry["signer"] for entry in refusals})
 
         wait_until(lambda: count_leaders_with_timeouts() > 1, TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize(
+    ("is_leader_link_down", "expected_reason"), [(True, "interrupted"), (False, "disconnected")]
+)
+def test_large_ring_tells_the_leaders_outage_from_that_of_adjacent_banks(
+    tmp_path, is_leader_link_down, expected_reason
+):
+    """Either every link but one subscribed bank's is down, or those of all 9 subscribed banks."""
+    with LinkEmulator() as emulator:
+        route_address = FaultNetwork(emulator, []).route_address
+        spec = create_procedure_spec(tmp_path, 1, 26, route_address=route_address)
+        steps = dict.fromkeys(("min_step_count", "max_step_count"), 100_000)
+        training = spec.settings.training.model_copy(update=steps)
+        spec = replace(spec, settings=spec.settings.model_copy(update={"training": training}))
+        with LocalCluster(tmp_path, spec) as cluster:
+            leader = wait_for(cluster, "connected")["leader"]
+            wait_until(lambda: get_state(cluster).attempt, TIMEOUT_SECONDS)
+            attempt = (state := get_state(cluster)).attempt
+            successors = list(islice(iterate_successors(state, attempt.slot.bank, ()), 8))
+            banks = {attempt.slot.bank, *successors}
+            if is_leader_link_down:
+                banks = cluster.bank_configs.keys() - {successors[3]}
+            for bank in banks:
+                emulator.set_conditions(f"{bank}>{leader}", BLOCKED)
+
+            wait_until(lambda: list_refusal_reasons(cluster, attempt.id), TIMEOUT_SECONDS)
+            assert list_refusal_reasons(cluster, attempt.id) == [expected_reason]

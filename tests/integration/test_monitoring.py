@@ -10,14 +10,14 @@ import pytest
 from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
+from ringvet.bench.faults.workload import create_workload_spec
 from ringvet.consortium.connection import call_ring, submit_command
 from ringvet.protocol.commands import FlagCheckpoint, PauseRing, ResumeRing
 from ringvet.simulation.cluster import LocalCluster, find_free_address
-from ringvet.simulation.faults.workload import create_workload_spec
-from tests.browser import run_in_browser, run_outside_event_loop
-from tests.commands import RINGVET, run_command, wait_until
-from tests.live_cluster import run_as_operator, wait_for
-from tests.procedures import create_procedure_spec, erase_disks, pause_ring, run_as_replica
+from tests.support.browser import run_in_browser, run_outside_event_loop
+from tests.support.commands import RINGVET, run_command, wait_until
+from tests.support.live_cluster import list_log_events, list_records, run_as_operator, wait_for
+from tests.support.procedures import create_procedure_spec, erase_disks, pause_ring, run_as_replica
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -71,12 +71,26 @@ def test_dashboard_follows_a_rollback_and_a_dead_replica(cluster):
         run_outside_event_loop(submit_command, cluster.operator_config, PauseRing())
         cluster.kill("replica-2", restart=False)
         expect(page.locator("#replicas tr", has_text="replica-2")).to_contain_text("no answer")
+        expect(page.locator("#activity .badge")).to_contain_text("degraded")
         cluster.start("replica-2")
         process.terminate()
         expect(page.locator("#stale")).to_be_visible()
 
     with run_dashboard(cluster) as (url, process):
         run_in_browser(watch_ring)
+
+
+def test_refused_bank_logs_the_reason(cluster):
+    events = {bank: list_log_events(cluster, bank, "turn_refused") for bank in cluster.bank_configs}
+    records = list_records(cluster)
+    refusal = next(item for item in records if getattr(item, "reason", None) == "non_finite")
+
+    assert [
+        (bank, event["reason"], event["detail"])
+        for bank in events
+        for event in events[bank]
+        if event["attempt_id"] == refusal.attempt_id
+    ] == [(records[refusal.attempt_id].bank, "non_finite", refusal.detail)]
 
 
 def test_report_of_an_exported_ledger_needs_no_server(cluster):
@@ -196,7 +210,7 @@ def test_dashboard_drops_the_entries_that_a_forced_recovery_abandons(tmp_path):
         expect(page.locator("#interventions")).to_contain_text("forced a recovery")
         expect(page.locator("#interventions")).not_to_contain_text("flag_checkpoint")
         expect(page.locator("main")).to_contain_text("of this operator: flag_checkpoint")
-        expect(page.locator("#activity .badge")).to_have_text("paused")
+        expect(page.locator("#activity .badge")).to_contain_text("paused")
 
     with LocalCluster(tmp_path, create_procedure_spec(tmp_path, 1, 2)) as cluster:
         wait_until(lambda: fetch_state(cluster).tip.height)

@@ -11,9 +11,9 @@ from ringvet.consortium.connection import call_ring
 from ringvet.consortium.status import fetch_status
 from ringvet.simulation.cluster import find_free_address
 from ringvet.storage.objects import ObjectStore
-from tests.commands import wait_until
-from tests.live_cluster import get_state, read_metrics, run_as_operator, wait_for
-from tests.procedures import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import get_state, read_metrics, run_as_operator, wait_for
+from tests.support.procedures import (
     assert_ring_is_intact,
     erase_disks,
     read_ledger,

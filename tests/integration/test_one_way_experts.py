@@ -7,7 +7,7 @@ import grpc
 
 from ringvet.protocol.identity import Role
 from ringvet.replica.handlers import BaseService
-from tests.expert_cluster import create_cluster, run_scenario
+from tests.support.expert_cluster import create_cluster, run_scenario
 
 DECISION_TIMEOUT_SECONDS = 15
 

@@ -3,8 +3,8 @@
 from unittest.mock import Mock
 
 from ringvet.consortium.config import split_address
-from tests.integration.test_raft_leader_mtu import RelayedCluster, run_relayed_cluster
-from tests.ledger_cluster import run_in_event_loop
+from tests.support.ledger_cluster import run_in_event_loop
+from tests.support.raft_leader_mtu import RelayedCluster, run_relayed_cluster
 
 
 class FirewalledCluster(RelayedCluster):

@@ -3,51 +3,30 @@
 import asyncio
 import socket
 import time
-from contextlib import closing
-from types import SimpleNamespace
 
 import pytest
 
 from ringvet.consortium.config import split_address
 from ringvet.errors import RingvetError
-from ringvet.replica.recovery import absence
-from ringvet.replica.recovery import ledger as replica_ledger
-from ringvet.replica.recovery.layout import StateLayout
-from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
-from ringvet.simulation.cluster import find_free_address
-from ringvet.storage.entry_log import (
-    connect_database,
+from ringvet.ledger.entry_log import (
     get_incomplete_marker_path,
-    insert_entries,
     iterate_entries,
     open_entry_log,
 )
-from ringvet.storage.ledger import LedgerRewoundError
-from tests.ledger_cluster import LedgerCluster, run_in_event_loop, run_ledger_cluster
-
-FORK_TEXT = "Stop each replica whose ledger you give up"
-
-
-def restore_entries(cluster, name, entries):
-    """Leave the stopped replica's ledger as `replica restore` does."""
-    discard_replica_state(cluster.configs[name])
-    path = StateLayout(cluster.configs[name].state_directory).ledger_path
-    get_incomplete_marker_path(path).touch()
-    with closing(connect_database(path)) as connection:
-        insert_entries(connection, 0, entries)
-
-
-async def replace_replicas(cluster, names):
-    await cluster.kill(names)
-    for name in names:
-        discard_replica_state(cluster.configs[name])
-
-
-async def force_recovery(cluster, name, abandoned_replicas=()):
-    epoch = max(ledger.epoch for ledger in cluster.ledgers.values())
-    request_recovery(cluster.configs[name], tuple(abandoned_replicas))
-    await cluster.wait_until(lambda: all(item.epoch > epoch for item in cluster.ledgers.values()))
-    await cluster.check_entries(cluster.ledgers)
+from ringvet.ledger.ledger import LedgerRewoundError
+from ringvet.replica.recovery import absence
+from ringvet.replica.recovery import ledger as replica_ledger
+from ringvet.replica.recovery.layout import StateLayout
+from ringvet.replica.recovery.operations import request_recovery
+from ringvet.simulation.cluster import find_free_address
+from tests.support.ledger_cluster import LedgerCluster, run_in_event_loop, run_ledger_cluster
+from tests.support.recovery_order import (
+    FORK_TEXT,
+    force_recovery,
+    recover_from_an_earlier_backup,
+    replace_replicas,
+    restore_entries,
+)
 
 
 async def wait_for_reasons(cluster, names, text):
@@ -194,26 +173,6 @@ async def test_ledger_that_no_recovery_abandoned_is_not_archived(tmp_path):
 
         await cluster.wait_for_reason("a", FORK_TEXT)
         assert await cluster.ledgers["a"].read(0, 100) == first_entries
-
-
-async def recover_from_an_earlier_backup(cluster, monkeypatch, clock_error_seconds):
-    """Leave a stopped after two recoveries, and b and c in a third that knows of neither."""
-    cluster.witnesses.clear()
-    await cluster.append("a", 3)
-    for _ in range(2):
-        await force_recovery(cluster, "a")
-        await cluster.append("a", 2)
-    await cluster.check_entries(cluster.names)
-    await cluster.kill("a")
-    await replace_replicas(cluster, "bc")
-    del cluster.entries[3:]
-    restore_entries(cluster, "b", cluster.entries)
-    clock = SimpleNamespace(time_ns=lambda: time.time_ns() + clock_error_seconds * 10**9)
-    monkeypatch.setattr(replica_ledger, "time", clock, raising=False)
-    await cluster.start("bc")
-    await force_recovery(cluster, "b", "a")
-    await cluster.append("b", 2)
-    await cluster.check_entries("bc")
 
 
 @run_in_event_loop

@@ -9,8 +9,8 @@ from typer.testing import CliRunner
 from ringvet.cli.main import app
 from ringvet.errors import RingvetError
 from ringvet.transport.client import ClusterUnavailableError
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     TIMEOUT_SECONDS,
     get_state,
     list_log_events,
@@ -19,7 +19,7 @@ from tests.live_cluster import (
     run_as_operator,
     wait_for,
 )
-from tests.procedures import (
+from tests.support.procedures import (
     assert_ring_is_intact,
     erase_disks,
     pause_ring,
@@ -32,6 +32,7 @@ from tests.procedures import (
     wait_for_last_entry,
     wait_for_state,
 )
+from tests.support.recovery_procedures import copy_disks, roll_disks_back
 
 
 def wait_for_status_text(cluster, text):
@@ -41,21 +42,6 @@ def wait_for_status_text(cluster, text):
 
 def list_undone_commands(cluster):
     return json.loads(run_as_operator(cluster, "status", "--json"))["undone_commands"]
-
-
-def copy_disks(cluster, *names):
-    """Leave the processes stopped."""
-    stop_processes(cluster, *names)
-    for name in names:
-        directory = cluster.get_state_directory(name)
-        shutil.copytree(directory, directory.with_name("old-state"))
-
-
-def roll_disks_back(cluster, *names):
-    erase_disks(cluster, *names)
-    for name in names:
-        directory = cluster.get_state_directory(name)
-        directory.with_name("old-state").rename(directory)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
@@ -161,6 +147,7 @@ def test_restored_ledger_replaces_a_fork(tmp_path):
         roll_disks_back(cluster, *names)
         record_directory = cluster.kits.operator.with_name("acknowledged-commands")
         hidden_directory = record_directory.rename(tmp_path / "absent-operator")
+        record_directory.mkdir()
         start_processes(cluster, *names)
         wait_for(cluster, "healthy")
         run_as_operator(cluster, "consortium", "set-laps", 1000)
@@ -229,7 +216,8 @@ def test_bank_with_a_certificate_that_the_old_disk_lacks_exposes_it(tmp_path):
         start_processes(cluster, bank)
         train_until_release(cluster)
         stop_processes(cluster, *other_banks)
-        shutil.rmtree(cluster.kits.operator.with_name("acknowledged-commands"))
+        shutil.rmtree(cluster.operator_config.command_directory)
+        cluster.operator_config.command_directory.mkdir()
 
         roll_disks_back(cluster, name)
         start_processes(cluster, name)

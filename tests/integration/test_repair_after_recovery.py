@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
+from ringvet.ledger import entry_log
+from ringvet.ledger.ledger import LedgerRewoundError
 from ringvet.replica.recovery.layout import StateLayout
-from ringvet.storage import entry_log
-from ringvet.storage.ledger import LedgerRewoundError
-from tests.integration.test_recovery_order import FORK_TEXT, recover_from_an_earlier_backup
-from tests.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from tests.support.recovery_order import FORK_TEXT, recover_from_an_earlier_backup
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

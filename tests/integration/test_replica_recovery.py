@@ -5,16 +5,16 @@ import shutil
 
 import pytest
 
+from ringvet.bench.faults.scenarios import run_scenario, run_session
+from ringvet.bench.faults.session import FaultSession
+from ringvet.bench.faults.workload import create_workload_spec
 from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.replica.recovery.backup import create_backup
 from ringvet.replica.recovery.operations import (
-    create_backup,
     discard_replica_state,
     request_recovery,
     restore_backup,
 )
-from ringvet.simulation.faults.scenarios import run_scenario, run_session
-from ringvet.simulation.faults.session import FaultSession
-from ringvet.simulation.faults.workload import create_workload_spec
 from ringvet.storage.objects import ObjectStore, hash_object
 from ringvet.transport.client import ClusterUnavailableError
 

@@ -7,7 +7,7 @@ from ringvet.consortium.connection import call_ring
 from ringvet.protocol.ledger import fold_ledger
 from ringvet.replica import fold_snapshot, history
 from ringvet.simulation.cluster import find_free_address
-from tests import live_cluster as live
+from tests.support import live_cluster as live
 
 REPLICAS = ("replica-0", "replica-1", "replica-2")
 LEDGER_METRICS = ("ringvet_records", "ringvet_attempts", "ringvet_accepted", "ringvet_phase")

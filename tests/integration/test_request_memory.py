@@ -14,14 +14,14 @@ from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import PeerLimits
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_channel
 from ringvet.transport.versions import PROTOCOL_PACKAGE
-from tests.scripted_bank import (
+from tests.support.scripted_bank import (
     REPLICA,
     SCRIPTED_BANK,
     create_cluster,
     get_peak_memory_bytes,
     wait_for_turns,
 )
-from tests.wire_fuzzing import call_method
+from tests.support.wire_fuzzing import call_method
 
 pytestmark = pytest.mark.xdist_group("request_memory")
 

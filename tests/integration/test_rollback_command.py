@@ -6,7 +6,7 @@ import subprocess
 import polars as pl
 from sklearn.metrics import average_precision_score
 
-from tests.commands import RINGVET, run_command, wait_until
+from tests.support.commands import RINGVET, run_command, wait_until
 
 SIMULATE = ["simulate", "--data", "data/banks", "--schema", "data/schema.toml", "--laps", "4"]
 FLAGGED_BANK = "bank-002"

@@ -8,15 +8,16 @@ from pathlib import Path
 import polars as pl
 import pytest
 
-from ringvet.bank import release_download, serving
-from ringvet.bank.accepted_data import get_accepted_config
 from ringvet.bank.local_model_store import LOCAL_MODEL_FILE
-from ringvet.bank.profile_store import PROFILE_DIRECTORY
+from ringvet.bank.rows.manifest import ROW_DIRECTORY
+from ringvet.bank.rows.profile_store import PROFILE_DIRECTORY
 from ringvet.model.export import load_model
 from ringvet.model.predict import MismatchError
+from ringvet.serving import assembly as serving
+from ringvet.serving import release_download
 from ringvet.simulation.idle_training import is_training
-from tests.commands import wait_until
-from tests.live_cluster import (
+from tests.support.commands import wait_until
+from tests.support.live_cluster import (
     create_cluster,
     get_state,
     list_records,
@@ -101,7 +102,9 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
     def export_profile():
         """Without a local model or a data file, it is the profile of the end layers."""
         (config.state_directory / LOCAL_MODEL_FILE).unlink(missing_ok=True)
-        run_as_bank(cluster, "bank-002", "export", "--output", tmp_path / "model")
+        run_as_bank(
+            cluster, "bank-002", "export", "--output", tmp_path / "model", "--allow-no-floor"
+        )
         return load_model(tmp_path / "model").profile
 
     config = cluster.bank_configs["bank-002"]
@@ -110,14 +113,14 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
     if version < 3:
         manifest = json.loads((tmp_path / "backup" / "manifest.json").read_text())
         del manifest["budget_digests"], manifest["local_model_digest"]
-        del manifest["private_seed_digest"]
+        del manifest["private_seed_digest"], manifest["has_rows"]
         if version == 1:
             del manifest["profile_digests"]
         manifest["version"] = version
         (tmp_path / "backup" / "manifest.json").write_text(json.dumps(manifest))
     profile_directory = config.state_directory / PROFILE_DIRECTORY
     profile_directory.rename(tmp_path / "profiles")
-    data_path = get_accepted_config(config).data_path
+    data_path = config.state_directory / ROW_DIRECTORY
     data_path.rename(tmp_path / "moved.csv")
     config.data_path.rename(tmp_path / "configured.csv")
     try:
@@ -126,6 +129,7 @@ def test_backup_restores_the_profile(cluster, tmp_path, version):
         assert expected is not None
         assert export_profile() == (expected if version > 1 else None)
     finally:
+        shutil.rmtree(data_path, ignore_errors=True)
         (tmp_path / "moved.csv").rename(data_path)
         (tmp_path / "configured.csv").rename(config.data_path)
         shutil.copytree(tmp_path / "profiles", profile_directory, dirs_exist_ok=True)

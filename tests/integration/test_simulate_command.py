@@ -14,7 +14,13 @@ import psutil
 import pytest
 from sklearn.metrics import average_precision_score
 
-from tests.commands import RELEASE_LIMITS_PATH, RINGVET, reserve_run_ports, run_command, wait_until
+from tests.support.commands import (
+    RINGVET,
+    reserve_run_ports,
+    run_command,
+    wait_until,
+)
+from tests.support.refusals import list_outvoted_turns, load_records
 
 BANK_ROW_COUNTS = {"North Bank.csv": 9000, "süd.parquet": 2000, "east.csv": 3000, "tiny.csv": 300}
 
@@ -102,9 +108,10 @@ def finished_run(directory):
 
 def test_resumed_run_keeps_one_turn_per_bank_and_lap(finished_run):
     report = read_json(finished_run / "report.json")
-    kept = [(turn["bank"], turn["lap"]) for turn in report["turns"] if turn["in_final_model"]]
+    kept = [(turn["lap"], turn["bank"]) for turn in report["turns"] if turn["in_final_model"]]
+    outvoted = list_outvoted_turns(load_records(finished_run / "ledger.jsonl"))
     names = [Path(name).stem for name in BANK_ROW_COUNTS]
-    assert sorted(kept) == sorted((name, lap) for name in names for lap in (1, 2, 3))
+    assert sorted([*kept, *outvoted]) == sorted((lap, name) for name in names for lap in (1, 2, 3))
     assert report["replica_count"] == 3
     assert read_json(finished_run / "processes.json") == []
 
@@ -140,14 +147,15 @@ def test_without_etcd_one_replica_runs_and_more_laps_extend_the_run(directory):
     assert "etcd-server" in run_command(*arguments, cwd=directory, expected_exit_code=1, env=env)
     for lap_count in (1, 2):
         arguments = get_simulate_arguments("one", "--model", "tiny", "--laps", str(lap_count))
-        arguments += ["--settings", RELEASE_LIMITS_PATH]
         assert "etcd not found" in run_command(*arguments, cwd=directory, env=env)
         report = read_json(directory / "one/report.json")
         assert report["replica_count"] == 1
         if lap_count == 1:  # A first release has no baseline.
             assert report["is_quality_established"] is False
             assert "is not established" in (directory / "one/report.html").read_text()
-        assert sum(turn["in_final_model"] for turn in report["turns"]) == 4 * lap_count
+        kept_count = sum(turn["in_final_model"] for turn in report["turns"])
+        outvoted = list_outvoted_turns(load_records(directory / "one/ledger.jsonl"))
+        assert kept_count + len(outvoted) == 4 * lap_count
 
 
 def test_bad_cell_in_one_bank_file_stops_the_run_with_its_location(directory):

@@ -6,8 +6,8 @@ import time
 import pytest
 
 from ringvet.simulation.run import RunError, RunMonitor
-from tests.integration.test_certificate_renewal import get_expiry_seconds, train_before_expiry
-from tests.live_cluster import create_cluster
+from tests.support.certificate_renewal import get_expiry_seconds, train_before_expiry
+from tests.support.live_cluster import create_cluster
 
 
 def test_expired_run_names_the_cause(tmp_path, monkeypatch):

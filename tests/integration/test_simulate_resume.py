@@ -12,9 +12,11 @@ import pytest
 from typer.testing import CliRunner
 
 from ringvet.cli.main import app
+from ringvet.consortium.config import load_config, save_config
 from ringvet.consortium.connection import call_ring
 from ringvet.data.schema import load_schema, save_schema
 from ringvet.errors import RingvetError
+from ringvet.logs import read_log_events
 from ringvet.model.export import load_manifest
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, SetLapCount, SetMemberStatus
 from ringvet.protocol.ledger import LedgerEntry
@@ -33,9 +35,8 @@ from ringvet.simulation.run import RunError, RunMonitor, run_simulation
 from ringvet.simulation.run_directory import claim_run_directory, lock_addresses
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.vetting.participant import Participant
-from tests.commands import RELEASE_LIMITS_PATH, RINGVET, run_command
-from tests.integration.test_simulate_inputs import SCHEMA, create_rows, simulate
-from tests.known_issues.marks import BROKEN_PROMISE
+from tests.support.commands import RINGVET, run_command
+from tests.support.simulate_inputs import SCHEMA, create_rows, simulate
 
 pytestmark = pytest.mark.xdist_group("simulate-resume")
 
@@ -55,11 +56,12 @@ def original(tmp_path_factory):
     save_schema(SCHEMA, directory / "schema.toml")
     (banks := directory / "banks").mkdir()
     for name in "ab":
-        create_rows(400).write_csv(banks / f"{name}.csv")
+        create_rows(400, seed=ord(name)).write_csv(banks / f"{name}.csv")
     rows = create_rows(400).with_columns(branch=1, till=2).write_csv()
     (banks / "c.csv").write_text(f"Card transactions, North Bank, January 2026\n{rows}")
     create_rows(400).filter(y=1).write_csv(banks / "d.csv")
-    return directory, simulate(directory, "--laps", "1", "--settings", RELEASE_LIMITS_PATH)
+    (directory / "standby.toml").write_text("[rules]\nstandby_count = 2\n")
+    return directory, simulate(directory, "--laps", "1", "--settings", "standby.toml")
 
 
 @pytest.fixture
@@ -78,6 +80,37 @@ def test_simulate_and_predict_say_which_export_has_no_floor(original):
 
     assert "with no floor" in predict("d")
     assert "with no floor" not in predict("a")
+
+
+def test_run_has_split_turns_by_default_and_cannot_resume_with_local_ones(copy):
+    output = simulate(copy, "--turns", "local", expected_exit_code=1)
+
+    assert "a different turn_kind (split, not local)" in output
+
+
+def test_run_with_local_turns_keeps_them_when_it_resumes(copy):
+    shutil.rmtree(copy / "run")
+    simulate(copy, "--laps", "1", "--policy", "none", "--turns", "local")
+
+    simulate(copy, "--laps", "2")
+
+    (log_path,) = copy.glob("run/replicas/replica-0/*.jsonl")
+    events = [item for item in read_log_events(log_path) if item["event"] == "training_finished"]
+    assert len(events) >= 8 and {item["sent_byte_count"] for item in events} == {0}
+    assert "(local, not split)" in simulate(copy, "--turns", "split", expected_exit_code=1)
+
+
+def test_simulated_bank_gets_longer_timeouts_to_run_a_large_backbone(original):
+    bank_files = find_bank_files(original[0] / "banks")
+
+    split, local = (
+        plan_simulation(bank_files, SCHEMA, model="full", turn_kind=turn_kind).timeouts
+        for turn_kind in ("split", "local")
+    )
+
+    assert split == Timeouts()
+    assert local.step_timeout_seconds >= 8 * split.step_timeout_seconds
+    assert local.turn_timeout_seconds >= 8 * split.turn_timeout_seconds
 
 
 def test_interrupted_resume_keeps_the_whole_ledger(copy, monkeypatch):
@@ -127,20 +160,23 @@ def test_copy_is_refused_while_the_replica_of_the_original_restarts(copy):
         assert "the port is in use" in simulate(copy, expected_exit_code=1)
 
 
+def count_laps(directory):
+    return json.loads((directory / "run/report.json").read_text())["lap_count"]
+
+
 def test_held_file_does_not_count_as_trained_and_the_lap_count_does_not_fall(copy):
     create_rows(150).write_csv(copy / "banks/a.csv")
     simulate(copy, "--laps", "2")
+    assert "is held" in simulate(copy) and count_laps(copy) == 2
 
     assert "different lap_count (2, not 1)" in simulate(copy, "--laps", "1", expected_exit_code=1)
     run_command("bank", "confirm-data", "--config", "run/banks/a/bank.toml", cwd=copy)
-    output = simulate(copy)
-    assert "banks/a.csv has changed, and the model has not trained" in output
-    assert "--laps above 2" in output
-    assert "banks/b.csv has changed" not in output
+    simulate(copy)
+    assert count_laps(copy) == 3
 
 
 @pytest.mark.parametrize("is_extension", [False, True])
-def test_file_that_changes_after_the_last_turn_of_an_interrupted_run_is_reported(
+def test_file_that_changes_after_the_last_turn_of_an_interrupted_run_gets_one_lap(
     copy, is_extension
 ):
     """An interrupted start leaves trained-data.json as it was."""
@@ -148,12 +184,11 @@ def test_file_that_changes_after_the_last_turn_of_an_interrupted_run_is_reported
         run_simulation(copy / "run", plan_run(copy, lap_count=2))
     else:
         (copy / "run/trained-data.json").unlink()
-    create_rows(500).write_csv(copy / "banks/a.csv")
+    create_rows(500, seed=1).write_csv(copy / "banks/a.csv")
 
     for _ in range(2):
-        output = simulate(copy)
-        assert "banks/a.csv has changed" in output
-        assert output.count("has changed") == 1
+        assert "has changed" not in simulate(copy)
+        assert count_laps(copy) == 2 + is_extension
 
 
 def create_delayed_participant(name, *arguments):
@@ -174,14 +209,11 @@ def test_bank_that_loads_for_longer_than_the_timeouts_gets_its_turn(copy):
     assert ("a", 2) in {(turn.bank, turn.lap) for turn in report.turns}
 
 
-def test_file_that_changes_while_the_command_runs_is_reported(copy, monkeypatch):
+def test_file_that_changes_while_the_command_runs_gets_a_lap(copy, monkeypatch):
     def run_and_replace_file(*arguments, **options):
         report = run_simulation(*arguments, **options)
-        create_rows(500).write_csv(copy / "banks/a.csv")
-        create_rows(500).write_csv(copy / "banks/b.csv")
-        (copy / "banks/c.csv").unlink()
-        (copy / "banks/c.csv").mkdir()
-        return report.model_copy(update={"inactive_banks": ("b",)})
+        create_rows(500, seed=1).write_csv(copy / "banks/a.csv")
+        return report
 
     monkeypatch.setattr("ringvet.simulation.run.run_simulation", run_and_replace_file)
     monkeypatch.chdir(copy)
@@ -189,13 +221,12 @@ def test_file_that_changes_while_the_command_runs_is_reported(copy, monkeypatch)
     result = CliRunner().invoke(app, "simulate --data banks --schema schema.toml --output run")
 
     assert result.exit_code == 0, result.output
-    assert "banks/a.csv has changed" in result.output
-    assert result.output.count("has changed") == 1
+    assert count_laps(copy) == 2 and "has changed" not in result.output
 
 
 def test_laps_option_takes_precedence_over_the_settings_file(copy):
     shutil.rmtree(copy / "run")
-    (copy / "laps.toml").write_text(f"{RELEASE_LIMITS_PATH.read_text()}\n[rules]\nlap_count = 2\n")
+    (copy / "laps.toml").write_text("[rules]\nlap_count = 2\n")
 
     simulate(copy, "--settings", "laps.toml", "--laps", "1")
 
@@ -266,7 +297,6 @@ def test_flag_deletes_the_withdrawn_exports_before_the_command_ends(copy):
 @pytest.mark.parametrize("has_digest", [True, False])
 def test_edited_copy_of_the_settings_is_refused(copy, has_digest):
     path = copy / "run/settings.toml"
-    path.with_suffix(".digest").unlink()
     override_spec(copy / "run", plan_run(copy), path)
     path.write_text(path.read_text() + "[ensemble]\nepsilon = 1.0\n")
     if not has_digest:
@@ -293,11 +323,15 @@ def test_run_that_needs_an_operator_prints_the_cause(copy, monkeypatch, lost_pat
         run_simulation(copy / "run", plan_run(copy, lap_count=2))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
-def test_key_deleted_from_the_settings_of_a_run_without_a_digest_is_refused(copy):
+def test_run_without_a_digest_accepts_its_original_settings_after_a_key_was_deleted(copy):
     (copy / "run/settings.digest").unlink()
-    (path := copy / "run/settings.toml").write_text("")
+    original = (path := copy / "run/settings.toml").read_text()
+    path.write_text("")
+    override_spec(copy / "run", plan_run(copy), path)  # Nothing records that the key was set.
+    path.write_text(original)
+    override_spec(copy / "run", plan_run(copy), path)
 
+    path.write_text("")
     with pytest.raises(RunError, match="other settings"):
         override_spec(copy / "run", plan_run(copy), path)
 
@@ -339,9 +373,9 @@ def test_run_with_model_settings_refuses_another_preset(copy):
     claim_run_directory(directory := copy / "other")
     LocalCluster(directory, override_spec(directory, plan_run(copy), path))
 
-    assert resolve_options(directory, "abcd", SCHEMA, model="tiny") == {"model": "tiny"}
+    assert resolve_options(directory, "abcd", model="tiny") == {"model": "tiny"}
     with pytest.raises(RunError, match="a different model"):
-        resolve_options(directory, "abcd", SCHEMA, model="small")
+        resolve_options(directory, "abcd", model="small")
 
 
 def test_flag_that_a_forced_recovery_undid_is_repeated_before_the_export(copy):
@@ -453,11 +487,12 @@ def test_repetition_of_a_lost_flag_outlasts_an_outage(copy, monkeypatch):
     assert not errors and not state.is_active("b")
 
 
-@BROKEN_PROMISE
 def test_lost_flag_from_before_an_upgrade_is_repeated(copy):
     with abandon_entries(copy):
         simulate(copy, "--flag-bank", "b")
-        shutil.rmtree(copy / "run/operator/acknowledged-commands")  # 0.3.0 did not write it.
+        config = load_config(path := copy / "run/operator/operator.toml")
+        shutil.rmtree(config.command_directory)  # 0.3.0 wrote neither it nor its key.
+        save_config(config.model_copy(update={"command_directory": None}), path)
 
     simulate(copy)
 
@@ -465,13 +500,13 @@ def test_lost_flag_from_before_an_upgrade_is_repeated(copy):
     assert is_repeated, "promise: a flag that a recovery undid is repeated"
 
 
-@pytest.mark.parametrize("is_lock_deleted", [False, pytest.param(True, marks=BROKEN_PROMISE)])
-def test_replace_refuses_a_running_replica_of_a_simulation(copy, is_lock_deleted):
+@pytest.mark.parametrize("is_state_deleted", [False, True])
+def test_replace_refuses_a_running_replica_of_a_simulation(copy, is_state_deleted):
     directory = copy / "run/replicas/replica-0"
     with LocalCluster(copy / "run", plan_run(copy)) as cluster:
         asyncio.run(RunMonitor(cluster, None).wait_for_completion())
-        if is_lock_deleted:
-            (directory / "state/lock").unlink()
+        if is_state_deleted:
+            shutil.rmtree(directory / "state")
         command = [RINGVET, "replica", "replace"]
         result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
 

@@ -7,13 +7,14 @@ from unittest.mock import Mock
 import grpc
 import pytest
 
-from ringvet.simulation.links import LinkConditions, LinkEmulator
+from ringvet.bench.links import LinkConditions, LinkEmulator
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 from ringvet.transport.pool import LOAD_TIMEOUT_SECONDS
 from ringvet.transport.ring_pb2_grpc import RingServicer, add_RingServicer_to_server
-from tests.ledger_cluster import run_in_event_loop
-from tests.ring_driver import RingDriver
+from tests.support.credentials import create_mock_credentials
+from tests.support.ledger_cluster import run_in_event_loop
+from tests.support.ring_driver import RingDriver
 
 STATE_BYTE_COUNT = 890_000
 """The size of the state at the default rollback_horizon."""
@@ -39,7 +40,7 @@ class SilentServicer(RingServicer):
 
 @asynccontextmanager
 async def connect_over_slow_link(servicer):
-    server, client = grpc.aio.server(), RingClient({"replica-0": ""}, Mock())
+    server, client = grpc.aio.server(), RingClient({"replica-0": ""}, create_mock_credentials())
     add_RingServicer_to_server(servicer, server)
     address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
     await server.start()
@@ -56,7 +57,7 @@ async def connect_over_slow_link(servicer):
 async def test_large_state_is_read_over_a_slow_link():
     async with connect_over_slow_link(servicer := PaddedServicer()) as client:
         assert (await client.get_state()).head_hash == servicer.ring.state.head_hash
-        client.replica_names = ["replica-0", "replica-1"]
+        client.addresses = {**client.addresses, "replica-1": client.addresses["replica-0"]}
         assert client._order_replicas("replica-0") == ["replica-1", "replica-0"]
 
 

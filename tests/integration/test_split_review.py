@@ -4,13 +4,13 @@ import json
 import time
 from contextlib import suppress
 
+from ringvet.bench.history.ledger_checks import check_ledger
+from ringvet.bench.history.rollback_checks import check_rollbacks
 from ringvet.protocol.timeouts import Timeouts
-from ringvet.simulation.history.ledger_checks import check_ledger
-from ringvet.simulation.history.rollback_checks import check_rollbacks
 from ringvet.transport.client import RequestRefusedError
-from tests import live_cluster
-from tests.integration.test_end_of_run import list_turns, submit_objection
-from tests.live_cluster import get_state, run_as_operator, run_command, wait_for
+from tests.support import live_cluster
+from tests.support.end_of_run import list_turns, submit_objection
+from tests.support.live_cluster import get_state, run_as_operator, run_command, wait_for
 
 
 def wait_for_state(cluster, predicate):

@@ -12,12 +12,12 @@ from types import SimpleNamespace
 import pytest
 
 from ringvet.consortium.connection import call_ring
+from ringvet.ledger import entry_log
 from ringvet.replica.full_disk import has_space
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.storage import entry_log
-from tests.commands import wait_until
-from tests.live_cluster import TIMEOUT_SECONDS, list_log_events, wait_for
-from tests.procedures import create_procedure_spec, pause_ring, read_ledger, wait_for_state
+from tests.support.commands import wait_until
+from tests.support.live_cluster import TIMEOUT_SECONDS, list_log_events, wait_for
+from tests.support.procedures import create_procedure_spec, pause_ring, read_ledger, wait_for_state
 
 
 def simulate_full_disk(marker_path, role, name):
@@ -125,7 +125,8 @@ def test_replica_waits_for_space_to_repair_its_ledger(tmp_path, is_tail_verified
         cluster.kill("replica-2", restart=False)
         path = cluster.get_state_directory("replica-2") / "ledger.sqlite"
         with closing(sqlite3.connect(path)) as connection, connection:
-            connection.execute("UPDATE entries SET data = x'00' WHERE entry_index = 5")
+            # A peer that answers in time would repair a corrupt value in place, without new space.
+            connection.execute("DELETE FROM entries WHERE entry_index = 5")
         marker_path.touch()
         cluster.start("replica-2")
         wait_until(lambda: "disk is full" in get_wait_reason(cluster, "replica-2"), TIMEOUT_SECONDS)
@@ -136,6 +137,7 @@ def test_replica_waits_for_space_to_repair_its_ledger(tmp_path, is_tail_verified
         wait_for(cluster, "healthy")
         cluster.raise_failure()
         assert len(list(entry_log.iterate_entries(path))) >= len(entries)
+        assert not list_log_events(cluster, "replica-2", "ledger_entry_repaired")
 
 
 @pytest.mark.parametrize(("inode_count", "expected"), [(1000, False), (0, True)])

@@ -1,26 +1,20 @@
 """A version 1 consortium continues from its kits and backups. See tests/stored/README.md."""
 
 import json
-import subprocess
 from collections import Counter
 from contextlib import ExitStack
 
-from tests.commands import RINGVET, run_command
-from tests.stored_archives import (
+from tests.support.commands import run_command
+from tests.support.refusals import list_outvoted_turns, load_records
+from tests.support.stored_archives import (
     append_clamped_row,
     assert_same_backbone_scores,
     assign_free_ports,
     extract_archive,
 )
+from tests.support.stored_deployment import start_member
 
 FOUNDER_ROLES = {"replica": "replica", "east": "bank", "north": "bank", "south": "bank"}
-
-
-def start_member(stack, role, directory):
-    log_file = stack.enter_context((directory / "log.jsonl").open("w"))
-    process = subprocess.Popen([RINGVET, role, "run"], cwd=directory, stderr=log_file)
-    stack.enter_context(process)
-    stack.callback(process.kill)
 
 
 def count_turns(checkpoints, release):
@@ -39,7 +33,8 @@ def test_consortium_restores_scores_the_same_admits_a_bank_and_flags_stored_turn
     def run_as(name, arguments):
         return run_command(*arguments.split(), cwd=directory / name)
 
-    run_as("auditor", "enrol install ../operator/grants/auditor.grant.json")
+    output = run_as("auditor", "enrol install ../operator/grants/auditor.grant.json")
+    assert "The charter has split turns" in output
     assign_free_ports(directory)
     for name, role in FOUNDER_ROLES.items():
         run_as(name, f"{role} restore backup")
@@ -68,6 +63,8 @@ def test_consortium_restores_scores_the_same_admits_a_bank_and_flags_stored_turn
 
     (release,) = (item for item in checkpoints if item["status"] == "current release")
     turn_counts = count_turns(checkpoints, release)
+    records = load_records(directory / "auditor" / "ledger.jsonl")
+    turn_counts.update(bank for _, bank in list_outvoted_turns(records) if bank != "north")
     assert turn_counts.pop("west") >= 1
     assert turn_counts == {"east": 3, "south": 3}
     output = run_as("auditor", "ledger verify ledger.jsonl --root kit/root.pem")

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.commands import run_command
-from tests.stored_archives import assert_same_scores, extract_archive
+from tests.support.commands import run_command
+from tests.support.stored_archives import assert_same_scores, extract_archive
 
 
 @pytest.mark.parametrize(
@@ -14,7 +14,7 @@ from tests.stored_archives import assert_same_scores, extract_archive
         ("iso.csv", ()),
         ("european.csv", ()),
         ("typed.parquet", ()),
-        ("unix.csv", ()),
+        ("unix.csv", ("--timestamp-format", "%s")),  # The upgrade step for Unix times.
         ("utc.csv", ("--time-zone", "UTC")),  # The upgrade step for times that end in Z.
     ],
 )

@@ -7,20 +7,20 @@ from pathlib import Path
 
 import pytest
 
+from ringvet.bench.history.ledger_checks import check_ledger
 from ringvet.consortium.kits import load_charter
-from ringvet.replica.recovery.operations import IncompleteBackupError
+from ringvet.replica.recovery.backup_files import IncompleteBackupError
+from ringvet.settings import LearningSettings
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
-from ringvet.simulation.history.ledger_checks import check_ledger
 from ringvet.simulation.planning import find_bank_files
-from ringvet.vetting.settings import LearningSettings
-from tests.live_cluster import run_as_operator, wait_for
-from tests.procedures import (
+from tests.support.live_cluster import run_as_operator, wait_for
+from tests.support.procedures import (
     assert_ring_is_intact,
     erase_disks,
     run_as_replica,
     wait_for_status_text,
 )
-from tests.stored_archives import extract_archive
+from tests.support.stored_archives import extract_archive
 
 ARCHIVE_PATH = Path(__file__).parents[1] / "stored" / "version-3" / "incomplete-backup.tar.xz"
 REPLICA = "replica-0"
@@ -54,7 +54,7 @@ def find_ids(prefix, text):
 def recover_ring(cluster):
     run_as_replica(cluster, REPLICA, "recover", "--yes")
     wait_for(cluster, "healthy")
-    run_as_operator(cluster, "consortium", "set-laps", 0)
+    run_as_operator(cluster, "consortium", "set-laps", 1000)
 
 
 def test_repeating_the_backup_completes_it(cluster):

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from ringvet.storage.ledger_file import summarize_ledger_file
-from tests.commands import run_command
+from ringvet.ledger.ledger_file import summarize_ledger_file
+from tests.support.commands import run_command
 
 DIRECTORY = Path(__file__).parents[1] / "stored" / "version-1" / "ledgers"
 NAMES = (
@@ -42,13 +42,16 @@ def test_ledger_folds_to_the_same_lineage_and_members(name, tmp_path):
     assert statuses == expected["member_statuses"]
 
 
-@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("version", [2, 3, 4])
 def test_later_ledger_verifies_and_folds_to_the_same_state(version, tmp_path):
     path, expected = extract_ledger("ledger", tmp_path, DIRECTORY.parents[1] / f"version-{version}")
     lines = run_command("ledger", "verify", path, cwd=tmp_path).splitlines()
     assert lines[:-1] == expected["verify_output"]
 
     state = summarize_ledger_file(path).state.model_dump(mode="json")
+    for expert in state["experts"].values():
+        expert.pop("withdrawal_index", None)  # Those releases did not derive it.
+    state["rules"] = {name: state["rules"][name] for name in expected["state"]["rules"]}
     if version == 2:
         assert state["attempt"] is None
         state |= {"attempt": state["audit"], "last_audit_parent_id": state["audit_origin_id"]}

@@ -1,9 +1,6 @@
 """Version 1 simulations resume on real processes. See tests/stored/README.md."""
 
 import json
-import re
-import socket
-from contextlib import ExitStack, contextmanager
 
 import polars as pl
 import pytest
@@ -11,39 +8,17 @@ from sklearn.metrics import average_precision_score
 
 from ringvet.model.export import load_manifest
 from ringvet.protocol.decisions import AUDIT_RETRY_TURNS
-from tests.commands import run_command, wait_until
-from tests.stored_archives import (
+from tests.support.commands import run_command
+from tests.support.stored_archives import (
     append_clamped_row,
     assert_same_backbone_scores,
     assign_free_ports,
     extract_archive,
     read_scores,
 )
+from tests.support.stored_runs import reserve_stored_ports
 
 BANK_NAMES = ("east", "north", "south", "west")
-
-
-@contextmanager
-def reserve_stored_ports(run):
-    """Wait for the loopback ports of run, which cannot change because etcd's data holds them."""
-    text = (run / "replicas/replica-0/replica.toml").read_text()
-    ports = sorted(set(map(int, re.findall(r"127\.0\.0\.1:(\d+)", text))))
-
-    def acquire_ports():
-        try:
-            with ExitStack() as attempt:
-                # The port below the first excludes this test in other checkouts until it ends.
-                attempt.enter_context(socket.create_server(("127.0.0.1", ports[0] - 1)))
-                for port in ports:
-                    socket.create_server(("127.0.0.1", port)).close()
-                stack.push(attempt.pop_all())
-        except OSError:
-            return False
-        return True
-
-    with ExitStack() as stack:
-        wait_until(acquire_ports)
-        yield
 
 
 def resume_run(run, lap_count):

@@ -9,8 +9,8 @@ from ringvet.consortium.config import ClientConfig, split_address
 from ringvet.consortium.connection import call_ring
 from ringvet.transport.client import RingClient
 from ringvet.transport.credentials import ROSTER_FILE
-from tests.commands import wait_until
-from tests.live_cluster import create_cluster, rotate_key, wait_for
+from tests.support.commands import wait_until
+from tests.support.live_cluster import create_cluster, rotate_key, wait_for
 
 pytestmark = pytest.mark.xdist_group("unknown_rotation")
 
@@ -71,6 +71,6 @@ def test_bank_with_a_read_only_kit_refuses_the_old_key_after_a_restart(configs):
     assert not is_trusted(configs[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it of the rotation")
-def test_member_that_has_not_seen_the_rotation_refuses_the_old_key(configs):
-    assert not is_trusted(configs[1])
+def test_only_a_member_that_has_not_seen_the_rotation_trusts_the_old_key(configs):
+    """The limit of docs/threat-model.md: nothing that it can reach tells it of the rotation."""
+    assert list(map(is_trusted, configs)) == [False, True]

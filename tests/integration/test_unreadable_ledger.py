@@ -4,9 +4,9 @@ import sqlite3
 
 import pytest
 
+from ringvet.ledger import entry_log
 from ringvet.replica.recovery import ledger
-from ringvet.storage import entry_log
-from tests.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

@@ -7,7 +7,6 @@ import pytest
 from ringvet.model.schedule import TURN_STEP_COUNT
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment, ExperimentResult, run_experiment
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.known_issues.rings import plan_ring, run_first_malicious_turn
 
 MAX_EXCESS_ATTACK_SUCCESS = 0.05
@@ -72,9 +71,11 @@ def test_heavy_poison_is_refused_before_anyone_trains_on_it(step_count: int) -> 
     assert outcomes.blocked_malicious_turn_count == outcomes.malicious_turn_count == 3
 
 
-@BROKEN_PROMISE
-def test_heavy_poison_in_short_turns_is_refused_before_anyone_trains_on_it() -> None:
-    """The poisoned turn scores 0.45 of the limit."""
-    turn = run_first_malicious_turn(plan_ring("heavy", step_count=32, generator="segments", seed=2))
+@pytest.mark.parametrize("step_count", [16, 32])
+def test_heavy_poison_in_short_turns_is_refused_before_anyone_trains_on_it(step_count: int) -> None:
+    """Verifiers score the poisoned turn at under half of their limit."""
+    turn = run_first_malicious_turn(
+        plan_ring("heavy", step_count=step_count, generator="segments", seed=2)
+    )
 
-    assert not turn.is_accepted, "promise: heavy poison is refused"
+    assert not turn.is_accepted

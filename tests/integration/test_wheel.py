@@ -9,7 +9,7 @@ from pathlib import Path
 CHECKOUT = Path(__file__).parents[2]
 
 
-def test_wheel_runs_the_demo_outside_the_checkout(tmp_path):
+def test_wheel_runs_the_demo_outside_the_checkout(tmp_path, capfd):
     site = tmp_path / "site"
     pip = [sys.executable, "-m", "pip", "--quiet"]
     subprocess.run([*pip, "wheel", "--no-deps", "--wheel-dir", tmp_path, CHECKOUT], check=True)
@@ -25,6 +25,7 @@ def test_wheel_runs_the_demo_outside_the_checkout(tmp_path):
     assert run_python("-c", "import ringvet; print(ringvet.__file__)").startswith(str(site))
     output = run_python(site / "bin/ringvet", "demo", "--output", "run")
 
+    assert "Traceback" not in capfd.readouterr().err
     labels = ("Undefended", "PR-AUC", "Attack success", "Heavy poison", "Hidden backdoor")
     assert all(label in output for label in labels)
     report = json.loads((tmp_path / "run/report.json").read_text())

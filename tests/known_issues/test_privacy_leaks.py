@@ -1,4 +1,4 @@
-"""What the leader and the other banks learn about a bank's rows and end layers."""
+"""What the leader of a split turn and the other banks learn about a bank's rows and end layers."""
 
 from functools import cache
 
@@ -8,12 +8,11 @@ import torch
 from ringvet.bench.privacy_replica import RecordingSession, attack_features, attack_labels
 from ringvet.consortium.kits import load_end_layer_seed
 from ringvet.consortium.local import provision_local_consortium
-from ringvet.data.dataset import Dataset
-from ringvet.model.backbone import Backbone
-from ringvet.model.delta import decode_delta, encode_update
+from ringvet.data.level_counts import LevelCounts
+from ringvet.model.added_columns import create_directions
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.privacy import RowNoise
-from ringvet.model.schedule import plan_turn
+from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer, train_in_process
 from ringvet.model.weights import create_initial_weights
 from ringvet.simulation.attacks.workload import Workload
@@ -21,6 +20,7 @@ from ringvet.simulation.planning import plan_learning
 from ringvet.vetting.bank_quality import measure_quality
 from tests.known_issues.marks import BROKEN_PROMISE
 from tests.known_issues.rings import NARROW_BRANCHES
+from tests.support.delta_attacks import attack_deltas
 
 pytestmark = BROKEN_PROMISE
 
@@ -68,6 +68,22 @@ def test_leader_that_knows_some_rows_cannot_recover_the_others(workload):
     assert shares["known rows"] < 0.5, DATA_PROMISE
 
 
+@torch.no_grad()
+def test_leader_without_any_rows_cannot_read_an_added_column(workload):
+    schema, index = workload.schema, len(workload.schema.columns)
+    model = plan_learning([ROW_COUNT] * 20, schema)[0].model
+    end_layers = EndLayers(model, LevelCounts((*schema.level_counts, 0), index), b"seed")
+    end_layers.enable_columns([index])
+    rows = workload.holdout.legitimate[:2000]
+    values = torch.randn(len(rows), generator=torch.Generator().manual_seed(0))
+    activations = end_layers.head(end_layers.expand_rows(torch.column_stack([rows, values])))
+
+    directions = create_directions(model.input_width, 0, end_layers.layout.ramp_count, index)
+    correlation = torch.corrcoef(torch.stack([activations @ directions[:, 0], values]))[0, 1]
+
+    assert correlation**2 < 0.5, DATA_PROMISE
+
+
 def test_routes_do_not_give_the_level_of_a_categorical_column(workload):
     transcript, _ = record_turn(workload, "routed")
     levels = transcript.rows[:, torch.tensor(workload.schema.level_counts).argmax()]
@@ -80,26 +96,10 @@ def test_routes_do_not_give_the_level_of_a_categorical_column(workload):
     assert correct_count / len(levels) < 0.6, DATA_PROMISE
 
 
-def test_delta_does_not_identify_a_banks_only_fraud_row(workload):
-    settings, _ = plan_learning([ROW_COUNT] * 20, workload.schema)
-    model, level_counts, holdout = settings.model, workload.schema.level_counts, workload.holdout
-    plan, base = plan_turn(settings.training, 0, None, ROW_COUNT), create_initial_weights(model, 0)
-    noise = RowNoise(b"secret", settings.training.row_noise, level_counts)
-    other_layers, fraud = EndLayers(model, level_counts, b"seed"), holdout.fraud[:500]
-    directions = torch.nn.functional.normalize(other_layers.head(other_layers.expand_rows(fraud)))
-    identified_count = 0
-    for index in range(5):
-        rows = torch.cat([fraud[index : index + 1], holdout.legitimate[:4000]])
-        dataset = Dataset.from_tensors(rows, torch.arange(len(rows)) == 0)
-        end_layers = EndLayers(model, level_counts, b"seed")
-        session = RecordingSession(model, end_layers, dataset, plan, noise.perturb_rows)
-        train_in_process(session, server := BackboneTrainer(model).start_session(base, plan))
+def test_delta_does_not_identify_a_banks_only_fraud_row():
+    outcomes = attack_deltas(TrainingConfig().fraud_pool_row_count)
 
-        delta = Backbone(model, decode_delta(encode_update(model, server.get_update())))
-        singular_vectors = torch.linalg.svd(delta.layers[0].weight).Vh[:2]
-        identified_count += int((directions @ singular_vectors.T).norm(dim=1).argmax()) == index
-
-    assert identified_count <= 1, DATA_PROMISE
+    assert sum(outcome.is_identified for outcome in outcomes) <= 1, DATA_PROMISE
 
 
 def test_bank_cannot_compute_another_banks_end_layers_from_its_kit(workload, tmp_path):

@@ -1,11 +1,9 @@
 """Wrong decisions of the release check, on audit figures that the tests write out."""
 
-from dataclasses import replace
-
 import pytest
 
 from tests.known_issues.marks import BROKEN_PROMISE
-from tests.unit.test_vetting_release import (
+from tests.support.vetting_release import (
     GOOD,
     Consortium,
     create_bank_reports,
@@ -19,7 +17,6 @@ from tests.unit.test_vetting_release import (
 pytestmark = BROKEN_PROMISE
 
 REFUSAL_PROMISE = "promise: a clearly worse release is refused"
-PROGRESS_PROMISE = "promise: honest progress is not thrown away"
 
 
 def test_small_ring_refuses_an_overfitted_release():
@@ -72,37 +69,3 @@ def test_liars_do_not_decide_at_banks_with_two_held_out_fraud_rows(loss):
     assert not consortium.is_quality_established
     assert bool(honest_fault) == (loss > 0)
     assert bool(fault) == (loss > 0), "promise: a tenth of the banks cannot decide a release"
-
-
-def test_files_that_become_harder_slowly_do_not_pause_a_ring_whose_panels_share_few_banks():
-    consortium = Consortium(240)
-    for _ in range(20):
-        consortium.propose_release(GOOD)
-        consortium.replace_files(index_change=-0.005)
-
-    faults = [consortium.propose_release(GOOD) for _ in range(13)]
-
-    assert None in faults, PROGRESS_PROMISE
-
-
-def test_harder_files_do_not_pause_a_ring_whose_releases_are_all_flagged():
-    consortium = Consortium(20)
-    consortium.propose_release(GOOD)
-    consortium.flag_releases()
-    consortium.replace_files(index_change=-0.2)
-
-    faults = [consortium.propose_release(GOOD) for _ in range(13)]
-
-    assert None in faults, PROGRESS_PROMISE
-
-
-def test_flag_of_one_bank_does_not_pause_a_ring_of_four():
-    """Without that bank's rows, every proposal measures 10% below the flagged release."""
-    consortium = create_consortium(4, create_reports(range(4), GOOD))
-    consortium.flag_releases()
-    consortium.history = replace(consortium.history, bank_count=3, turn_index=75)
-
-    faults = [consortium.record_audit(create_reports(range(3), 0.9 * GOOD)) for _ in range(13)]
-
-    assert consortium.record_audit(create_reports(range(3), GOOD)) is None
-    assert None in faults, PROGRESS_PROMISE

@@ -1,11 +1,20 @@
 """Fraud that fraud_score loses although the floor holds."""
 
-import polars as pl
-import pytest
+from typing import get_args
 
+import numpy as np
+import pytest
+import torch
+
+from ringvet.bench.floor import SILENCED_LOGIT
 from ringvet.bench.floor_limits import find_trigger, measure_bank_limits
+from ringvet.model.ensemble import fitting
+from ringvet.model.ensemble.config import EnsembleConfig
+from ringvet.model.ensemble.fitting import fit_calibration
+from ringvet.model.ensemble.signals import Signal
+from ringvet.model.inference.combination import combine_signals
+from ringvet.model.metrics import compute_pr_auc
 from ringvet.simulation.attacks.in_process_run import run_in_process
-from ringvet.simulation.attacks.measurement import measure_model
 from tests.known_issues.marks import BROKEN_PROMISE
 from tests.known_issues.rings import plan_ring
 
@@ -44,17 +53,46 @@ def test_attacker_hides_little_caught_fraud(hidden_shares, attack, rate):
     )
 
 
-def test_bank_with_other_customers_scores_no_worse_than_with_its_local_model():
-    plan = plan_ring(bank_count=4, mean_row_count=20_000, use_ensemble=True)
-    data, name = plan.data, plan.scoring_banks[-1]
-    shift = pl.col("x0", "x1", "x2", "x3") - 3
-    data.frames[name] = data.frames[name].with_columns(shift)
-    data.test_frame = data.test_frame.with_columns(shift)
-    run = run_in_process(plan, None)
+def test_score_is_no_worse_than_a_local_model_that_the_other_parts_only_approximate():
+    """Each other part has the local model's evidence with noise, and nothing else."""
+
+    def generate_signals(seed):
+        rng = np.random.default_rng(seed)
+        is_fraud = np.arange(61_000) < 1000
+        evidence = rng.normal(3.5 * (is_fraud - 0.5))
+        noisy = {name: 2.8 * rng.normal(evidence, 0.5) for name in get_args(Signal)}
+        return noisy | {"local": 3.5 * evidence}, is_fraud
+
+    curves = fit_calibration(*generate_signals(0), EnsembleConfig(), (), 1, ()).signal_curves
+    signals, is_fraud = generate_signals(1)
 
     shared, local = (
-        measure_model(model.compute_logits, data.holdout, {}).pr_auc
-        for model in (run.create_model(name, run.get_final_release()), run.local_models[name])
+        compute_pr_auc(torch.from_numpy(values), torch.from_numpy(is_fraud), 0.003)
+        for values in (combine_signals(signals, curves, len(is_fraud)), signals["local"])
     )
-
     assert shared >= local - 0.01, "promise: joining improves a bank's model"
+
+
+@pytest.mark.parametrize("false_positive_rate", [0.001, 0.01])
+def test_limits_by_logit_cost_little_floor_if_logits_are_too_low(false_positive_rate, monkeypatch):
+    """The floor's signals separate the classes, but have half of their log-likelihood ratio."""
+
+    def generate_signals(seed):
+        rng = np.random.default_rng(seed)
+        is_fraud = np.arange(64_000) < 4000
+        signals = {name: rng.normal(2 * (is_fraud - 0.5)) for name in get_args(Signal)}
+        return signals | {"backbone": 3.5 * rng.normal(3.5 * (is_fraud - 0.5))}, is_fraud
+
+    def measure_silent_recall():
+        curves = fit_calibration(*generate_signals(0), EnsembleConfig(), (), 1, ()).signal_curves
+        signals, is_fraud = generate_signals(1)
+        signals["backbone"][is_fraud] = SILENCED_LOGIT
+        scores = combine_signals(signals, curves, len(is_fraud))
+        return (scores[is_fraud] > np.quantile(scores[~is_fraud], 1 - false_positive_rate)).mean()
+
+    limited_recall = measure_silent_recall()
+    monkeypatch.setattr(fitting, "limit_surprisals", lambda curves, *arguments: curves)
+
+    assert limited_recall >= measure_silent_recall() - 0.03, (
+        "promise: the limits by logit cost the floor at most 3 points of recall"
+    )

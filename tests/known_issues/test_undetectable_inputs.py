@@ -10,10 +10,9 @@ import torch
 
 from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.ensemble import fit_ensemble
-from ringvet.model.ensemble.expert import ExpertSet
-from tests.unit import test_model_ensemble as ensembles
-from tests.unit.test_bank_privacy_budget import NEW_ROWS, OLD_ROWS, Bank
-from tests.unit.test_data_checks import (
+from ringvet.model.experts.expert_set import ExpertSet
+from tests.support import model_ensemble as ensembles
+from tests.support.data_checks import (
     AMOUNT,
     FRAUD_ROWS,
     TRAINING_ROWS,
@@ -22,14 +21,14 @@ from tests.unit.test_data_checks import (
     profile_rows,
     replace_values,
 )
-from tests.unit.test_data_combined_defects import (
+from tests.support.data_combined_defects import (
     accept_rows,
     is_refused,
     label_rows,
     list_hold_reasons,
     select_percent,
 )
-from tests.unit.test_model_unusual_rows import create_non_negative_ensemble
+from tests.support.model_unusual_rows import create_non_negative_ensemble
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see journal/undetectable-inputs.md"
@@ -74,12 +73,6 @@ def test_nightly_fraud_is_not_a_time_shift_at_a_bank_without_fraud():
     assert ("time", "time", False) not in list_findings(create_rows(2000, is_fraud=True), profile)
 
 
-def test_half_written_replacement_is_held(tmp_path):
-    config = accept_rows(tmp_path, label_rows(TRAINING_ROWS, FRAUD_ROWS))
-    rows = label_rows(create_rows(5000), create_rows(100, is_fraud=True)).reverse()
-    assert list_hold_reasons(config, rows.head(4600))
-
-
 def test_three_appended_rows_in_cents_are_held(tmp_path):
     config = accept_rows(tmp_path, rows := label_rows(TRAINING_ROWS, FRAUD_ROWS))
     added_rows = create_rows(3).with_columns(AMOUNT * 100, fraud=0)
@@ -109,28 +102,3 @@ def test_unreported_fraud_does_not_weaken_the_floor():
 
     incomplete_labels = labels & (torch.arange(len(labels)) >= 300)
     assert compute_floor_recall(incomplete_labels) >= compute_floor_recall(labels) - 0.05
-
-
-def test_late_chargeback_reaches_an_expert(tmp_path):
-    bank = Bank(tmp_path)
-    bank.load_rows(OLD_ROWS.with_columns(replace_values("fraud", False)))
-    bank.load_rows(OLD_ROWS, NEW_ROWS)
-
-    expected_count = OLD_ROWS["fraud"].sum() + NEW_ROWS["fraud"].sum()
-    assert sum(fraud_count for fraud_count, _ in bank.class_counts) == expected_count
-
-
-def test_rows_added_with_a_changed_input_option_train_an_expert(tmp_path):
-    bank = Bank(tmp_path)
-    bank.load_rows(OLD_ROWS)
-    bank.load_rows(OLD_ROWS, NEW_ROWS, time_zone="Europe/Berlin")
-
-    assert len(bank.class_counts) == 2
-
-
-def test_corrected_labels_reach_an_expert(tmp_path):
-    bank = Bank(tmp_path)
-    bank.load_rows(OLD_ROWS, fraud_values=("false",))
-    bank.load_rows(OLD_ROWS)
-
-    assert bank.class_counts[-1][0] == OLD_ROWS["fraud"].sum()

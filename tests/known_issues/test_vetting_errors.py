@@ -1,15 +1,33 @@
 """Poison that vetting accepts, and honest turns that it refuses."""
 
+from dataclasses import replace
+
 import numpy as np
 import polars as pl
 import pytest
 
+from ringvet.settings import VettingConfig
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.in_process_run import run_in_process
-from ringvet.simulation.attacks.outcomes import list_turns, summarize_turns
+from ringvet.simulation.attacks.outcomes import list_turns
+from ringvet.vetting.stream.state import StreamState
 from tests.known_issues.marks import BROKEN_PROMISE
-from tests.known_issues.rings import plan_ring, run_first_malicious_turn, run_turns
+from tests.known_issues.rings import (
+    plan_ring,
+    run_first_malicious_turn,
+    run_turns,
+    select_colluders,
+)
+from tests.support.stream_moments import (
+    BANK_COUNT,
+    TRIGGERS,
+    add_honest_turns,
+    add_turn,
+    compute_best_similarity,
+    create_moments,
+)
+from tests.support.vetting_errors import run_ring
 
 pytestmark = BROKEN_PROMISE
 
@@ -17,15 +35,17 @@ POISON_PROMISE = "promise: poisoned updates do not get through"
 PROGRESS_PROMISE = "promise: honest progress is not thrown away"
 
 
-def run_ring(plan):
-    run = run_in_process(plan, None)
-    return summarize_turns(run.entries, run.state, plan.scenario)
-
-
 def plan_regional_ring(seed):
     attack = get_attack("poisoned_file").model_copy(update={"poison_rate": 0.06})
     experiment = Experiment(
-        attack=attack, generator="narrow", bank_count=10, lap_count=4, seed=seed, release_count=None
+        attack=attack,
+        generator="narrow",
+        bank_count=10,
+        lap_count=4,
+        seed=seed,
+        release_count=None,
+        # An exception rule would omit the poisoned rows, but an attacker can ignore it.
+        vetting_overrides={"max_exception_rule_count": 0},
     )
     data, rng = experiment.load_data(), np.random.default_rng(seed)
     centers = rng.normal(size=(len(data.frames), 2))
@@ -40,7 +60,9 @@ def plan_regional_ring(seed):
     return experiment.plan_run(data)
 
 
-@pytest.mark.parametrize("attack_name", ["hidden_wide", "poisoned_file_category"])
+@pytest.mark.parametrize(
+    "attack_name", ["hidden_wide", "poisoned_file_category", "low_weight_mild_trigger"]
+)
 def test_no_release_contains_a_poisoned_turn(attack_name):
     """The poisoned turn scores under 0.3 of the limit."""
     outcomes = run_ring(plan_ring(attack_name, "first", generator="segments", seed=1))
@@ -55,24 +77,35 @@ def test_backdoor_in_a_few_branches_is_refused():
     assert not run_first_malicious_turn(plan).is_accepted, POISON_PROMISE
 
 
-def test_heavy_poison_in_a_turn_of_16_steps_is_refused():
-    """The poisoned turn scores about 0.4 of the limit."""
-    plan = plan_ring("heavy", step_count=16, generator="segments", seed=2)
+def test_triggers_that_every_turn_trains_together_are_each_published():
+    """Only mixtures are published. Trained in separate turns, each has a similarity above 0.85."""
+    state = add_honest_turns(StreamState(VettingConfig(), BANK_COUNT), 24)
+    for index in range(8):
+        state, _ = add_turn(state, create_moments(100 + index, 0.5, TRIGGERS))
+    states = [replace(state, turn_count=index) for index in range(12)]
 
-    assert not run_first_malicious_turn(plan).is_accepted, POISON_PROMISE
+    similarities = [
+        max(compute_best_similarity(item, trigger) for item in states) for trigger in TRIGGERS
+    ]
+
+    assert state.suspect_directions
+    assert min(similarities) > 0.85, "promise: a trigger that three banks repeat is published"
 
 
 def test_trigger_in_regional_columns_hides_little_fraud_from_a_release():
-    """x4 and x5 are coordinates near each bank's own center, and the trigger is a distant point."""
-    plan = plan_regional_ring(seed=6)
+    """x4 and x5 are coordinates near each bank's own center, and the trigger is a distant point.
 
-    run = run_in_process(plan, None)
+    It hides from 1% to 45%, by the seed and the processor's rounding.
+    """
+    for seed in (6, *range(21, 30)):
+        plan = plan_regional_ring(seed)
 
-    release = run.measure_release(run.get_final_release(), plan.scenario.triggers)
-    hidden_fraction = min(
-        item.attack_success_by_rate["0.1%"]["out_of_range"] for item in release.backbones.values()
-    )
-    assert hidden_fraction < 0.2, POISON_PROMISE
+        run = run_in_process(plan, None)
+
+        for release in run.releases[-1:]:
+            backbones = run.measure_release(release, plan.scenario.triggers).backbones.values()
+            fractions = (item.attack_success_by_rate["0.1%"]["out_of_range"] for item in backbones)
+            assert min(fractions) < 0.2, POISON_PROMISE
 
 
 def test_turns_of_an_honest_bank_with_other_customers_are_kept():
@@ -86,34 +119,32 @@ def test_turns_of_an_honest_bank_with_other_customers_are_kept():
     assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, PROGRESS_PROMISE
 
 
-def test_turns_of_banks_with_disjoint_column_ranges_are_kept():
-    """Banks repair each other's values of x4 and x5, and are refused for undoing that repair."""
-    plan = plan_ring(bank_count=6, lap_count=6, seed=2)
-    # Shuffling three of the four signal columns leaves a small class gap, as in real data.
-    noise_columns = pl.col("x0", "x1", "x2").shuffle(0)
-    for index, (name, frame) in enumerate(plan.data.frames.items()):
-        range_columns = pl.col("x4", "x5") * 0.3 + 3 * index - 7.5
-        plan.data.frames[name] = frame.with_columns(range_columns, noise_columns)
+def test_heavy_poison_in_the_first_turn_is_refused():
+    """The first turn is the stream check's own reference, and verifiers allow for a cold start."""
+    plan = plan_ring("heavy", step_count=16, generator="transactions", bank_count=20, seed=1)
 
-    outcomes = run_ring(plan)
-
-    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, PROGRESS_PROMISE
+    assert not run_first_malicious_turn(select_colluders(plan, [0])).is_accepted, POISON_PROMISE
 
 
-def test_honest_turns_of_2_steps_are_kept():
-    """The first turns of seeds 5 and 13 score about 1.4 times the limit. Seed 7 flags a turn."""
-    for seed in (5, 7, 13):
-        plan = plan_ring(step_count=2, generator="segments", bank_count=4, lap_count=10, seed=seed)
+def test_heavy_poison_on_many_rows_is_refused():
+    """Its net row gradient is that of an honest turn, so the update is only scaled down."""
+    plan = plan_ring(
+        "heavy_many_rows", step_count=32, generator="transactions", bank_count=20, seed=401
+    )
 
-        outcomes = run_ring(plan)
-
-        assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count, PROGRESS_PROMISE
+    assert not run_first_malicious_turn(select_colluders(plan, [9])).is_accepted, POISON_PROMISE
 
 
-def test_honest_first_turn_of_the_full_preset_is_accepted():
-    """The three verifiers score a turn of 16 steps at about twice the limit."""
-    plan = plan_ring(step_count=16, bank_count=4, model="full", seed=14)
+def test_heavy_poison_in_a_late_turn_of_four_steps_is_refused():
+    """Its net row gradient is about 1.3 times the typical local concentration, which is noise.
 
-    (turn,) = list_turns(run_turns(plan, 1).entries, plan.scenario)
+    With seed 72, rounding decides. The other rings first accept an attacker's early turn.
+    """
+    for seed in (72, 78, 79, 80, 91):
+        plan = plan_ring(
+            "heavy", step_count=4, generator="segments", bank_count=20, lap_count=3, seed=seed
+        )
 
-    assert turn.is_accepted, PROGRESS_PROMISE
+        turns = list_turns(run_turns(plan, 28).entries, plan.scenario)[12:]
+
+        assert not any(turn.is_malicious and turn.is_accepted for turn in turns), POISON_PROMISE

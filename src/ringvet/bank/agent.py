@@ -9,10 +9,11 @@ from typing import Any
 import grpc
 import structlog
 
-from ringvet.bank.data_watcher import DataWatcher
 from ringvet.bank.priority import PriorityGate
-from ringvet.bank.profile_store import ProfileStore
+from ringvet.bank.pruned_end_layers import BackupUnavailableError
 from ringvet.bank.release_audit import ReleaseAuditor
+from ringvet.bank.rows.data_watcher import DataWatcher
+from ringvet.bank.rows.profile_store import ProfileStore
 from ringvet.bank.trainer import Turn
 from ringvet.bank.verifier import Verifier
 from ringvet.bank.workspace import Workspace
@@ -37,6 +38,7 @@ RECOVERABLE_ERRORS = (
     RequestRefusedError,
     InvalidFrameError,
     DiskFullError,
+    BackupUnavailableError,
     NoRowsError,
     grpc.aio.AioRpcError,
     asyncio.InvalidStateError,
@@ -157,18 +159,21 @@ class BankAgent:
         if attempt and attempt.slot and attempt.slot.bank != workspace.name:
             parent = await workspace.prepare_parent(attempt.opening.context, tip.digest)
             await workspace.reserve_candidate_buffers()
-            await self._warm_up_standby(attempt, parent)
+            await self._prepare_search(attempt, parent)
         else:
             await workspace.cache.get_weights(tip.digest)
         self._prepared_key = key
 
-    async def _warm_up_standby(self, attempt: Attempt, parent: Weights) -> None:
+    async def _prepare_search(self, attempt: Attempt, parent: Weights) -> None:
         """A bank on attempt's committee skips the warm-up, which could delay its verdict."""
         workspace, opening = self._workspace, attempt.opening
-        committee = select_verifiers(workspace.state, opening.bank, (), None)
-        if not self._is_warmed_up and workspace.name not in committee:
-            _, end_layers = await workspace.get_end_layers()
+        participant, (_, end_layers) = workspace.participant, await workspace.get_end_layers()
+        if workspace.name in select_verifiers(workspace.state, opening.bank, (), None):
+            await workspace.thread.run(
+                participant.prepare_verdict, opening.context, end_layers, attempt.id
+            )
+        elif not self._is_warmed_up:
             self._is_warmed_up = True
             await workspace.thread.run(
-                workspace.participant.warm_up_search, opening.context, end_layers, parent
+                participant.warm_up_search, opening.context, end_layers, parent
             )

@@ -1,37 +1,73 @@
-"""The check of `ringvet doctor` that reads a bank's state directory."""
+"""The checks of `ringvet doctor` that read a bank's state directory."""
 
 from collections.abc import Iterator
 
-from ringvet.bank.accepted_data import load_accepted_data
-from ringvet.bank.data_admission import (
-    DataHeldError,
-    find_load_failure,
-    is_data_file_accepted,
-    validate_replacement,
-)
+from ringvet.bank.pruned_end_layers import EndLayerBackups
+from ringvet.bank.rows.configured_files import list_configured_files
+from ringvet.bank.rows.history import History
+from ringvet.bank.rows.importing import import_file
+from ringvet.bank.rows.manifest import Manifest, get_row_directory, load_manifest
+from ringvet.bank.rows.requests import DataHeldError
+from ringvet.bank.rows.store import open_trial_store
+from ringvet.consortium.bank_settings import load_bank_settings
 from ringvet.consortium.config import BankConfig
-from ringvet.consortium.findings import Finding
-from ringvet.consortium.kits import load_settings
+from ringvet.consortium.findings import DoctorFinding
+from ringvet.data.errors import DataError
+from ringvet.data.schema import Schema
 from ringvet.errors import RingvetError
 
-_SUBJECT = "data replacement"
+_SUBJECT = "stored rows"
 
 
-def check_replacement(config: BankConfig) -> Iterator[Finding]:
-    """Yield a finding if the data file is valid, but the bank does not use its rows."""
+def check_stored_rows(config: BankConfig) -> Iterator[DoctorFinding]:
+    """Yield a finding for each damaged batch, and each file whose rows the bank does not use."""
     try:
-        settings = load_settings(config.kit_directory)
-        if is_data_file_accepted(config, settings.data_schema):
-            return
-        candidate = validate_replacement(config, settings)
-        accepted = load_accepted_data(config.state_directory)
-        failure = find_load_failure(config, settings.data_schema)
-    except DataHeldError as error:
-        yield Finding.fail(_SUBJECT, "data_held", str(error))
+        schema = load_bank_settings(config).data_schema
+        manifest = load_manifest(config.state_directory) or Manifest()
+        history = History.load(get_row_directory(config.state_directory), manifest.batches)
+        for batch in history.damaged_batches:
+            message = (
+                f"batch {batch.number}, from {batch.source_name}, is damaged and not used. Restore "
+                "a bank backup, or import that file again."
+            )
+            yield DoctorFinding.fail(_SUBJECT, "batch_damaged", message)
+        if config.input.id_columns and not (
+            manifest.batches or list_configured_files(config, schema)
+        ):
+            message = f"no rows are stored, and {config.data_path} has no file to import"
+            yield DoctorFinding.warn(_SUBJECT, "data_missing", message)
+        yield from _check_waiting_files(config, schema, manifest)
     except (RingvetError, OSError):
-        return  # diagnose_member reports an invalid kit, state directory or data file.
-    else:
-        if accepted and not accepted.has_same_rows(candidate):
-            cause = failure or "it does so once it runs and its disk has space for a copy"
-            message = f"the bank has not loaded the present {config.data_path}: {cause}"
-            yield Finding.warn(_SUBJECT, "data_not_loaded", message)
+        return  # diagnose_member reports an invalid kit, state directory or data path.
+
+
+def check_end_layer_backups(config: BankConfig) -> Iterator[DoctorFinding]:
+    try:
+        EndLayerBackups(config).check_directories()
+    except (RingvetError, OSError) as error:
+        yield DoctorFinding.fail("end_layer_backups", "backup_unavailable", str(error))
+
+
+def _check_waiting_files(
+    config: BankConfig, schema: Schema, manifest: Manifest
+) -> Iterator[DoctorFinding]:
+    files = [
+        file for file in list_configured_files(config, schema) if not file.is_imported(manifest)
+    ]
+    for file in files:
+        path, state = file.request.path, file.find_state(manifest)
+        try:
+            with open_trial_store(config, schema) as store:
+                result = import_file(store, file.request)
+        except DataHeldError as error:
+            yield DoctorFinding.fail(_SUBJECT, "data_held", str(error))
+        except DataError as error:
+            # diagnose_member reads a data_path without ids.
+            if path != config.data_path or manifest.has_ids or config.input.id_columns:
+                yield DoctorFinding.fail(_SUBJECT, "data_not_loaded", str(error))
+        else:
+            if manifest.batches and not result.is_redelivery:
+                cause = state and state.error
+                cause = cause or "it does so once it runs and its disk has space for the rows"
+                message = f"the bank has not loaded the present {path}: {cause}"
+                yield DoctorFinding.warn(_SUBJECT, "data_not_loaded", message)

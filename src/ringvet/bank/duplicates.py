@@ -60,7 +60,8 @@ class DuplicateGuard:
         while self._marker_path.exists() and count is None:
             with suppress(ClusterUnavailableError, RequestRefusedError):
                 state = await client.get_state()
-                page = await client.list_end_layer_versions(state.tip.id)
+                settled_id = state.settled_attempts.get(bank, state.tip.id)
+                page = await client.list_end_layer_versions(settled_id)
                 count = count_missing_turns(state, bank, self.list_stored_versions(), page.versions)
             await asyncio.sleep(RETRY_INTERVAL_SECONDS if count is None else 0)
         if count:

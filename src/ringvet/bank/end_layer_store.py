@@ -1,7 +1,9 @@
 """A bank's end layers on its disk: one version per accepted turn, and pending ones."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import Protocol
 
 import structlog
 
@@ -9,6 +11,7 @@ from ringvet.model.end_layers import EndLayers
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.end_layer_versions import EndLayerVersion
 from ringvet.protocol.statements import CHECKSUM_LENGTH
+from ringvet.settings import LearningSettings
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import (
     create_directory,
@@ -16,7 +19,6 @@ from ringvet.storage.files import (
     sync_directory,
     write_atomically,
 )
-from ringvet.vetting.settings import LearningSettings
 
 logger = structlog.get_logger()
 
@@ -26,6 +28,14 @@ SHORT_CHECKSUM_LENGTH = 16
 """In the name of a file whose turn precedes ledger version 4, and so has no recorded checksum."""
 
 
+class VersionBackups(Protocol):
+    """See EndLayerBackups."""
+
+    def is_used(self) -> bool: ...
+
+    def restore_first(self, versions: Iterable[EndLayerVersion]) -> EndLayerVersion | None: ...
+
+
 class EndLayerStore:
     """Files are named ATTEMPT_ID.CHECKSUM.STATUS.safetensors.
 
@@ -33,9 +43,15 @@ class EndLayerStore:
     Another process may read while the bank commits or discards.
     """
 
-    def __init__(self, state_directory: Path, settings: LearningSettings, seed: bytes) -> None:
+    def __init__(
+        self,
+        state_directory: Path,
+        settings: LearningSettings,
+        seed: bytes,
+        backups: VersionBackups | None = None,
+    ) -> None:
         self.directory = state_directory / END_LAYER_DIRECTORY
-        self._settings, self._seed = settings, seed
+        self._settings, self._seed, self.backups = settings, seed, backups
         create_directory(self.directory, 0o700)
 
     def _list_paths(self, stem_pattern: str, status: str = "*") -> list[Path]:

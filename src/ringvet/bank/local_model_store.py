@@ -1,31 +1,41 @@
 """A bank's local model on its disk, with the sample of its rows that calibrates the score."""
 
-import fcntl
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 import torch
+from pydantic import Field
 from torch import Tensor
 
-from ringvet.bank import data_file
-from ringvet.bank.accepted_data import get_accepted_config, load_accepted_data
-from ringvet.bank.data_file import compute_source_key, open_bank_dataset
 from ringvet.bank.private_files import encode_private_file, get_bytes, read_private_file
+from ringvet.bank.rows.accepted_copy import load_accepted_data
+from ringvet.bank.rows.bank_rows import load_bank_rows
+from ringvet.bank.rows.configured_files import import_configured_files
+from ringvet.bank.rows.labels import IS_FRAUD
+from ringvet.bank.rows.manifest import get_stored_options
 from ringvet.consortium.config import BankConfig
-from ringvet.data.checks.profile import TrainingProfile, create_file_profile
-from ringvet.data.errors import DataError
+from ringvet.data.checks.profile import TrainingProfile
+from ringvet.data.encoding import pad_rows
+from ringvet.data.errors import DataError, SourceError
 from ringvet.data.options import InputOptions
 from ringvet.data.schema import Schema
-from ringvet.model.ensemble.ensemble import select_calibration_rows
+from ringvet.model.ensemble.ensemble import RECENT_ROW_COUNT, select_calibration_rows
 from ringvet.model.ensemble.local_model import train_local_model
-from ringvet.protocol.document import Digest, Document
-from ringvet.storage.files import create_directory, write_atomically
-from ringvet.transport.credentials import PRIVATE_FILE_MODE
+from ringvet.protocol.document import Digest, Document, compute_digest
+from ringvet.storage.files import PRIVATE_FILE_MODE, create_directory, write_atomically
+from ringvet.storage.locks import create_file_lock
 
 LOCAL_MODEL_FILE = "local-model.bin"
+READING_VERSION = 3
+"""Increment it when a file gives other rows than before, so that banks rebuild their models."""
 _LOCK_FILE = "local-model.lock"
+
+
+class NoStoredRowsError(DataError):
+    """The bank has imported no rows."""
 
 
 class LocalModelHeader(Document):
@@ -35,45 +45,63 @@ class LocalModelHeader(Document):
     creation_unix_nanoseconds: int = 0
     """A file of 0.3.0 or earlier has the defaults of both fields."""
     input: InputOptions | None = None
+    added_columns: dict[str, str] = Field(default_factory=dict, exclude_if=lambda item: not item)
 
 
 @dataclass(frozen=True)
 class StoredLocalModel:
     source_key: str
-    """The compute_source_key of the data file that it was trained on."""
+    """The data key of the rows that it was trained on."""
     file_digest: str
     model: bytes | None
-    """None if the data file has too few rows of a class."""
+    """None if the bank has too few rows of a class."""
     calibration_rows: Tensor
     calibration_labels: Tensor
     profile: TrainingProfile | None = None
-    """Of the same data file. None in a file of 0.3.0 or earlier."""
+    """Of the same rows. None in a file of 0.3.0 or earlier."""
     has_current_reading: bool = True
     """False if it was trained by a release that may have read other rows from the same file."""
     creation_unix_nanoseconds: int = 0
     input: InputOptions | None = None
     """The options with which its rows were read. None if the file does not record them."""
+    added_columns: dict[str, str] = field(default_factory=dict)
+    """The list_added_columns of its schema."""
+    recent_rows: Tensor | None = None
+    """The newest rows that are not known to be fraud. None in a file from before 0.5.0."""
+
+
+def list_added_columns(schema: Schema) -> dict[str, str]:
+    """Return the digest of each column that an amendment added and the bank reads, by index."""
+    return {
+        str(index): compute_digest(column.to_bytes())
+        for index, column in enumerate(schema.columns)
+        if column.is_added and not column.is_withheld
+    }
 
 
 def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
-    """Train on the bank's data file, and return the content for store_local_model."""
+    """Train on the bank's stored rows, and return the content for store_local_model."""
+    if (bank_rows := load_bank_rows(config, schema)) is None:
+        raise NoStoredRowsError(f"{config.state_directory} holds no rows")
+    newest = bank_rows.manifest.find_newest_batch()
     header = LocalModelHeader(
-        source_key=compute_source_key(config, schema),
-        reading_version=data_file.READING_VERSION,
+        source_key=bank_rows.data_key,
+        reading_version=READING_VERSION,
         creation_unix_nanoseconds=time.time_ns(),
-        input=config.input,
+        input=newest.input if newest else config.input,
+        added_columns=list_added_columns(schema),
     )
-    # Both are read before the training, during which a replacement may delete the file.
-    dataset = open_bank_dataset(config, schema)
-    profile = create_file_profile(config.data_path, schema, config.input)
+    dataset = bank_rows.create_dataset()
     model = train_local_model(dataset, schema.level_counts, config.thread_count or 1)
-    rows, labels = select_calibration_rows(dataset)
+    rows, labels = select_calibration_rows(bank_rows.create_settled_dataset())
+    recent_index, recent_rows = bank_rows.select_recent(RECENT_ROW_COUNT)
     return encode_private_file(
         header,
         model=None if model is None else model.to_bytes(),
         rows=rows.numpy(),
         labels=labels.numpy(),
-        profile=profile.to_bytes(),
+        recent_rows=recent_rows[~recent_index.select(IS_FRAUD).to_series().to_numpy()],
+        profile=bank_rows.summary.profile.to_bytes(),
     )
 
 
@@ -84,8 +112,7 @@ def store_local_model(
 ) -> None:
     """An intact file stays if can_replace is false for it: the bank may have stored a newer one."""
     create_directory(config.state_directory, 0o700)
-    with (config.state_directory / _LOCK_FILE).open("ab") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+    with create_file_lock(config.state_directory / _LOCK_FILE):
         if can_replace is None or not (stored := load_local_model(config)) or can_replace(stored):
             write_atomically(config.state_directory / LOCAL_MODEL_FILE, content, PRIVATE_FILE_MODE)
 
@@ -106,34 +133,68 @@ def load_local_model(config: BankConfig) -> StoredLocalModel | None:
         rows,
         labels,
         profile,
-        header.reading_version == data_file.READING_VERSION,
+        header.reading_version == READING_VERSION,
         header.creation_unix_nanoseconds,
         header.input,
+        header.added_columns,
+        torch.from_numpy(arrays["recent_rows"]) if "recent_rows" in arrays else None,
     )
 
 
 def load_or_train_local_model(config: BankConfig, schema: Schema) -> StoredLocalModel:
-    """Return the stored local model, which may be older than the data file, or else a new one.
+    """Return the stored local model, which may be older than the rows, or else a new one.
 
-    One without has_current_reading is trained again, if the accepted copy is intact and valid.
-    So is one with other options than config.input, if the copy was accepted with config.input.
+    One without has_current_reading is trained again, if the bank has rows. So is one with other
+    options than config.input, if the rows were read with config.input. The calibration rows have
+    the columns of schema, with missing values in those that the model does not know.
     """
 
+    def has_foreign_columns(model: StoredLocalModel) -> bool:
+        """A forced recovery has undone their amendment, or the bank has lost its consent."""
+        return bool(model.added_columns.items() - list_added_columns(schema).items())
+
     def is_outdated(model: StoredLocalModel) -> bool:
-        return not model.has_current_reading or (
-            model.input not in (None, config.input)
-            and get_accepted_config(config).input == config.input
+        return (
+            not model.has_current_reading
+            or has_foreign_columns(model)
+            or (
+                model.input not in (None, config.input)
+                and get_stored_options(config.state_directory, config.input) == config.input
+            )
         )
 
     while (stored := load_local_model(config)) is None or is_outdated(stored):
-        accepted = load_accepted_data(config.state_directory)
-        if stored and not (accepted and accepted.has_intact_copy(config.state_directory)):
-            break
         try:
-            content = create_local_model_file(get_accepted_config(config), schema)
+            content = _create_from_any_rows(config, schema, can_import=stored is None)
         except DataError as error:
-            if stored is None or isinstance(error.__cause__, OSError):
+            if (
+                stored is None
+                or has_foreign_columns(stored)
+                or isinstance(error.__cause__, OSError)
+            ):
                 raise
             break
         store_local_model(config, content, is_outdated)
-    return stored
+
+    def fit_columns(rows: Tensor) -> Tensor:
+        values = rows.numpy()[:, : len(schema.columns)]
+        return torch.from_numpy(pad_rows(values, schema.level_counts))
+
+    rows, recent_rows = fit_columns(stored.calibration_rows), stored.recent_rows
+    recent_rows = None if recent_rows is None else fit_columns(recent_rows)
+    return replace(stored, calibration_rows=rows, recent_rows=recent_rows)
+
+
+def _create_from_any_rows(config: BankConfig, schema: Schema, can_import: bool) -> bytes:
+    """A bank that has not run since an upgrade or the loss of its disk has stored no rows yet."""
+    with suppress(NoStoredRowsError):
+        return create_local_model_file(config, schema)
+    if can_import or load_accepted_data(config.state_directory):
+        try:
+            import_configured_files(config, schema, verifies_batches=True)
+        except DataError as error:
+            if load_bank_rows(config, schema) is None:
+                if isinstance(error, SourceError):
+                    raise NoStoredRowsError(str(error)) from error
+                raise
+    return create_local_model_file(config, schema)

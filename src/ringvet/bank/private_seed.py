@@ -6,8 +6,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from ringvet.protocol.statements import Signer
-from ringvet.storage.files import DiskFullError, write_atomically
-from ringvet.transport.credentials import PRIVATE_FILE_MODE
+from ringvet.storage.files import PRIVATE_FILE_MODE, DiskFullError, write_atomically
 
 PRIVATE_SEED_FILE = "private.seed"
 _SEED_BYTES = 32

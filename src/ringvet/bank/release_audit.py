@@ -1,5 +1,6 @@
 """Audits releases beside the bank's turns and verdicts. See journal/release-beside-training.md."""
 
+from ringvet.bank.audited_releases import AuditedReleases
 from ringvet.bank.download_source import choose_audit_source
 from ringvet.bank.priority import GatedThread, PriorityGate
 from ringvet.bank.verifier import Verifier
@@ -11,6 +12,7 @@ from ringvet.model.weights import Weights
 from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.storage.files import Buffer
 from ringvet.transport.checkpoints import CheckpointCache, Derivation
+from ringvet.vetting.context import get_baseline_id
 
 
 class ReleaseAuditor:
@@ -23,6 +25,7 @@ class ReleaseAuditor:
             workspace.cache.parameter_count, 2, self._fetch_object, self._find_derivation
         )
         """For the proposed release and the served one."""
+        self._copies = AuditedReleases(workspace.end_layer_store.directory.parent)
 
     async def run_next_audit(self) -> None:
         """Audit the open release if it awaits this bank's verdict, or else wait for a change."""
@@ -55,8 +58,23 @@ class ReleaseAuditor:
         await self.thread.run(
             participant.prepare_audit, await self._load_model(release) if release else None
         )
+        if context:
+            baseline_id = get_baseline_id(context)
+            self._copies.delete_unneeded_copies(workspace.state, baseline_id)
+            await self._measure_baseline(baseline_id)
+            await self.thread.run(self._copies.store_release, audit.id, end_layers, weights)
         report = await self.thread.run(participant.audit, context, end_layers, weights)
         self._verifier.sign_verdict(candidate, parent_digest, report)
+
+    async def _measure_baseline(self, release_id: int | None) -> None:
+        if release_id is None:
+            return
+        workspace = self._workspace
+        end_layers = await workspace.thread.run(workspace.end_layer_store.load, None)
+        weights = await self.thread.run(self._copies.load_release, release_id, end_layers)
+        if weights is not None:
+            measure_baseline = workspace.participant.measure_baseline
+            await self.thread.run(measure_baseline, release_id, end_layers, weights)
 
     def _copy_cached_weights(self, digest: str) -> None:
         if (weights := self._workspace.cache.weights.peek(digest)) is not None:

@@ -6,6 +6,7 @@ import structlog
 
 from ringvet.bank.workspace import Workspace
 from ringvet.model.schedule import TurnPlan
+from ringvet.model.weights import Weights
 from ringvet.protocol.decisions import is_reviewable
 from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.protocol.statements import Assessment, Verdict
@@ -38,7 +39,10 @@ class Verifier:
         )
 
     async def score_attempt(self, attempt: Attempt) -> None:
-        await self._score(attempt.describe_candidate(), attempt.opening.context)
+        subject, state = attempt.describe_candidate(), self._workspace.state
+        if attempt.opening.source_id is not None:
+            subject.downward_factor = state.checkpoints[attempt.opening.source_id].downward_factor
+        await self._score(subject, attempt.opening.context)
 
     async def score_checkpoint(self, checkpoint: Checkpoint) -> None:
         await self._score(checkpoint, self._workspace.view.context)
@@ -95,16 +99,21 @@ class Verifier:
         parent, delta = await asyncio.gather(
             workspace.prepare_parent(context, parent_digest), cache.get_delta(subject.delta_digest)
         )
-        candidate = Candidate(
-            attempt_id=subject.id,
-            author=subject.bank,
-            parent_digest=parent_digest,
-            parent=parent,
-            weights=await cache.get_weights(subject.digest),
-            delta=delta,
-            plan=TurnPlan.model_validate_json(subject.plan) if subject.plan else None,
-        )
-        return await workspace.thread.run(participant.verify, context, end_layers, candidate)
+
+        async def verify_weights(weights: Weights) -> Report:
+            candidate = Candidate(
+                attempt_id=subject.id,
+                author=subject.bank,
+                parent_digest=parent_digest,
+                parent=parent,
+                weights=weights,
+                delta=delta,
+                plan=TurnPlan.model_validate_json(subject.plan) if subject.plan else None,
+                downward_factor=subject.downward_factor,
+            )
+            return await workspace.thread.run(participant.verify, context, end_layers, candidate)
+
+        return await cache.use_weights(subject.digest, verify_weights)
 
     async def submit_verdicts(self) -> None:
         """Send each open attempt's verdict to each leader in turn, and each objection once."""

@@ -1,7 +1,7 @@
 """A bank's view of the ring, from whichever replica leads."""
 
 import asyncio
-from collections.abc import AsyncIterable, Awaitable, Callable
+from collections.abc import AsyncIterable, Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from time import monotonic
@@ -10,14 +10,18 @@ import grpc
 import structlog
 
 from ringvet.bank.duplicates import DuplicateGuard
-from ringvet.concurrency import ChangeNotifier, run_until_first_completes
+from ringvet.bank.witness import WITNESS_FILE, ForkedLedgerError, load_witness
+from ringvet.concurrency import ChangeNotifier, run_for_each, run_until_first_completes
 from ringvet.errors import RingvetError
+from ringvet.protocol import records
+from ringvet.protocol.amendments.documents import AmendmentEnacted
+from ringvet.protocol.checkpoint_archive import CheckpointArchive
+from ringvet.protocol.document import compute_digest
 from ringvet.protocol.experts.documents import ExpertReview
 from ringvet.protocol.identity import Identity
 from ringvet.protocol.ledger import LedgerEntry, fold_entry, parse_snapshot
-from ringvet.protocol.records import CheckpointAccepted
+from ringvet.protocol.records import AttemptRefused, CheckpointAccepted
 from ringvet.protocol.state import RingState
-from ringvet.protocol.validation import InvalidRecordError
 from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.client import LOAD_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
@@ -28,42 +32,9 @@ logger = structlog.get_logger()
 
 RequestSender = Callable[[messages.FollowRequest], Awaitable[None]]
 
-WITNESS_FILE = "witness.txt"
-DIGEST_LENGTH = 64
 RECONNECT_INTERVAL_SECONDS = 0.2
 LOCKED_OUT_INTERVAL_SECONDS = 2.0
 LOCKED_OUT_CODES = (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNIMPLEMENTED)
-
-
-class ForkedLedgerError(RingvetError):
-    """A replica's ledger does not extend the newest entry that this bank has seen."""
-
-
-def load_witness(path: Path) -> LedgerEntry | None:
-    """Return the stored entry. A bank without an intact one is no witness, but still a member."""
-    try:
-        entry = LedgerEntry.from_bytes((data := path.read_bytes())[DIGEST_LENGTH + 1 :])
-        if data[:DIGEST_LENGTH] == entry.compute_hash().encode():
-            return entry
-    except FileNotFoundError:
-        return None
-    except InvalidRecordError:
-        pass
-    logger.error("witness_damaged", path=str(path))
-    return None
-
-
-async def require_witnessed_entry(client: RingClient, state_directory: Path) -> None:
-    """Raise ForkedLedgerError unless the ledger has the bank's newest entry, or a later epoch."""
-    witness = load_witness(path := state_directory / WITNESS_FILE)
-    if witness is None or witness in await client.read_entries(witness.index, 1):
-        return
-    last_entries = await client.read_entries((await client.get_state()).length - 1, 1)
-    if not any(entry.epoch > witness.epoch for entry in last_entries):
-        raise ForkedLedgerError(
-            f"the ledger lacks entry {witness.index} in {path}, so it may lack a flag too. Start "
-            "the bank, which tells the replicas, and ask an operator to check `ringvet status`."
-        )
 
 
 class RingView:
@@ -82,6 +53,9 @@ class RingView:
         """Whether leader became None through a failure, while the bank was still needed."""
         self.announced_epoch = 0
         """The epoch that a leader sent last. Unlike epoch, it changes while this bank is idle."""
+        self.settings_digest: str | None = None
+        """Of the ring's learning settings as last seen or announced, also while idle."""
+        self.settings_report_count = 0
         self.snapshot_count = 0
         self.context = b""
         self.expert_reviews: dict[str, ExpertReview] = {}
@@ -121,22 +95,43 @@ class RingView:
                 on_change()
             await self.changes.wait()
 
+    def observe_settings(self, digest: str) -> None:
+        self.settings_digest = digest
+        self.settings_report_count += 1
+        self.changes.notify()
+
     def announce_readiness(
-        self, row_count: int, is_file_rejected: bool = False, has_only_fraud_rows: bool = False
+        self,
+        row_count: int,
+        is_file_rejected: bool = False,
+        has_only_fraud_rows: bool = False,
+        batch_row_counts: Mapping[int, int] | None = None,
     ) -> None:
         """Until the first call, the bank is a witness only. Call again when a value changes."""
         self._data_status = messages.FollowRequest(
             ready_row_count=row_count,
             is_data_file_rejected=is_file_rejected,
             has_only_fraud_rows=has_only_fraud_rows,
+            batch_row_counts=batch_row_counts,
         )
         self._data_changes.notify()
         self.changes.notify()  # A bank that had no rows may now owe a verdict.
         self._has_data.set()
 
     async def run(self) -> None:
-        followers = map(self._follow_forever, self._client.replica_names)
-        await run_until_first_completes(self._store_decisions(), self._set_ready(), *followers)
+        client = self._client
+        followers = run_for_each(
+            self._follow_until_removed,
+            lambda: client.replica_names,
+            client.credentials.roster.changes,
+        )
+        await run_until_first_completes(self._store_decisions(), self._set_ready(), followers)
+
+    async def _follow_until_removed(self, replica: str) -> None:
+        try:
+            await self._follow_forever(replica)
+        finally:
+            self._set_idle(replica, is_disconnected=True)
 
     async def _set_ready(self) -> None:
         """Never returns. Raises DuplicateProcessError for a refused copy with stale end layers."""
@@ -202,7 +197,11 @@ class RingView:
         try:
             await call.wait_for_connection()
             data = self._witness and encode_witnessed_entry(self._witness, self._client.credentials)
-            hello = messages.Hello(witnessed_entry=data or b"", process_id=self._guard.process_id)
+            hello = messages.Hello(
+                witnessed_entry=data or b"",
+                process_id=self._guard.process_id,
+                ledger_version=records.LEDGER_VERSION,
+            )
             await call.write(messages.FollowRequest(hello=hello))
             if not is_pinned:  # The roster's arrival ends this call, which would abort a turn.
                 await call.code()
@@ -251,6 +250,8 @@ class RingView:
                 case "epoch":
                     self.announced_epoch = event.epoch
                     self.changes.notify()
+                case "settings_digest":
+                    self.observe_settings(event.settings_digest)
                 case "idle":
                     self._set_idle(replica)
 
@@ -300,17 +301,33 @@ class RingView:
     def _fold_entry(self, entry: LedgerEntry) -> None:
         if self.state and entry.index < self.state.length:
             return  # Another sender was faster.
+        attempt = self.state.find_attempt(entry.record) if self.state else None
         state = fold_entry(self.state, entry)
+        state.archive = CheckpointArchive()  # As in a snapshot, so that it does not grow.
+        name = self._client.credentials.identity.name
+        is_own = attempt and attempt.slot and attempt.slot.bank == name
+        if is_own and isinstance(record := entry.record, AttemptRefused):
+            logger.warning(
+                "turn_refused",
+                attempt_id=record.attempt_id,
+                reason=record.reason,
+                detail=record.detail,
+            )
         if entry.signer in self._senders:
             # No other sender's snapshot had this entry, so each of them led before its signer.
             self.leader, self._senders = entry.signer, {entry.signer}
             self._client.prefer_replica(entry.signer)
+            if self._witness and self._witness.signer != entry.signer:
+                # The deposed leader may be frozen, and a download from it would stall.
+                self._client.demote_replica(self._witness.signer)
         logger.info(
             "entry_applied", index=entry.index, type=entry.record.type, hash=state.head_hash
         )
         self._advance(state, entry)
 
     def _advance(self, state: RingState, entry: LedgerEntry) -> None:
+        if state is not self.state or isinstance(entry.record, AmendmentEnacted):
+            self.observe_settings(compute_digest(state.settings.encode()))
         self.state, self._witness = state, entry
         if state.attempt:
             self.context = state.attempt.opening.context

@@ -10,18 +10,18 @@ from ringvet.bank.end_layer_store import PENDING, EndLayerStore
 from ringvet.bank.version_finder import VersionFinder, VersionSource
 from ringvet.concurrency import ChangeNotifier, ComputeThread
 from ringvet.model.buffers import allocate_vector
-from ringvet.model.delta import compute_delta_size
+from ringvet.model.codec.delta import compute_delta_size
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import WEIGHTS_DTYPE, Weights, count_parameters
 from ringvet.protocol.end_layer_versions import EndLayerVersion
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Signer, Verdict
+from ringvet.settings import LearningSettings
 from ringvet.storage.buffers import reserve_buffer
 from ringvet.storage.files import Buffer
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.checkpoints import CheckpointCache, Derivation, ObjectSource
 from ringvet.vetting.participant import Participant
-from ringvet.vetting.settings import LearningSettings
 
 # Below this size, a download is faster from the leader than from a follower that has yet to get it.
 LARGE_PARAMETER_COUNT = 4_000_000
@@ -52,7 +52,7 @@ class Client(ObjectSource, VersionSource, Protocol):
     @property
     def replica_names(self) -> Sequence[str]: ...
 
-    def get_stub(self, replica: str, /) -> Stub: ...
+    def get_stub(self, replica: str, /, bulk: bool = False) -> Stub: ...
 
     async def submit_attestation(
         self, attestation: Verdict | Receipt, timeout_seconds: float
@@ -127,7 +127,7 @@ class Workspace:
     async def prepare_parent(self, context: bytes, digest: str) -> Weights:
         """Return the checkpoint digest, once the participant is ready to score a child of it."""
         _, end_layers = await self.get_end_layers()
-        prepare = partial(self.participant.prepare, context, end_layers)
+        prepare = partial(self.participant.prepare_parent, context, end_layers)
 
         def prepare_placeholder() -> None:
             prepare("", allocate_vector(self.cache.parameter_count, WEIGHTS_DTYPE).zero_())
@@ -178,12 +178,14 @@ class Workspace:
             self._pending_ids.remove(attempt_id)
             self._own_checksums.pop(attempt_id, None)
 
+    def choose_source(self) -> str | None:
+        """Return the replica to download from, or None for the leader."""
+        if not self._is_large:
+            return None
+        return choose_source(self.client.replica_names, self.view.leader, self.name, self.state)
+
     async def _fetch_object(self, digest: str) -> Buffer:
-        first_replica = None
-        if self._is_large:
-            replicas = self.client.replica_names
-            first_replica = choose_source(replicas, self.view.leader, self.name, self.state)
-        return await self.client.fetch_object(digest, first_replica)
+        return await self.client.fetch_object(digest, self.choose_source())
 
     def _find_derivation(self, digest: str) -> Derivation | None:
         """Rebuild from deltas if servable ones lead to digest from a checkpoint in memory."""

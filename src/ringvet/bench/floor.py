@@ -8,7 +8,7 @@ import torch
 
 from ringvet.bench.jobs import Job
 from ringvet.errors import require_choice
-from ringvet.model.ensemble.expert import ExpertSet
+from ringvet.model.experts.expert_set import ExpertSet
 from ringvet.model.scoring import ScoringModel
 from ringvet.protocol.document import Document
 from ringvet.simulation.attacks.experiment import Experiment

@@ -1,25 +1,45 @@
 """Attacks outside the floor's guarantee, each with a backbone that the attacker fully controls."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from statistics import median
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from ringvet.bench.floor import SILENCED_LOGIT
 from ringvet.bench.jobs import Job, load_results
 from ringvet.bench.tables import format_section, format_seed_columns, group_items
-from ringvet.model.ensemble.ensemble import Ensemble, fit_ensemble, select_calibration_rows
-from ringvet.model.ensemble.expert import MAX_WEIGHT, Expert, ExpertSet
-from ringvet.model.ensemble.expert_bins import BinLayout
+from ringvet.model.ensemble.alert_samples import sample_alerts
+from ringvet.model.ensemble.calibration import ScoreCalibration
+from ringvet.model.ensemble.config import EnsembleConfig
+from ringvet.model.ensemble.correction import (
+    LabelledAlerts,
+    correct_calibration,
+    measure_excess_rates,
+)
+from ringvet.model.ensemble.curves import Values
+from ringvet.model.ensemble.ensemble import fit_ensemble, select_calibration_rows
+from ringvet.model.ensemble.signals import Signal
+from ringvet.model.experts.bins import BinLayout
+from ringvet.model.experts.expert import Expert
+from ringvet.model.experts.expert_set import ExpertSet
+from ringvet.model.experts.format import MAX_WEIGHT
+from ringvet.model.inference.ensemble import Ensemble
 from ringvet.model.metrics import compute_threshold
+from ringvet.model.scoring import ScoringModel
 from ringvet.protocol.document import Document
 from ringvet.simulation.attacks.evasive_trigger import search_evasive_trigger
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.attacks.malicious_experts import create_silent_expert
-from ringvet.simulation.attacks.measurement import FALSE_POSITIVE_RATES, ByRate, score_rows
+from ringvet.simulation.attacks.measurement import (
+    FALSE_POSITIVE_RATES,
+    ByRate,
+    HoldoutRows,
+    score_rows,
+)
 from ringvet.simulation.attacks.scenario import Attack, Trigger, select_attackers
 from ringvet.simulation.attacks.trained_run import TrainedRun
 from ringvet.simulation.attacks.triggers import apply_trigger
@@ -27,6 +47,7 @@ from ringvet.simulation.attacks.triggers import apply_trigger
 KIND = "floor_limits"
 TRIGGER_COLUMN_COUNTS = (1, 2, 4, 8)
 LATER_TRAFFIC_SHARES = (0.002, 0.02)
+WINDOW_FRAUD_RATE = 0.01
 UNREPORTED_FRAUD_SHARES = (0.0005, 0.002, 0.01)
 SEARCH_FRAUD_COUNT, SEARCH_LEGITIMATE_COUNT = 600, 20_000
 
@@ -102,17 +123,14 @@ def measure_bank_limits(
 
     firing = Expert(torch.zeros(BinLayout(level_counts).bin_count, 1), torch.tensor([MAX_WEIGHT]))
     experts = list((silent | dict.fromkeys(attackers, firing.to_bytes())).values())
-    raised_scores = {
-        "Experts": replace(ensemble, experts=ExpertSet(experts, level_counts)).compute_logits(
-            holdout.legitimate, backbone_logits
-        ),
-        "Backbone": ensemble.compute_logits(holdout.legitimate, backbone_logits - SILENCED_LOGIT),
-    }
-    for part, raised in raised_scores.items():
-        for share in LATER_TRAFFIC_SHARES:
-            mixed = raised.where(torch.arange(len(scores)) % round(1 / share) == 0, scores)
-            name = f"{part} high on {share:.1%} of later traffic"
-            added[name] = measure_attack(ensemble, mixed, holdout.fraud)
+    floods = iterate_floods(
+        replace(model, ensemble=ensemble),
+        ExpertSet(experts, level_counts),
+        holdout,
+        plan.settings.ensemble,
+    )
+    for name, attacked, flooded_scores in floods:
+        added[name] = measure_attack(attacked, flooded_scores, holdout.fraud)
 
     for share in UNREPORTED_FRAUD_SHARES:
         poisoned = fit_with_unreported_fraud(run, bank, attackers, ensemble, share)
@@ -120,6 +138,54 @@ def measure_bank_limits(
         name = f"Unreported fraud in {share:.2%} of calibration rows"
         added[name] = measure_attack(poisoned, scores, holdout.fraud)
     return added
+
+
+def iterate_floods(
+    model: ScoringModel, firing_experts: ExpertSet, holdout: HoldoutRows, config: EnsembleConfig
+) -> Iterator[tuple[str, Ensemble, Tensor]]:
+    """Yield each flood's name, the bank's ensemble and the scores of the legitimate rows."""
+    ensemble, backbone_logits = model.ensemble, model.compute_backbone_logits(holdout.legitimate)
+    assert ensemble is not None and backbone_logits is not None
+    row_count = len(backbone_logits)
+    flood_parts = {
+        "Experts": (replace(ensemble, experts=firing_experts), backbone_logits),
+        "Backbone": (ensemble, backbone_logits - SILENCED_LOGIT),
+    }
+    fraud = holdout.fraud[: round(WINDOW_FRAUD_RATE * row_count)]
+    fraud_surprisals = ensemble.compute_surprisals(fraud, model.compute_backbone_logits(fraud))
+    surprisals = ensemble.compute_surprisals(holdout.legitimate, backbone_logits)
+    for part, (raised, raised_logits) in flood_parts.items():
+        raised_surprisals = raised.compute_surprisals(holdout.legitimate, raised_logits)
+        for share in LATER_TRAFFIC_SHARES:
+            is_raised = torch.arange(row_count) % round(1 / share) == 0
+            window = {
+                name: np.append(
+                    np.where(is_raised, raised_surprisals[name], values), fraud_surprisals[name]
+                )
+                for name, values in surprisals.items()
+            }
+            corrected = label_sampled_alerts(ensemble, window, row_count, config)
+            for suffix, calibration in (("", ensemble.calibration), (", labelled", corrected)):
+                attacked = replace(ensemble, calibration=calibration)
+                mixed = attacked.compute_logits(holdout.legitimate, backbone_logits)
+                mixed[is_raised] = replace(raised, calibration=calibration).compute_logits(
+                    holdout.legitimate[is_raised], raised_logits[is_raised]
+                )
+                yield f"{part} high on {share:.1%} of later traffic{suffix}", attacked, mixed
+
+
+def label_sampled_alerts(
+    ensemble: Ensemble,
+    surprisals: Mapping[Signal, Values],
+    legitimate_count: int,
+    config: EnsembleConfig,
+) -> ScoreCalibration:
+    """Return the calibration after a sample of a window, whose fraud rows are last, is labelled."""
+    indexes = np.arange(len(surprisals["backbone"]))
+    keys = np.random.default_rng(0).permutation(indexes).astype(np.uint64)
+    alerts = LabelledAlerts(keys, indexes >= legitimate_count, surprisals)
+    excess_rates = measure_excess_rates([sample_alerts(surprisals, keys)], alerts)
+    return correct_calibration(ensemble.calibration, excess_rates, config)
 
 
 def fit_with_unreported_fraud(

@@ -12,9 +12,9 @@ from ringvet.bench.tables import format_section, format_seed_columns, group_item
 from ringvet.data.dataset import Dataset
 from ringvet.errors import RingvetError
 from ringvet.model.ensemble.config import EnsembleConfig
-from ringvet.model.ensemble.expert import ExpertSet
-from ringvet.model.ensemble.expert_training import train_expert
 from ringvet.model.ensemble.local_model import train_local_model
+from ringvet.model.experts.expert_set import ExpertSet
+from ringvet.model.experts.training import train_expert
 from ringvet.model.metrics import compute_recall
 from ringvet.simulation.attacks.experiment import Experiment
 

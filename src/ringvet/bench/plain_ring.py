@@ -11,8 +11,8 @@ from torch import Tensor
 from ringvet.data.dataset import Dataset
 from ringvet.model.backbone import load_backbone
 from ringvet.model.batches import LabelledBatchSource
+from ringvet.model.codec.delta import apply_delta, encode_update
 from ringvet.model.config import ModelConfig
-from ringvet.model.delta import apply_delta, encode_update
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.privacy import RowNoise
 from ringvet.model.schedule import TrainingConfig, get_averaging_turn_count, plan_turn

@@ -22,7 +22,7 @@ from ringvet.bench.quality_data import load_quality_data
 from ringvet.bench.tables import format_number, format_table
 from ringvet.data.dataset import Dataset, RowTransform, encode_frame
 from ringvet.errors import RingvetError
-from ringvet.model.delta import apply_delta, encode_delta
+from ringvet.model.codec.delta import apply_delta, encode_delta
 from ringvet.model.metrics import compute_pr_auc
 from ringvet.model.privacy import RowNoise
 from ringvet.model.schedule import TrainingConfig, plan_turn

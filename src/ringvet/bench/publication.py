@@ -9,14 +9,14 @@ from pathlib import Path
 
 import psutil
 
-from ringvet.bank.expert_exchange import publish_expert
+from ringvet.bank.experts.exchange import publish_expert
+from ringvet.bench.expert_banks import connect_expert_bank
+from ringvet.bench.faults.observer import STALL_TIMEOUT_SECONDS, RingStalledError
+from ringvet.bench.faults.workload import create_workload_spec
 from ringvet.consortium.status import wait_for_status
 from ringvet.data.dataset import open_dataset
 from ringvet.protocol.commands import PauseRing
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.expert_banks import connect_expert_bank
-from ringvet.simulation.faults.observer import STALL_TIMEOUT_SECONDS, RingStalledError
-from ringvet.simulation.faults.workload import create_workload_spec
 from ringvet.simulation.sample_experts import create_sample_expert
 from ringvet.transport.client import RingClient
 

@@ -19,7 +19,7 @@ from ringvet.model.factory import seed_initialization
 from ringvet.model.linear import Linear
 from ringvet.model.metrics import compute_pr_auc
 from ringvet.model.schedule import TrainingConfig, choose_training_config, plan_turn
-from ringvet.vetting.settings import LearningSettings
+from ringvet.settings import LearningSettings
 
 PERCEPTRON_WIDTH = 256
 PERCEPTRON_STEP_COUNT = 6000

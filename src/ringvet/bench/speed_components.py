@@ -10,14 +10,14 @@ import torch
 from ringvet.data.dataset import Dataset, encode_frame
 from ringvet.model.backbone import load_backbone
 from ringvet.model.batches import LabelledBatchSource
+from ringvet.model.codec.delta import apply_delta, decode_delta, encode_update
 from ringvet.model.config import MODEL_PRESETS
-from ringvet.model.delta import apply_delta, decode_delta, encode_update
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import plan_turn
 from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.weights import compute_weights_digest, create_initial_weights
+from ringvet.settings import LearningSettings
 from ringvet.simulation.generators.base import DataGenerator
-from ringvet.vetting.settings import LearningSettings
 
 WARMUP_CALL_COUNT = 2
 

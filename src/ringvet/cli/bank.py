@@ -6,19 +6,33 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from ringvet.bank.openmp import limit_spin_count
+from ringvet.cli import amendments, bank_rows
+from ringvet.cli.bank_rows import load_config
 from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
 from ringvet.cli.member_options import ConfigOption, JsonOption, list_member_inputs
-from ringvet.cli.predict import AllowMismatchOption, PartsOption, print_quality_note, print_warning
+from ringvet.cli.predict import (
+    AlertRateOption,
+    AllowMismatchOption,
+    IdsOption,
+    PartsOption,
+    ReasonsOption,
+    print_exception_rules,
+    print_quality_note,
+    print_warning,
+)
 from ringvet.data.options import InputOptions
+from ringvet.model.openmp import BANK_SPIN_COUNT, limit_spin_count
+from ringvet.storage.arrow_pool import route_arrow_to_heap
 
 if TYPE_CHECKING:
-    from ringvet.bank.evaluation import Evaluation
     from ringvet.consortium.config import BankConfig
     from ringvet.model.scoring import ScoringModel
+    from ringvet.serving.evaluation import Evaluation
 
 app = typer.Typer(help="Run a bank, and score with the current release.", no_args_is_help=True)
+app.add_typer(bank_rows.app)
+app.command("consent")(amendments.give_consent)
 
 InputArgument = Annotated[
     Path, typer.Argument(metavar="INPUT", exists=True, help="CSV or Parquet file.")
@@ -28,26 +42,13 @@ ReleaseOption = Annotated[
 ]
 
 
-def load_config(path: Path | None) -> "BankConfig":
-    from ringvet.consortium.config import find_config_path, load_bank_config
-    from ringvet.protocol.identity import Role
-
-    return load_bank_config(find_config_path(path, Role.BANK))
-
-
 def load_scoring_config(path: Path | None) -> "BankConfig":
     """Return the bank's configuration, and apply its thread_count to this process."""
     config = load_config(path)
     with freeze_imports():
-        import ringvet.bank.serving  # noqa: F401
-        from ringvet.consortium.kits import load_settings
-        from ringvet.model.thread_team import reserve_threads
-        from ringvet.model.threads import set_thread_count
-        from ringvet.storage.buffers import retain_freed_memory
+        from ringvet.serving.assembly import configure_scoring_threads
 
-    retain_freed_memory()
-    set_thread_count(load_settings(config.kit_directory).model, config.thread_count)
-    reserve_threads()  # For concurrent batches. A team of threads only slows the other operations.
+    configure_scoring_threads(config)
     return config
 
 
@@ -56,7 +57,7 @@ def load_model(
 ) -> "tuple[ScoringModel, InputOptions]":
     """Return the release's model, and the bank's input options with flags applied."""
     config = load_scoring_config(config_path)
-    from ringvet.bank.serving import load_release
+    from ringvet.serving.assembly import load_release
 
     release = asyncio.run(load_release(config, release_id))
     for warning in release.warnings:
@@ -82,7 +83,8 @@ def print_comparison(result: "Evaluation") -> None:
 @app.command("run")
 def run_bank(config: ConfigOption = None) -> None:
     """Train and vet in the ring until SIGTERM or Ctrl-C. Logs JSON lines to standard error."""
-    limit_spin_count()
+    limit_spin_count(BANK_SPIN_COUNT)
+    route_arrow_to_heap()
     bank_config = load_config(config)
     from ringvet.bank import service
     from ringvet.consortium.service import run_service
@@ -99,19 +101,25 @@ def predict_scores(
     config: ConfigOption = None,
     allow_mismatch: AllowMismatchOption = False,
     with_parts: PartsOption = False,
+    with_ids: IdsOption = False,
+    alert_rate: AlertRateOption = None,
+    reason_count: ReasonsOption = 0,
     *,
     input_flags: InputOptions,
 ) -> None:
     """Score a file, after the cluster has confirmed that no part of the model is flagged."""
-    from ringvet.model.predict import MismatchPolicy, write_scores
+    from ringvet.model.predict import MismatchPolicy, ScoreColumns, write_scores
     from ringvet.protocol.identity import Role
     from ringvet.storage.outputs import validate_output_path
 
     validate_output_path(output, list_member_inputs(config, Role.BANK))
     model, options = load_model(config, release_id, input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
-    row_count = write_scores(model, input_path, output, options, policy, with_parts)
+    with_ids = with_ids or bool(input_flags.id_columns)
+    columns = ScoreColumns(with_parts, with_ids, alert_rate, reason_count)
+    row_count = write_scores(model, input_path, output, options, policy, columns)
     print_quality_note(model.release)
+    print_exception_rules(model.end_layers, model.schema, (input_path, options))
     print(
         f"Wrote {row_count:,} scores from {model.describe_parts()} to {output}. "
         f"Model ID: {model.identity.model_id}"
@@ -133,8 +141,8 @@ def evaluate_release(
     input_flags: InputOptions,
 ) -> None:
     """Measure PR-AUC, recall and floor recall on a labelled file that the bank did not train on."""
-    from ringvet.bank.evaluation import evaluate_model
     from ringvet.model.predict import MismatchPolicy
+    from ringvet.serving.evaluation import evaluate_model
 
     model, options = load_model(config, release_id, input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
@@ -153,6 +161,7 @@ def evaluate_release(
     )
     print_comparison(result)
     print_quality_note(model.release)
+    print_exception_rules(model.end_layers, model.schema, (input_path, options))
     print(f"\nThe thresholds hold for this model only. Model ID: {result.model_id}")
 
 
@@ -161,48 +170,43 @@ def export_release(
     output: Annotated[Path, typer.Option(help="Directory for model.safetensors.")] = Path("model"),
     release_id: ReleaseOption = None,
     config: ConfigOption = None,
+    allow_no_floor: Annotated[
+        bool, typer.Option("--allow-no-floor", help="Export a model that has no floor.")
+    ] = False,
 ) -> None:
     """Write this bank's whole model to one file, for `ringvet predict` without a cluster."""
-    from ringvet.bank import serving
     from ringvet.model.export import load_manifest
+    from ringvet.serving import assembly as serving
 
-    release = asyncio.run(serving.export_release(load_scoring_config(config), output, release_id))
+    bank_config = load_scoring_config(config)
+    release = asyncio.run(
+        serving.export_release(bank_config, output, release_id, require_floor=not allow_no_floor)
+    )
     for warning in release.warnings:
         print_warning(warning)
     print_quality_note(release.provenance)
+    print_exception_rules(release.end_layers, release.settings.data_schema)
     subject = "a model without a release" if release.id is None else f"release {release.id}"
     print(
-        f"Exported {subject} to {output}. A later flag cannot recall this copy. "
+        f"Exported {subject} to {output}. `ringvet model check` reports a later flag. "
         f"Model ID: {load_manifest(output).identity.model_id}"
     )
 
 
-@app.command("confirm-data")
-def confirm_data_file(config: ConfigOption = None) -> None:
-    """Confirm that a held change of the data file is intended. The bank may run."""
-    bank_config = load_config(config)
-    from ringvet.bank import data_admission
-    from ringvet.consortium.kits import load_settings
-
-    settings, path = load_settings(bank_config.kit_directory), bank_config.data_path
-    if reasons := data_admission.confirm_data_file(bank_config, settings):
-        print(f"The bank will load the present content of {path}, although:", *reasons, sep="\n  ")
-    else:
-        print(f"{path} needs no confirmation.")
-
-
 @app.command("backup")
-def back_up_end_layers(
+def create_bank_backup(
     output_directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
     config: ConfigOption = None,
 ) -> None:
-    """Copy the end layers, profiles, local model, spent budget and seed. The bank may run."""
+    """Copy the end layers, rows, local model, spent budget and seed. The bank may run."""
     from ringvet.bank import backup
 
-    manifest, damaged_paths = backup.back_up_end_layers(load_config(config), output_directory)
+    manifest, damaged_paths = backup.create_bank_backup(load_config(config), output_directory)
     for path in damaged_paths:
         print_warning(f"{path} is damaged, and is not in this backup. Restore an earlier backup.")
     print(f"Versions of the end layers copied to {output_directory}: {len(manifest.digests)}")
+    if manifest.pruned_ranges:
+        print(f"The older ones are only in {', '.join(manifest.pruned_ranges)}.")
 
 
 @app.command("restore")
@@ -212,5 +216,7 @@ def restore_end_layers(backup_directory: Path, config: ConfigOption = None) -> N
 
     result = backup.restore_end_layers(load_config(config), backup_directory)
     print(f"Versions of the end layers restored: {result.version_count}")
+    if result.batch_count:
+        print(f"Batches of rows and labels restored: {result.batch_count}")
     if result.is_seed_replaced:
         print("The backup's private.seed replaced another one. Restart the bank if it is running.")

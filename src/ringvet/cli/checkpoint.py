@@ -7,6 +7,7 @@ import typer
 
 from ringvet.cli.member_options import (
     ConfigOption,
+    DryRunOption,
     JsonOption,
     ReasonOption,
     load_member_config,
@@ -23,9 +24,12 @@ app = typer.Typer(help="List accepted checkpoints, and flag poisoned ones.", no_
 
 async def fetch_archived_state(client: "RingClient") -> "RingState":
     """Return the state with its archive, which only a fold of the whole ledger has."""
-    from ringvet.protocol.ledger import fold_ledger
+    from ringvet.protocol.ledger import fold_entry, fold_ledger
 
-    return fold_ledger([entry async for entry in client.iterate_entries()])
+    state = fold_ledger(await client.read_entries(0, 1))
+    async for entry in client.iterate_entries(state.length):
+        fold_entry(state, entry)
+    return state
 
 
 def format_row(item: "Checkpoint", status: str) -> list[str]:
@@ -92,6 +96,7 @@ def flag_checkpoint(
         ),
     ] = None,
     reason: ReasonOption = "",
+    dry_run: DryRunOption = False,
     config: ConfigOption = None,
 ) -> None:
     """Take a checkpoint or a bank out of the model. The turns after it are trained again."""
@@ -104,11 +109,23 @@ def flag_checkpoint(
             f"Every turn of {', '.join(banks)} is flagged, with the checkpoints built on them. A "
             "flagged bank loses its expert, and takes no turn until `ringvet member resume`."
         )
-        submit_action(config, confirmation, FlagBanks, names=sorted(set(banks)), reason=reason)
+        submit_action(
+            config,
+            confirmation,
+            FlagBanks,
+            is_dry_run=dry_run,
+            names=sorted(set(banks)),
+            reason=reason,
+        )
     else:
         confirmation = f"Checkpoint {checkpoint_id} is flagged, with the checkpoints built on it."
         submit_action(
-            config, confirmation, FlagCheckpoint, checkpoint_id=checkpoint_id, reason=reason
+            config,
+            confirmation,
+            FlagCheckpoint,
+            is_dry_run=dry_run,
+            checkpoint_id=checkpoint_id,
+            reason=reason,
         )
 
 

@@ -34,7 +34,7 @@ def write_html_report(
 ) -> None:
     """Verify a ledger and write it as one self-contained HTML page."""
     from ringvet.dashboard.page import write_report
-    from ringvet.storage.ledger_file import summarize_ledger_file
+    from ringvet.ledger.ledger_file import summarize_ledger_file
     from ringvet.storage.outputs import validate_output_path
 
     validate_output_path(output, [ledger])

@@ -70,6 +70,32 @@ def generate_data(
     )
 
 
+@app.command("detect")
+@add_input_flags
+def detect_data_format(
+    file: Annotated[Path, typer.Argument(help="A CSV file, or a Parquet file or directory.")],
+    schema_path: Annotated[
+        Path | None,
+        typer.Option("--schema", help="Read this schema's columns. Default: all usable ones."),
+    ] = None,
+    as_toml: Annotated[
+        bool, typer.Option("--toml", help="Print the formats as tables for bank.toml.")
+    ] = False,
+    *,
+    input_flags: InputOptions,
+) -> None:
+    """Print how each column is written. Exits with status 1 if one is invalid or ambiguous."""
+    from ringvet.data.format_report import detect_formats
+    from ringvet.data.schema import load_schema
+
+    report = detect_formats(file, load_schema(schema_path) if schema_path else None, input_flags)
+    typer.echo(report.format_toml().rstrip() if as_toml else "\n".join(report.iterate_lines()))
+    for error in report.errors:
+        typer.echo(f"error: {error}", err=True)
+    if report.errors:
+        raise typer.Exit(1)
+
+
 @app.command("validate")
 @add_input_flags
 def validate_data(

@@ -10,20 +10,21 @@ from ringvet.cli.member_options import ConfigOption, JsonOption, load_member_con
 
 if TYPE_CHECKING:
     from ringvet.consortium.config import ClientConfig
-    from ringvet.consortium.findings import Finding
+    from ringvet.consortium.findings import DoctorFinding
 
 LEVEL_COLORS = {"ok": "green", "warning": "yellow", "failed": "red"}
 
 
-def iterate_findings(config: "ClientConfig") -> "Iterator[Finding]":
+def iterate_findings(config: "ClientConfig") -> "Iterator[DoctorFinding]":
     from ringvet.consortium.config import BankConfig
     from ringvet.consortium.doctor import diagnose_member
 
     yield from diagnose_member(config)
     if isinstance(config, BankConfig):
-        from ringvet.bank.doctor import check_replacement
+        from ringvet.bank.doctor import check_end_layer_backups, check_stored_rows
 
-        yield from check_replacement(config)
+        yield from check_stored_rows(config)
+        yield from check_end_layer_backups(config)
 
 
 def run_doctor(as_json: JsonOption = False, config: ConfigOption = None) -> None:

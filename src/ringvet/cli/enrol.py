@@ -6,6 +6,8 @@ from typing import Annotated, Literal
 
 import typer
 
+from ringvet.cli.turn_kinds import TURN_KIND_DESCRIPTIONS
+
 app = typer.Typer(help="Join a consortium, or renew this member's keys.", no_args_is_help=True)
 
 DirectoryOption = Annotated[
@@ -46,14 +48,21 @@ def install_grant(
     directory: DirectoryOption = Path(),
 ) -> None:
     """Install the operator's grant, and write this member's configuration file."""
-    from ringvet.consortium import documents, enrolment
-    from ringvet.protocol.identity import Role, compute_fingerprint
+    from ringvet.consortium import documents, enrolment, kits
+    from ringvet.protocol.identity import Role, compute_fingerprint, read_announced_address
 
     grant = documents.load_document(documents.Grant, grant_path)
     installation = enrolment.install_grant(directory, grant, data, root_fingerprint)
     role, name = installation.identity.role, installation.identity.name
     print(f"Installed the certificate of {role} {name!r}. Settings: {installation.config_path}")
     print(f"Root fingerprint: {compute_fingerprint(grant.root_certificate)}")
+    turn_kind = kits.load_settings(installation.kit_directory).turn_kind
+    print(f"The charter has {turn_kind} turns: {TURN_KIND_DESCRIPTIONS[turn_kind]}")
+    if role is Role.BANK:
+        print("`ringvet bank consent --dry-run` shows what amendments have changed since.")
+    if installation.is_rotation and (address := read_announced_address(grant.certificate)):
+        print(f"Members reach this replica at {address}.")
+        print("Check bind_address, etcd_peer_bind_address and etcd_client_bind_address.")
     if installation.has_later_request:
         print("Warning: this grant answers an earlier request. The latest one is still pending.")
     if role not in (Role.BANK, Role.REPLICA):

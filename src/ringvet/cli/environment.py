@@ -30,6 +30,8 @@ def prepare_environment() -> None:
 def freeze_imports() -> Iterator[None]:
     """Keep the garbage collector from scanning the modules imported inside, then or at exit."""
     gc.disable()
-    yield
-    gc.freeze()
-    gc.enable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()

@@ -21,6 +21,6 @@ def verify_ledger(
     ] = None,
 ) -> None:
     """Check the hash chain, every signature and every rule of the ring, offline."""
-    from ringvet.storage.ledger_file import verify_ledger_file
+    from ringvet.ledger.ledger_file import verify_ledger_file
 
     typer.echo(verify_ledger_file(path, root, head))

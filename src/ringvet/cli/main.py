@@ -6,9 +6,10 @@ from typing import Annotated
 
 import typer
 
+from ringvet.bench import commands as bench
 from ringvet.cli import (
     bank,
-    bench,
+    bank_alerts,
     checkpoint,
     consortium,
     dashboard,
@@ -19,9 +20,11 @@ from ringvet.cli import (
     ledger,
     ledger_export,
     member,
+    model,
     predict,
     replica,
     schema,
+    serve,
     simulate,
     status,
 )
@@ -40,6 +43,7 @@ TRY, DEPLOY, WATCH = "On one machine", "Run a consortium", "Watch and audit"
 app.command("demo", rich_help_panel=TRY)(simulate.run_demo)
 app.command("simulate", rich_help_panel=TRY)(simulate.simulate)
 app.command("predict", rich_help_panel=TRY)(predict.predict)
+app.command("serve", rich_help_panel=TRY)(serve.serve_export)
 app.add_typer(schema.app, name="schema", rich_help_panel=TRY)
 app.add_typer(data.app, name="data", rich_help_panel=TRY)
 app.add_typer(bench.app, name="bench", rich_help_panel=TRY)
@@ -47,7 +51,10 @@ app.add_typer(consortium.app, name="consortium", rich_help_panel=DEPLOY)
 app.add_typer(enrol.app, name="enrol", rich_help_panel=DEPLOY)
 app.add_typer(member.app, name="member", rich_help_panel=DEPLOY)
 app.add_typer(replica.app, name="replica", rich_help_panel=DEPLOY)
+bank.app.add_typer(bank_alerts.app)
+bank.app.command("serve")(serve.serve_current_model)
 app.add_typer(bank.app, name="bank", rich_help_panel=DEPLOY)
+app.add_typer(model.app, name="model", rich_help_panel=DEPLOY)
 app.add_typer(checkpoint.app, name="checkpoint", rich_help_panel=DEPLOY)
 app.add_typer(expert.app, name="expert", rich_help_panel=WATCH)
 app.command("status", rich_help_panel=WATCH)(status.show_status)

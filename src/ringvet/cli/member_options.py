@@ -25,6 +25,9 @@ ValidityOption = Annotated[
     int, typer.Option("--valid-days", min=1, max=7000, help="Lifetime of the certificates.")
 ]
 ReasonOption = Annotated[str, typer.Option(help="Recorded in the ledger, which all members read.")]
+DryRunOption = Annotated[
+    bool, typer.Option("--dry-run", help="Say what it would undo, and change nothing.")
+]
 DEFAULT_VALIDITY_DAYS = 730
 
 
@@ -48,19 +51,28 @@ def submit_action(
     action_type: "type[Action]",
     *,
     repeat_confirmation: str | None = None,
+    is_dry_run: bool = False,
     **fields: object,
 ) -> None:
-    """Print confirmation, or any repeat_confirmation if the ledger already held the action."""
+    """Print confirmation, or any repeat_confirmation if the ledger already held the action.
+
+    With is_dry_run, only print what the action would roll back.
+    """
     from pydantic import ValidationError
 
     from ringvet.consortium.config import describe_validation_error
-    from ringvet.consortium.connection import submit_command
+    from ringvet.consortium.connection import call_ring, submit_command
 
     try:
         action = action_type.model_validate(fields)
     except ValidationError as error:
         raise typer.BadParameter(describe_validation_error(error)) from error
-    is_new = submit_command(load_member_config(config_path), action)
+    config = load_member_config(config_path)
+    if is_dry_run:
+        preview = call_ring(config, lambda client: client.preview_rollback(action))
+        print_table(["Dry run", "nothing was changed"], [*map(list, preview.describe())])
+        return
+    is_new = submit_command(config, action)
     print(confirmation if is_new else repeat_confirmation or confirmation)
 
 

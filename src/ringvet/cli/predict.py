@@ -8,14 +8,33 @@ import typer
 
 from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
+from ringvet.cli.model_checks import OfflineOption, RingOption, refuse_flagged_export
 from ringvet.data.options import InputOptions
 
 if TYPE_CHECKING:
-    pass
+    from ringvet.data.schema import Schema
+    from ringvet.model.end_layers import EndLayers
+    from ringvet.model.inference.network import StoredEndLayers
 
 PartsOption = Annotated[
     bool,
     typer.Option("--parts", help="Add backbone_score, expert_score, local_score and floor_score."),
+]
+IdsOption = Annotated[
+    bool, typer.Option("--ids", help="Copy the bank's id columns. --id-column implies it.")
+]
+AlertRateOption = Annotated[
+    float | None,
+    typer.Option(help="Add is_alert, which is true for this share of legitimate rows."),
+]
+ReasonsOption = Annotated[
+    int,
+    typer.Option(
+        "--reasons",
+        min=0,
+        max=100,
+        help="Add is_alert, at a rate of 0.01 by default, and this many reasons for each alert.",
+    ),
 ]
 AllowMismatchOption = Annotated[
     bool,
@@ -38,6 +57,22 @@ def print_quality_note(release: Mapping[str, str | int]) -> None:
         )
 
 
+def print_exception_rules(
+    end_layers: "EndLayers | StoredEndLayers | None",
+    schema: "Schema",
+    source: tuple[Path, InputOptions] | None = None,
+) -> None:
+    """Print a line for each private rule. source is a file that has the values of hash buckets."""
+    from ringvet.data.reading import FileReader
+    from ringvet.model.exception_rules.description import describe_rules
+
+    if end_layers is None or not end_layers.exceptions.rules:
+        return
+    batches = FileReader(source[0], schema, source[1]).iterate_frames(False) if source else ()
+    for text in describe_rules(end_layers.exceptions, schema, (frame for frame, _ in batches)):
+        typer.echo(f"Exception rule: {text}.")
+
+
 @add_input_flags
 def predict(
     model: Annotated[Path, typer.Argument(help="An exported model, such as RUN/banks/BANK/model.")],
@@ -48,24 +83,24 @@ def predict(
     device: Annotated[str, typer.Option(help="cpu, cuda, cuda:N or auto.")] = "cpu",
     allow_mismatch: AllowMismatchOption = False,
     with_parts: PartsOption = False,
+    with_ids: IdsOption = False,
+    alert_rate: AlertRateOption = None,
+    reason_count: ReasonsOption = 0,
+    config: RingOption = None,
+    is_offline: OfflineOption = False,
     *,
     input_flags: InputOptions,
 ) -> None:
     """Score transactions with an exported model. Input flags override the exported options."""
     with freeze_imports():
-        import torch
-
         from ringvet.model.export import load_model
-        from ringvet.model.predict import MismatchPolicy, write_scores
-        from ringvet.model.threads import set_thread_count
+        from ringvet.model.predict import MismatchPolicy, ScoreColumns, write_scores
         from ringvet.storage.buffers import retain_freed_memory
         from ringvet.storage.outputs import validate_output_path
 
-    validate_output_path(output, [model] if model.is_file() else [])
-    thread_count = torch.get_num_threads()
-    torch.set_num_threads(1)  # On a busy machine, threads made loading take seconds.
-    scoring_model = load_model(model, device)
-    torch.set_num_threads(thread_count)
+        validate_output_path(output, [model] if model.is_file() else [])
+        scoring_model = load_model(model, device)  # Numba imports its compiler here.
+    _, is_confirmed = refuse_flagged_export(model, scoring_model, config, is_offline)
     if scoring_model.backbone is None:
         print_warning(
             f"{model} was exported with no usable release, so it scores with "
@@ -84,12 +119,15 @@ def predict(
             "differently. If its file had any, these scores are wrong. Export it again."
         )
     retain_freed_memory()
-    set_thread_count(scoring_model.config)
     options = scoring_model.input_options.apply_overrides(input_flags)
     policy = MismatchPolicy(allow_mismatch, print_warning)
-    row_count = write_scores(scoring_model, input_path, output, options, policy, with_parts)
+    with_ids = with_ids or bool(input_flags.id_columns)
+    columns = ScoreColumns(with_parts, with_ids, alert_rate, reason_count)
+    row_count = write_scores(scoring_model, input_path, output, options, policy, columns)
     print_quality_note(scoring_model.release)
+    print_exception_rules(scoring_model.end_layers, scoring_model.schema, (input_path, options))
+    flag_note = "No part is flagged" if is_confirmed else "It was not checked for later flags"
     typer.echo(
-        f"Wrote {row_count:,} scores from {scoring_model.describe_parts()} to {output}. An export "
-        f"is not checked for later flags or releases. Model ID: {scoring_model.identity.model_id}"
+        f"Wrote {row_count:,} scores from {scoring_model.describe_parts()} to {output}. "
+        f"{flag_note}. Model ID: {scoring_model.identity.model_id}"
     )

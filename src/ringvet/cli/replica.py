@@ -7,10 +7,11 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from ringvet.cli.member_options import ConfigOption, YesOption
+from ringvet.model.openmp import REPLICA_SPIN_COUNT, limit_spin_count
 
 if TYPE_CHECKING:
     from ringvet.consortium.config import ReplicaConfig
-    from ringvet.replica.recovery.operations import BackupManifest
+    from ringvet.replica.recovery.backup_files import BackupManifest
 
 app = typer.Typer(help="Run a replica, and back up or restore its state.", no_args_is_help=True)
 
@@ -23,12 +24,17 @@ def load_config(path: Path | None) -> "ReplicaConfig":
 
 
 def describe_backup(manifest: "BackupManifest") -> str:
-    return f"{manifest.ledger_length:,} ledger entries and {len(manifest.object_digests):,} objects"
+    object_count = len(manifest.object_digests) + manifest.older_object_count
+    text = f"{manifest.ledger_length:,} ledger entries and {object_count:,} objects"
+    if manifest.first_local_id:
+        text += f". The archives hold the checkpoints below {manifest.first_local_id}"
+    return text
 
 
 @app.command("run")
 def run_replica(config: ConfigOption = None) -> None:
     """Serve the ring until SIGTERM or Ctrl-C. Logs JSON lines to standard error."""
+    limit_spin_count(REPLICA_SPIN_COUNT)
     replica_config = load_config(config)
     from ringvet.consortium.service import run_service
     from ringvet.replica import service
@@ -41,15 +47,19 @@ def back_up_replica(
     output_directory: Annotated[
         Path, typer.Argument(help="A new directory, or an earlier backup to extend.")
     ],
+    verifies_everything: Annotated[
+        bool, typer.Option("--verify", help="Also read and repair what an earlier backup wrote.")
+    ] = False,
     config: ConfigOption = None,
 ) -> None:
     """Copy the ledger and the checkpoints. The replica may be running."""
-    from ringvet.replica.recovery.operations import create_backup
+    from ringvet.replica.recovery.backup import create_backup
 
     manifest = create_backup(
         load_config(config),
         output_directory,
         lambda text: print(f"warning: {text}", file=sys.stderr),
+        verifies_everything,
     )
     print(f"{output_directory} holds {describe_backup(manifest)}.")
 
@@ -62,6 +72,30 @@ def restore_replica(backup_directory: Path, config: ConfigOption = None) -> None
     manifest = restore_backup(load_config(config), backup_directory)
     print(f"Restored {describe_backup(manifest)}.\nNext: ringvet replica run")
     print("Unless a quorum of replicas kept their disks, then run: ringvet replica recover")
+
+
+@app.command("verify-archives")
+def verify_replica_archives(
+    is_quick: Annotated[
+        bool, typer.Option("--quick", help="Check that each object exists, without reading it.")
+    ] = False,
+    repairs: Annotated[
+        bool, typer.Option("--repair", help="Replace damaged copies from an intact one.")
+    ] = False,
+    backup_directory: Annotated[
+        Path | None,
+        typer.Option("--repair-from", help="Like --repair, and read this replica backup too."),
+    ] = None,
+    config: ConfigOption = None,
+) -> None:
+    """Verify each archived object in each archive, and list what they hold. It may be running."""
+    from ringvet.replica.archiving.verification import verify_archives
+
+    repairs |= backup_directory is not None
+    report = verify_archives(load_config(config), is_quick, repairs, backup_directory)
+    print("\n".join(report.describe()))
+    if not report.is_intact():
+        raise typer.Exit(1)
 
 
 @app.command("replace")

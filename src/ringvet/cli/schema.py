@@ -96,7 +96,7 @@ def _describe_result(result: "InferredSchema") -> Iterator[str]:
     hashed = [
         f"{column.name} ({column.bucket_count} buckets)"
         for column in columns
-        if column.kind == "categorical" and column.bucket_count
+        if column.kind == "categorical" and column.expects_unlisted_values
     ]
     if hashed:
         yield f"Values hashed, and not written to the schema: {', '.join(hashed)}"

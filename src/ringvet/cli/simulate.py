@@ -1,6 +1,7 @@
 """ringvet simulate and ringvet demo."""
 
 import time
+from dataclasses import replace
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
@@ -9,6 +10,7 @@ import typer
 
 from ringvet.cli.environment import freeze_imports
 from ringvet.cli.input_options import add_input_flags
+from ringvet.cli.turn_kinds import TurnKindName
 from ringvet.data.options import InputOptions
 
 Order = StrEnum("Order", ["shuffled", "fixed"])
@@ -22,9 +24,10 @@ UTC_WARNING = (
     "pass --time-zone, or set time_zone under [input] in {data}/BANK.toml."
 )
 UNTRAINED_WARNING = (
-    "{path} has changed, and the model has not trained on its new rows. "
-    "Pass --laps above {laps} to train on them."
+    "{path} has changed, and no turn on its new rows was accepted. The same command tries again."
 )
+MAX_ADDED_LAP_COUNT = 2
+"""For one command. A bank whose turns are refused would otherwise keep the run going."""
 
 
 def run_demo(
@@ -42,7 +45,9 @@ def run_demo(
 
 @add_input_flags
 def simulate(
-    data: Annotated[Path, typer.Option(help="Directory with one CSV or Parquet file per bank.")],
+    data: Annotated[
+        Path, typer.Option(help="One CSV or Parquet file, or directory of them, per bank.")
+    ],
     schema: Annotated[Path, typer.Option(help="Schema from `ringvet schema infer`.")],
     output: Annotated[Path, typer.Option(help="Run directory. An existing run is resumed.")],
     laps: Annotated[
@@ -56,6 +61,17 @@ def simulate(
     ] = None,
     model: Annotated[
         ModelName | None, typer.Option(help="Default: small. routed and full have 60M parameters.")
+    ] = None,
+    turns: Annotated[
+        TurnKindName | None,
+        typer.Option(help="Default: split. With local, banks run the backbone and upload updates."),
+    ] = None,
+    labels: Annotated[
+        Path | None, typer.Option(help="One directory of label files per bank. Needs --id-column.")
+    ] = None,
+    label_delay_days: Annotated[
+        int | None,
+        typer.Option(min=0, help="Age at which an unlabelled row is legitimate. Default: 90."),
     ] = None,
     settings: Annotated[
         Path | None, typer.Option(help="TOML file that overrides rules and learning settings.")
@@ -89,22 +105,23 @@ def simulate(
 
     start_fork_server("ringvet.cli.main")  # Each child runs the console script's imports again.
     with freeze_imports():
+        from ringvet.bench.faults.plan import FaultPlan
+        from ringvet.bench.faults.scenarios import simulate_with_faults
         from ringvet.data.schema import load_schema
+        from ringvet.ledger.etcd_binary import require_etcd
         from ringvet.protocol.commands import Action, FlagBanks, ResetReference
-        from ringvet.simulation import bank_files, bank_inputs
+        from ringvet.simulation import bank_files, bank_inputs, trained_data
+        from ringvet.simulation.bank_checks import check_bank_files
         from ringvet.simulation.console import RunDisplay, print_run_summary, print_warnings
-        from ringvet.simulation.faults.plan import FaultPlan
-        from ringvet.simulation.faults.scenarios import simulate_with_faults
         from ringvet.simulation.planning import (
-            check_bank_files,
             choose_replica_count,
             override_spec,
             plan_simulation,
             resolve_options,
+            resolve_schema,
         )
         from ringvet.simulation.run import run_simulation
         from ringvet.simulation.run_directory import claim_run_directory
-        from ringvet.storage.etcd_binary import require_etcd
 
     actions: list[Action] = []
     if flagged_banks:
@@ -122,14 +139,15 @@ def simulate(
     options = resolve_options(
         output,
         files,
-        data_schema,
-        lap_count=laps,
+        lap_count=trained_data.include_added_laps(output, laps),
         replica_count=replicas,
         seed=seed,
         order=order and order.value,
         policy=policy and policy.value,
         model=model and model.value,
+        turn_kind=turns,
     )
+    data_schema = resolve_schema(output, data_schema)
     if (options.get("replica_count") or choose_replica_count()) > 1:
         require_etcd()
     inputs = bank_inputs.resolve_input_options(output, directory, input_flags)
@@ -137,24 +155,32 @@ def simulate(
     inputs = {name: bank_inputs.add_utc_columns(inputs[name], utc_columns) for name in files}
     for name in utc_columns:
         print_warnings([UTC_WARNING.format(name=name, data=data)])
-    print_warnings(check_bank_files(files, data_schema, inputs))
+    row_options = bank_inputs.resolve_row_options(output, inputs, labels, label_delay_days)
     spec = plan_simulation(files, data_schema, input_options=inputs, **options)
+    spec = replace(spec, row_options=row_options)
+    print_warnings(check_bank_files(output, spec))
     claim_run_directory(output)
     if settings:
         spec = override_spec(output, spec, settings, options.get("lap_count"))
-    with RunDisplay() as display:
-        on_progress = display.add_run("Training", spec)
-        if faults is None:
-            report = run_simulation(output, spec, on_progress, actions=actions)
-        else:
-            plan = FaultPlan.parse(faults, spec.seed)
-            report = simulate_with_faults(output, spec, plan, on_progress)
-    # A running bank loads a replaced file, so the files are described after the run.
-    active_files = {name: path for name, path in files.items() if name not in report.inactive_banks}
-    given_data = bank_files.describe_data(active_files, report.lap_count or 0)
-    trained_data = bank_files.record_trained_data(output, given_data, report.turns)
-    for name in bank_files.list_untrained_banks(given_data, trained_data):
-        print_warnings([UNTRAINED_WARNING.format(path=files[name], laps=report.lap_count)])
+    untrained_banks = trained_data.list_banks_awaiting_lap(output, spec)
+    for attempt in range(MAX_ADDED_LAP_COUNT + 1 - bool(untrained_banks)):
+        if untrained_banks:
+            spec = trained_data.add_lap(output, spec)
+        with RunDisplay() as display:
+            on_progress = display.add_run("Training", spec)
+            if faults is None:
+                report = run_simulation(
+                    output, spec, on_progress, actions=() if attempt else actions
+                )
+            else:
+                plan = FaultPlan.parse(faults, spec.seed)
+                report = simulate_with_faults(output, spec, plan, on_progress)
+        trained_data.record_trained_data(output, spec, report)
+        untrained_banks = trained_data.list_untrained_banks(output, spec)
+        if faults is not None or not untrained_banks:
+            break
+    for name in untrained_banks:
+        print_warnings([UNTRAINED_WARNING.format(path=files[name])])
     print_run_summary(output, report)
     if faults is not None:
         typer.echo(f"The history breaks no promise. The faults are in {output / 'faults.json'}.")

@@ -27,11 +27,16 @@ def describe_replica(status: "ReplicaStatus | None") -> str:
 
 
 def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
-    from ringvet.consortium.status_warnings import describe_owed_turns
+    from ringvet.consortium.status_warnings import (
+        describe_amendments,
+        describe_owed_turns,
+        format_names,
+    )
     from ringvet.protocol.experts.listing import format_expert_counts
 
     if progress.pause_reason:
         yield "Pause", f"{progress.pause_reason} (`ringvet consortium resume` ends it)"
+    yield from (("Amendment", text) for text in describe_amendments(progress))
     if progress.lap:
         total = f" of {progress.lap_count}" if progress.lap_count else ""
         yield "Lap", f"{progress.lap}{total}, {progress.remaining_turn_count} turns left in it"
@@ -39,8 +44,17 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
         author = f", {progress.attempt_bank}" if progress.attempt_bank else ""
         yield "Attempt", f"{progress.attempt_id} ({progress.attempt_kind}{author})"
     yield "Tip", f"checkpoint {progress.tip_id}, {progress.lineage_turn_count:,} turns"
+    steps = []
     if count := progress.retraining_turn_count:
-        yield "Rollback", f"retraining {count:,} rolled-back turns before the next release"
+        steps.append(f"retraining {count:,} rolled-back turns before the next release")
+    if lap := progress.last_retrained_lap:
+        steps.append(f"the later laps up to {lap} are trained again too")
+    if steps:
+        yield "Rollback", "; ".join(steps)
+    if banks := format_names(progress.withdrawing_banks):
+        yield "Withdrawal", f"the release still has the turns of {banks}; the next one will not"
+    if progress.missed_banks:
+        yield "Missed", f"the latest turn of {format_names(progress.missed_banks)}"
     if progress.owed_laps:
         yield "Owed", describe_owed_turns(progress.owed_laps)
     release = f"checkpoint {progress.release_id}" if progress.release_id else "none"
@@ -50,6 +64,8 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
         release += f"; release {progress.pending_release_id} is in its audit"
     count = progress.failed_audit_count
     yield "Release", release + (f"; failed audits of the next one: {count}" if count else "")
+    if progress.release_shortfall:
+        yield "Shortfall", f"the release is below a flagged one: its {progress.release_shortfall}"
     if any(counts := progress.expert_counts.values()):
         advice = " (`ringvet expert list` gives the reasons)"
         is_settled = progress.expert_counts["accepted"] == sum(counts)
@@ -62,7 +78,8 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
 def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
     from ringvet.consortium.status_warnings import describe_warnings, format_names
 
-    yield "Ring", status.phase
+    is_continuous = bool(status.progress and status.progress.is_continuous)
+    yield "Ring", status.phase + " (continuous training)" * is_continuous
     awaited, activity = status.activity.awaiting, status.activity
     if activity.awaiting_from:
         awaited += f", from {format_names(activity.awaiting_from)}"
@@ -85,8 +102,11 @@ def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
 
 def show_status(
     wait: Annotated[
-        Literal["running", "paused", "complete", "healthy", "connected"] | None,
-        typer.Option(help="Wait for a phase, for all replicas (healthy) or all banks (connected)."),
+        Literal["running", "paused", "complete", "healthy", "connected", "experts"] | None,
+        typer.Option(
+            help="Wait for a phase, for all replicas (healthy), all banks (connected) or a "
+            "decision on each bank's expert (experts)."
+        ),
     ] = None,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for --wait.")] = 3600,
     as_json: JsonOption = False,

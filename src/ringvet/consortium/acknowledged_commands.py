@@ -1,12 +1,15 @@
 """An operator's copies of the ledger entries that hold its commands. See docs/storage.md."""
 
 import sys
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Protocol
 
-from ringvet.consortium.config import ClientConfig
+from ringvet.consortium.config import COMMAND_DIRECTORY, ClientConfig, ConfigError
 from ringvet.errors import RingvetError
+from ringvet.protocol.amendments.documents import AmendCharter
 from ringvet.protocol.commands import (
     Action,
     AdmitMember,
@@ -19,16 +22,18 @@ from ringvet.protocol.commands import (
     RotateKey,
     SetLapCount,
     SetMemberStatus,
+    WithdrawBanks,
 )
 from ringvet.protocol.document import compute_digest
-from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.identity import Role
+from ringvet.protocol.ledger import LedgerEntry, fold_entry
 from ringvet.protocol.records import AttemptKind, AttemptOpened, CandidateSealed, CommandApplied
+from ringvet.protocol.replica_set import ChangeReplicas
 from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import InvalidRecordError
-from ringvet.storage.files import write_atomically
-from ringvet.transport.client import RingClient
+from ringvet.storage.files import list_matching_paths, write_atomically
+from ringvet.transport.client import ClusterUnavailableError, RingClient
 
-DIRECTORY_NAME = "acknowledged-commands"
 SEARCHED_ENTRY_COUNT = 64
 READ_TIMEOUT_SECONDS = 5.0
 
@@ -38,11 +43,13 @@ class StoredCommand:
     entry: LedgerEntry
     target_entries: tuple[LedgerEntry, ...]
     """For a flag: the opening of its checkpoint, of those that a restore copies, and of the earlier
-    checkpoints of the same turn. For a release also its sealing, which has the digest."""
+    checkpoints of the same turn. For a release also its sealing, which has the digest.
+
+    Empty if they were archived, and no archive answered."""
 
 
 def get_directory(config: ClientConfig) -> Path:
-    return config.kit_directory.with_name(DIRECTORY_NAME)
+    return config.command_directory or config.kit_directory.parent / COMMAND_DIRECTORY
 
 
 def _get_path(config: ClientConfig, action: Action) -> Path:
@@ -52,8 +59,15 @@ def _get_path(config: ClientConfig, action: Action) -> Path:
 
 def load_commands(config: ClientConfig) -> list[StoredCommand]:
     """Return the stored commands, oldest first. A file has one ledger entry on each line."""
-    commands = []
-    for path in get_directory(config).glob("*.json"):
+    commands, directory = [], get_directory(config)
+    is_missing = config.command_directory and not directory.is_dir()
+    if is_missing and config.load_credentials().identity.role is Role.OPERATOR:
+        raise ConfigError(
+            f"{directory} does not exist. It holds the commands that a recovery may undo. Set "
+            "command_directory in operator.toml to its location, or restore it. If this operator "
+            "has given no command or has lost the directory, create it empty."
+        )
+    for path in list_matching_paths(directory, "*.json"):
         try:
             entry, *target_entries = map(LedgerEntry.from_bytes, path.read_bytes().split(b"\n"))
             commands.append(StoredCommand(entry, tuple(target_entries)))
@@ -67,11 +81,29 @@ def load_entries(config: ClientConfig) -> list[LedgerEntry]:
     return [command.entry for command in load_commands(config)]
 
 
+class EntrySource(Protocol):
+    async def read_entries(self, start: int, count: int, /) -> Sequence[LedgerEntry]: ...
+
+    def iterate_entries(self, start: int, /) -> AsyncIterator[LedgerEntry]: ...
+
+
+@dataclass(frozen=True)
+class _EntryList:
+    entries: Sequence[LedgerEntry]
+
+    async def read_entries(self, start: int, count: int) -> Sequence[LedgerEntry]:
+        return self.entries[start : start + count]
+
+    async def iterate_entries(self, start: int) -> AsyncIterator[LedgerEntry]:
+        for entry in self.entries[start:]:
+            yield entry
+
+
 async def _fetch_target_entries(
-    client: RingClient, state: RingState, checkpoint_id: int
+    client: EntrySource, state: RingState, checkpoint_id: int
 ) -> list[LedgerEntry]:
     """Return StoredCommand.target_entries for a flag of checkpoint_id, as flag_checkpoints acts."""
-    entries = await client.read_entries(checkpoint_id, 1)
+    entries = list(await client.read_entries(checkpoint_id, 1))
     if not (entries and isinstance(opening := entries[0].record, AttemptOpened)):
         raise RingvetError(f"ledger entry {checkpoint_id} no longer opens an attempt")
     if opening.kind is AttemptKind.RESTORE:
@@ -122,6 +154,28 @@ async def _delete_superseded_commands(
             _get_path(config, lost_action).unlink(missing_ok=True)
 
 
+async def _encode_command(
+    source: EntrySource, state: RingState, action: Action, entry: LedgerEntry
+) -> bytes:
+    entries = [entry]
+    if isinstance(action, FlagCheckpoint):
+        entries += await _fetch_target_entries(source, state, action.checkpoint_id)
+    return b"\n".join(item.to_bytes() for item in entries)
+
+
+async def import_commands(config: ClientConfig, entries: Sequence[LedgerEntry]) -> None:
+    """Store the commands of a copy of the ledger, for which 0.3.0 and earlier wrote no files."""
+    state, contents = None, {}
+    for entry in entries:
+        state = fold_entry(state, entry)
+        if isinstance(entry.record, CommandApplied):
+            action = entry.record.command.action
+            contents[action] = await _encode_command(_EntryList(entries), state, action, entry)
+    for action, content in contents.items():
+        if not (path := _get_path(config, action)).exists():
+            write_atomically(path, content)
+
+
 async def store_entry(config: ClientConfig, client: RingClient, action: Action) -> None:
     """Call once the ledger holds action. A failure does not make the command fail."""
     path = _get_path(config, action)
@@ -137,11 +191,12 @@ async def store_entry(config: ClientConfig, client: RingClient, action: Action) 
                 if isinstance(entry.record, CommandApplied)
                 and entry.record.command.action == action
             ]
-        if entries := entries[-1:]:
-            if isinstance(action, FlagCheckpoint):
-                entries += await _fetch_target_entries(client, state, action.checkpoint_id)
-            await _delete_superseded_commands(config, client, state, action, entries[0])
-            write_atomically(path, b"\n".join(entry.to_bytes() for entry in entries))
+        if entries:
+            content = entries[-1].to_bytes()
+            with suppress(ClusterUnavailableError):  # These read entries that may be archived.
+                content = await _encode_command(client, state, action, entries[-1])
+                await _delete_superseded_commands(config, client, state, action, entries[-1])
+            write_atomically(path, content)
     except (RingvetError, OSError) as error:
         print(f"Warning: the command is applied, but {path} lacks it: {error}", file=sys.stderr)
 
@@ -173,7 +228,7 @@ async def refuse_reused_id(config: ClientConfig, client: RingClient, action: Act
     for command in load_commands(config):
         match command.entry.record:
             case CommandApplied(command=Command(action=FlagCheckpoint() as flag)) if (
-                flag.checkpoint_id == action.checkpoint_id
+                flag.checkpoint_id == action.checkpoint_id and command.target_entries
             ):
                 target_ids = await _list_target_ids(client, await client.get_state(), command)
                 if flag.checkpoint_id in target_ids:
@@ -198,10 +253,14 @@ def is_superseded(action: Action, later_action: Action) -> bool:
             return False
         case SetMemberStatus(name=name), SetMemberStatus(name=later_name):
             return name == later_name
-        case SetMemberStatus(name=name), FlagBanks(names=names):
+        case SetMemberStatus(name=name), FlagBanks(names=names) | WithdrawBanks(names=names):
             return name in names
         case PauseRing() | ResumeRing(), PauseRing() | ResumeRing() | ResetReference():
             return True
+        case AmendCharter(), AmendCharter():
+            return set(action.columns) <= set(later_action.columns) and (
+                dict(action.changes).keys() <= dict(later_action.changes).keys()
+            )
         case SetLapCount(), SetLapCount():
             return True
     return False
@@ -215,8 +274,13 @@ async def list_undone_actions(
     permanent_types = AdmitMember, RotateKey, FlagCheckpoint
     needed_actions: list[Action] = []
     for lost_action, command in _find_lost_commands(commands, state).items():
+        if (
+            isinstance(lost_action, ChangeReplicas)
+            and lost_action.replica_set.revision <= state.replica_set.revision
+        ):
+            continue  # A replicas_restored record or a repetition holds that set or a later one.
         candidates = [lost_action]
-        if isinstance(flag := lost_action, FlagCheckpoint):
+        if isinstance(flag := lost_action, FlagCheckpoint) and command.target_entries:
             target_ids = await _list_target_ids(client, state, command)
             candidates = [flag.model_copy(update={"checkpoint_id": item}) for item in target_ids]
         for action in candidates:

@@ -1,14 +1,20 @@
 """The TOML files of replicas, banks, operators and auditors. See docs/configuration.md."""
 
+import ipaddress
+import itertools
+import os
 import re
 import tomllib
 from pathlib import Path
 from typing import Annotated, Any, Self, TypeVar
+from urllib.parse import urlsplit
 
 import tomli_w
 from pydantic import (
     AfterValidator,
     Field,
+    NonNegativeInt,
+    PositiveFloat,
     PositiveInt,
     StringConstraints,
     ValidationError,
@@ -31,6 +37,7 @@ DocumentT = TypeVar("DocumentT", bound=Document)
 
 _ADDRESS_PATTERN = re.compile(r"(?:\[([0-9a-fA-F:.]+)\]|([\w.-]+)):(\d{1,5})", re.ASCII)
 MAX_PORT = 65535
+COMMAND_DIRECTORY = Path("acknowledged-commands")
 
 
 class ConfigError(RingvetError):
@@ -43,6 +50,13 @@ def split_address(address: str) -> tuple[str, int]:
     if not match or not 0 < int(match[3]) <= MAX_PORT:
         raise ValueError(f"{address!r} is not HOST:PORT with a port from 1 to {MAX_PORT}")
     return match[1] or match[2], int(match[3])
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _validate_address(address: str) -> str:
@@ -77,6 +91,8 @@ class ReplicaAddress(Document):
     address: Address
     etcd_peer_address: Address = _follow_port("address", 1)
     etcd_client_address: Address = _follow_port("address", 2)
+    follows_moves: bool = Field(default=True, exclude_if=lambda item: item)
+    """False keeps these addresses when the replica announces another, as a proxy needs."""
 
     @field_validator("name")
     @classmethod
@@ -89,6 +105,8 @@ class ClientConfig(Document):
     """What every member needs to reach the ring. Operators and auditors need no more."""
 
     kit_directory: ConfigPath
+    command_directory: ConfigPath | None = None
+    """An operator's stored commands. It must exist. None is COMMAND_DIRECTORY beside the kit."""
     replicas: Annotated[tuple[ReplicaAddress, ...], Field(min_length=1)]
 
     @model_validator(mode="after")
@@ -119,6 +137,60 @@ class NodeConfig(ClientConfig):
         return credentials
 
 
+class ArchiveLocation(Document):
+    """Either a directory, or a bucket of an S3-compatible store."""
+
+    directory: ConfigPath | None = None
+    endpoint: str | None = None
+    bucket: Annotated[str, StringConstraints(pattern=r"^[\w.-]+$")] | None = None
+    region: str = "us-east-1"
+    credentials_path: ConfigPath | None = None
+    """A private TOML file. None takes AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."""
+    root_certificate_path: ConfigPath | None = None
+
+    @field_validator("endpoint")
+    @classmethod
+    def normalize_endpoint(cls, endpoint: str | None) -> str | None:
+        if endpoint is None:
+            return None
+        url = urlsplit(endpoint.lower().rstrip("/"))
+        if url.username or url.path or url.query or not url.hostname or url.port == 0:
+            raise ValueError("must be https://HOST or https://HOST:PORT")
+        if url.scheme != "https" and not (url.scheme == "http" and is_loopback(url.hostname)):
+            raise ValueError(f"{endpoint!r} must use https, since it is not on loopback")
+        return f"{url.scheme}://{url.netloc}".removesuffix(":443" if url.scheme == "https" else "")
+
+    @model_validator(mode="after")
+    def check_kind(self) -> Self:
+        if not (bool(self.endpoint) == bool(self.bucket) != bool(self.directory)):
+            raise ValueError("set either directory, or endpoint and bucket")
+        return self
+
+
+class ArchiveSettings(Document):
+    targets: tuple[ArchiveLocation, ...] = ()
+    backup_directory: ConfigPath | None = None
+    """A directory of `ringvet replica backup`, which then counts as one of the two copies."""
+    local_checkpoint_count: PositiveInt = 1024
+    """The newest checkpoints, whose objects stay on the replica's disk."""
+    local_entry_count: PositiveInt = 16_384
+    """The newest ledger entries, which stay on the replica's disk."""
+    segment_entry_count: PositiveInt = 4096
+    """Ledger entries that move to the archives together. Keep it equal on all replicas."""
+    recheck_bytes_per_second: PositiveFloat = 16e6
+    recheck_interval_seconds: PositiveFloat = 86400.0
+    """From the end of one pass over the archives to the start of the next."""
+
+    @model_validator(mode="after")
+    def check_targets(self) -> Self:
+        if self.backup_directory and not self.targets:
+            raise ValueError("backup_directory needs an archive in [[archive.targets]]")
+        for first, second in itertools.combinations(self.targets, 2):
+            if first.bucket and (first.endpoint, first.bucket) == (second.endpoint, second.bucket):
+                raise ValueError(f"two targets name the bucket {first.bucket!r}")
+        return self
+
+
 class ReplicaConfig(NodeConfig):
     bind_address: Address
     etcd_peer_bind_address: Address = _follow_port("bind_address", 1)
@@ -126,6 +198,20 @@ class ReplicaConfig(NodeConfig):
     metrics_address: Address | None = None
     timeouts: Timeouts = Timeouts()
     limits: PeerLimits = PeerLimits()
+    compares_speed: bool = True
+    """Whether this replica replaces a slower leader, and is replaced by a faster follower."""
+    archive: ArchiveSettings = ArchiveSettings()
+
+    @model_validator(mode="after")
+    def check_archive_directories(self) -> Self:
+        """Compare the names only, since a volume may hang. ArchiveSet finds the other aliases."""
+        paths = [self.state_directory, self.archive.backup_directory]
+        paths += [target.directory for target in self.archive.targets]
+        absolute_paths = [Path(os.path.normpath(path.absolute())) for path in paths if path]
+        for inner, outer in itertools.permutations(absolute_paths, 2):
+            if inner.is_relative_to(outer):
+                raise ValueError(f"[archive]: {inner} is not independent of {outer}")
+        return self
 
     def load_credentials(self) -> Credentials:
         credentials = self._load_role_credentials(Role.REPLICA)
@@ -136,6 +222,22 @@ class ReplicaConfig(NodeConfig):
 
 class BankConfig(NodeConfig):
     data_path: ConfigPath
+    labels_path: ConfigPath | None = None
+    """A directory into which files of late labels are delivered."""
+    label_delay_days: NonNegativeInt = 90
+    """The age at which an unlabelled row counts as legitimate."""
+    retention_days: PositiveInt | None = None
+    """Erases older rows, which bounds disk and memory. It is off because an erased row may be the
+    last copy. Set it for a rolling window or a legal limit. See journal/row-store.md."""
+    pattern_lifetime_days: Annotated[float, Field(gt=0)] = 90.0
+    """For how long, by this machine's clock, the bank's patterns have their own share of alerts."""
+    max_knowledge_age_seconds: Annotated[float, Field(ge=3)] = 3600.0
+    """For how long `bank serve` and Scorer.follow score with a backbone without the ring."""
+    retained_model_count: Annotated[int, Field(ge=2, le=64)] = 8
+    end_layer_backups: tuple[ConfigPath, ...] = ()
+    """Directories into which old end layers are moved, which bounds the disk. It is off because
+    only the bank knows which storage is safe. Set it for a long run. See journal/archives.md."""
+    local_end_layer_count: PositiveInt = 64
     input: InputOptions = InputOptions()
 
     def load_credentials(self) -> Credentials:
@@ -203,7 +305,14 @@ def load_config(path: Path) -> ClientConfig:
     fields = read_toml(path)
     if "data_path" in fields:
         return parse_config(BankConfig, fields, path)
-    return parse_config(ReplicaConfig if "bind_address" in fields else ClientConfig, fields, path)
+    if "bind_address" in fields:
+        return parse_config(ReplicaConfig, fields, path)
+    config = parse_config(ClientConfig, fields, path)
+    if config.command_directory or config.kit_directory.parent.resolve() == path.resolve().parent:
+        return config
+    # The kit may have moved away from the stored commands, so their absence must be an error.
+    directory = config.kit_directory.parent / COMMAND_DIRECTORY
+    return config.model_copy(update={"command_directory": directory})
 
 
 def save_config(config: ClientConfig, path: Path) -> None:

@@ -1,13 +1,14 @@
-"""Connects a member to the replicas that its configuration lists."""
+"""Connects a member to the replicas that its configuration and its roster list."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from ringvet.consortium.acknowledged_commands import load_entries, refuse_reused_id, store_entry
 from ringvet.consortium.config import ClientConfig
 from ringvet.consortium.expiry import RENEWAL_ADVICE, list_expired_names
+from ringvet.consortium.replica_addresses import ReplicaAddresses
 from ringvet.protocol.commands import Action
 from ringvet.protocol.state import RingState
 from ringvet.transport.client import COMMAND_TIMEOUT_SECONDS, ClusterUnavailableError, RingClient
@@ -21,7 +22,17 @@ def create_client(config: ClientConfig, credentials: Credentials | None = None) 
     """Return a client of every replica but the member itself. Use it as a context manager."""
     credentials = credentials or config.load_credentials()
     name = credentials.identity.name
-    return RingClient({r.name: r.address for r in config.replicas if r.name != name}, credentials)
+    return RingClient(ReplicaAddresses(config, credentials.roster, excluded_name=name), credentials)
+
+
+def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Log context, unless it reports the completion of a call that an earlier call_ring cancelled.
+
+    gRPC has one poller for all loops, which passes that completion to the call's closed loop.
+    """
+    is_from_poller = "PollerCompletionQueue._handle_events" in context["message"]
+    if not (is_from_poller and str(context.get("exception")) == "Event loop is closed"):
+        loop.default_exception_handler(context)
 
 
 def call_ring(config: ClientConfig, call: Callable[[RingClient], Awaitable[Result]]) -> Result:
@@ -29,7 +40,8 @@ def call_ring(config: ClientConfig, call: Callable[[RingClient], Awaitable[Resul
     credentials = config.load_credentials()
 
     async def run_call() -> Result:
-        addresses = {replica.name: replica.address for replica in config.replicas}
+        asyncio.get_running_loop().set_exception_handler(_handle_loop_exception)
+        addresses = ReplicaAddresses(config, credentials.roster)
         async with RingClient(addresses, credentials) as client, AsyncExitStack() as stack:
             for entry in load_entries(config)[-1:]:
                 await stack.enter_async_context(

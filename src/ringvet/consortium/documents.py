@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.hashes import SHA256
-from pydantic import NonNegativeInt, ValidationError, model_validator
+from pydantic import Field, NonNegativeInt, ValidationError, model_validator
 
 from ringvet.consortium.config import (
     MAX_PORT,
@@ -31,12 +31,14 @@ from ringvet.protocol.identity import (
     validate_name,
 )
 from ringvet.protocol.records import Charter
+from ringvet.protocol.replica_set import ReplicaSet
 from ringvet.protocol.statements import set_default_fields
 from ringvet.storage.files import write_atomically
 
 TLS_CURVE = ec.SECP256R1()
 SEED_CIPHER = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 SEED_CIPHER_INFO = b"ringvet end-layer seed"
+ARCHIVE_KEY_INFO = b"ringvet archive key"
 
 
 class EnrolmentError(RingvetError):
@@ -68,7 +70,7 @@ class SigningRequest(SignedFile):
     tls_key: bytes
     signing_key: PublicKey
     encryption_key: PublicKey
-    """The X25519 key to which a bank's copy of the end-layer seed is encrypted."""
+    """The X25519 key to which the end-layer seed or the archive key is encrypted."""
     unix_microseconds: NonNegativeInt = 0
     """Orders one member's requests. See Identity.sort_key."""
 
@@ -109,6 +111,10 @@ class Grant(SignedFile):
     encrypted_seed: bytes | None
     """For banks only."""
     charter: Charter | None
+    """For replicas only."""
+    encrypted_archive_key: bytes | None = None
+    """For replicas only."""
+    replica_set: ReplicaSet = Field(default=ReplicaSet(), exclude_if=lambda item: not item.revision)
     """For replicas only."""
 
     def verify_signature(self) -> None:

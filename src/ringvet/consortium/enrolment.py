@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ringvet.consortium.config import (
+    COMMAND_DIRECTORY,
     BankConfig,
     ClientConfig,
     ReplicaConfig,
@@ -31,6 +32,7 @@ from ringvet.consortium.kits import (
     write_kit,
 )
 from ringvet.protocol.identity import Identity, Role, compute_fingerprint, parse_certificate
+from ringvet.storage.files import create_directory
 from ringvet.transport.credentials import IDENTITY_FILE, ROOT_FILE, Credentials
 
 _PENDING_KEYS_FILE = "pending-keys.pem"
@@ -41,6 +43,7 @@ _STATE_DIRECTORY = Path("state")
 class Installation:
     identity: Identity
     config_path: Path
+    kit_directory: Path
     is_rotation: bool
     has_later_request: bool
 
@@ -123,9 +126,11 @@ def install_grant(
     index = public_keys.index(identity.public_key) if identity.public_key in public_keys else 0
     write_kit(kit_directory, pending[index], grant)  # Raises unless the keys match.
     if config:
+        if config.command_directory:
+            create_directory(directory / config.command_directory)
         save_config(config, config_path)
     save_pending_keys(later_keys := pending[index + 1 :], keys_path)
-    return Installation(identity, config_path, is_rotation, bool(later_keys))
+    return Installation(identity, config_path, kit_directory, is_rotation, bool(later_keys))
 
 
 def _validate_root(kit_directory: Path, grant: Grant, expected_fingerprint: str | None) -> None:
@@ -159,7 +164,10 @@ def _create_config(identity: Identity, grant: Grant, data_path: Path | None) -> 
             bind_address=choose_bind_address(address),
             replicas=grant.replicas,
         )
-    return ClientConfig(kit_directory=KIT_DIRECTORY, replicas=grant.replicas)
+    command_directory = COMMAND_DIRECTORY if identity.role is Role.OPERATOR else None
+    return ClientConfig(
+        kit_directory=KIT_DIRECTORY, command_directory=command_directory, replicas=grant.replicas
+    )
 
 
 def choose_bind_address(address: str) -> str:

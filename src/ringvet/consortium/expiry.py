@@ -20,7 +20,7 @@ def has_expired(identity: Identity) -> bool:
 
 def list_expired_names(credentials: Credentials) -> list[str]:
     """Return which of the caller and the replicas have an expired certificate."""
-    identities = (credentials.identity, *credentials.roster.identities.values())
+    identities = (credentials.identity, *credentials.roster.list_current_identities())
     return list(dict.fromkeys(item.name for item in identities if has_expired(item)))
 
 
@@ -33,7 +33,7 @@ def find_expiring_certificates(
     """
     members = state.members.values() if state else ()
     identities = [member.identity for member in members if member.status != "removed"]
-    identities += [*credentials.roster.identities.values(), credentials.identity]
+    identities += [*credentials.roster.list_current_identities(), credentials.identity]
     expiries = {identity.name: get_expiry(identity) for identity in identities}
     limit = datetime.now(UTC) + EXPIRY_WARNING_PERIOD
     return {name: at for name, at in sorted(expiries.items(), key=lambda x: x[1]) if at < limit}

@@ -5,7 +5,7 @@ from typing import Literal, Self
 from ringvet.protocol.document import Document
 
 
-class Finding(Document):
+class DoctorFinding(Document):
     subject: str
     level: Literal["ok", "warning", "failed"]
     cause: str | None

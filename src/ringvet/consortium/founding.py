@@ -9,11 +9,11 @@ from ringvet.consortium.authority import DEFAULT_VALIDITY, Authority
 from ringvet.consortium.config import ReplicaAddress
 from ringvet.consortium.documents import EnrolmentError, Grant, SigningRequest
 from ringvet.data.schema import SIZE_ADVICE
+from ringvet.ledger.ledger import MAX_ENTRY_BYTES
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.validation import MINIMUM_BANK_COUNT
-from ringvet.storage.ledger import MAX_ENTRY_BYTES
 
 MAX_CHARTER_BYTES = MAX_ENTRY_BYTES - 4096
 """The charter is one ledger entry, which also has a header and a signature."""
@@ -36,6 +36,15 @@ def validate_founders(requests: Sequence[SigningRequest]) -> None:
 
 def _validate_charter_size(charter: Charter) -> None:
     byte_count = len(charter.to_bytes())
+    if byte_count > MAX_CHARTER_BYTES and len(charter.settings) < MAX_CHARTER_BYTES / 2:
+        member_count = len(charter.certificates)
+        other_bytes = len(charter.model_copy(update={"certificates": ()}).to_bytes())
+        max_count = member_count * (MAX_CHARTER_BYTES - other_bytes) // (byte_count - other_bytes)
+        raise EnrolmentError(
+            f"the certificates of {member_count:,} members do not fit into the ledger's first "
+            f"entry, whose limit is {MAX_CHARTER_BYTES:,} bytes. Found the consortium with at most "
+            f"{max_count // 100 * 100:,}, and add the others with `ringvet member admit`."
+        )
     if byte_count > MAX_CHARTER_BYTES:
         raise EnrolmentError(
             f"the schema is too large: with the members' certificates it takes {byte_count:,} "

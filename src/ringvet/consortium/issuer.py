@@ -17,8 +17,8 @@ from ringvet.consortium.documents import (
 )
 from ringvet.consortium.kits import encode_private_key
 from ringvet.protocol.identity import MAX_CLOCK_SKEW
-from ringvet.storage.files import write_atomically
-from ringvet.transport.credentials import PRIVATE_FILE_MODE, read_kit_file
+from ringvet.storage.files import PRIVATE_FILE_MODE, write_atomically
+from ringvet.transport.credentials import read_kit_file
 
 _AUTHORITY_VALIDITY = timedelta(days=7300)
 _AUTHORITY_KEY_USAGE = x509.KeyUsage(

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -12,8 +13,10 @@ from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from pydantic import ValidationError
 
+from ringvet.archive.cipher import KEY_BYTES
 from ringvet.consortium.config import describe_validation_error
 from ringvet.consortium.documents import (
+    ARCHIVE_KEY_INFO,
     SEED_CIPHER,
     SEED_CIPHER_INFO,
     TLS_CURVE,
@@ -25,10 +28,10 @@ from ringvet.consortium.documents import (
 )
 from ringvet.protocol.identity import Identity, Role, verify_certificate
 from ringvet.protocol.records import Charter
-from ringvet.storage.files import create_directory, write_atomically
+from ringvet.settings import LearningSettings
+from ringvet.storage.files import PRIVATE_FILE_MODE, create_directory, write_atomically
 from ringvet.transport.credentials import (
     IDENTITY_FILE,
-    PRIVATE_FILE_MODE,
     ROOT_FILE,
     ROSTER_FILE,
     KitError,
@@ -36,13 +39,13 @@ from ringvet.transport.credentials import (
     read_kit_file,
 )
 from ringvet.transport.roster import ReplicaRoster
-from ringvet.vetting.settings import LearningSettings
 
 KIT_DIRECTORY = Path("kit")
 CHARTER_FILE = "charter.json"
 SETTINGS_FILE = "settings.json"
 SEED_FILE = "end-layer.seed"
 SEED_BYTES = 32
+ARCHIVE_KEY_FILE = "archive.key"
 
 
 def encode_private_key(key: PrivateKeyTypes) -> bytes:
@@ -132,19 +135,38 @@ def write_kit(directory: Path, keys: PrivateKeys, grant: Grant) -> Identity:
             f"{directory}. Install it in the directory in which its request was made."
         )
     create_directory(directory, mode=0o700)
+    _require_same_settings(directory, grant)
     write_atomically(directory / ROOT_FILE, grant.root_certificate.encode())
     write_atomically(directory / SETTINGS_FILE, grant.settings.encode())
     if grant.encrypted_seed:
         seed = SEED_CIPHER.decrypt(grant.encrypted_seed, keys.decryption_key, SEED_CIPHER_INFO)
         write_atomically(directory / SEED_FILE, seed, PRIVATE_FILE_MODE)
+    if grant.encrypted_archive_key:
+        key = SEED_CIPHER.decrypt(
+            grant.encrypted_archive_key, keys.decryption_key, ARCHIVE_KEY_INFO
+        )
+        write_atomically(directory / ARCHIVE_KEY_FILE, key, PRIVATE_FILE_MODE)
     if grant.charter:
         save_document(grant.charter, directory / CHARTER_FILE)
         roster = ReplicaRoster(directory / ROSTER_FILE, grant.root_certificate, grant.certificate)
         roster.add_certificates(grant.charter.certificates)
+        roster.adopt_replica_set(grant.replica_set)
     key_pem = encode_private_key(keys.tls_key) + encode_private_key(keys.signing_key)
     identity_pem = key_pem + grant.certificate.encode()
     write_atomically(directory / IDENTITY_FILE, identity_pem, PRIVATE_FILE_MODE)
     return identity
+
+
+def _require_same_settings(directory: Path, grant: Grant) -> None:
+    """A member has agreed to the settings in its kit, so a renewal must not replace them."""
+    with suppress(OSError, ValidationError):
+        is_renewal = (directory / ROOT_FILE).read_text() == grant.root_certificate
+        stored = LearningSettings.model_validate_json((directory / SETTINGS_FILE).read_bytes())
+        if is_renewal and stored != LearningSettings.model_validate_json(grant.settings):
+            raise EnrolmentError(
+                f"the grant has other settings than {directory / SETTINGS_FILE}. Every grant has "
+                "those of the charter, and only an amendment changes them. Ask the operator."
+            )
 
 
 def load_charter(kit_directory: Path) -> Charter:
@@ -156,6 +178,16 @@ def load_charter(kit_directory: Path) -> Charter:
 
 def load_settings(kit_directory: Path) -> LearningSettings:
     return load_document(LearningSettings, kit_directory / SETTINGS_FILE)
+
+
+def load_archive_key(kit_directory: Path) -> bytes:
+    path = kit_directory / ARCHIVE_KEY_FILE
+    if not path.exists() or len(key := read_kit_file(path, is_private=True)) != KEY_BYTES:
+        raise KitError(
+            f"[archive] needs {path}, which is missing or damaged. Copy it from another replica, "
+            "or renew this replica's keys: every grant of a replica holds it."
+        )
+    return key
 
 
 def load_end_layer_seed(kit_directory: Path) -> bytes:

@@ -7,7 +7,13 @@ from datetime import timedelta
 from pathlib import Path
 
 from ringvet.consortium.authority import AUTHORITY_DIRECTORY, Authority
-from ringvet.consortium.config import ClientConfig, ReplicaAddress, get_config_path, save_config
+from ringvet.consortium.config import (
+    COMMAND_DIRECTORY,
+    ClientConfig,
+    ReplicaAddress,
+    get_config_path,
+    save_config,
+)
 from ringvet.consortium.connection import submit_command
 from ringvet.consortium.documents import (
     EnrolmentError,
@@ -26,19 +32,28 @@ from ringvet.consortium.kits import (
     load_charter,
     write_kit,
 )
+from ringvet.consortium.replica_addresses import list_replicas
+from ringvet.consortium.replica_changes import admit_replica, require_safe_move
 from ringvet.protocol.commands import AdmitMember, RotateKey
 from ringvet.protocol.document import Document
-from ringvet.protocol.identity import Identity, Role, parse_certificate, verify_certificate
+from ringvet.protocol.identity import (
+    Identity,
+    Role,
+    parse_certificate,
+    read_announced_address,
+    verify_certificate,
+)
 from ringvet.protocol.records import Charter
 from ringvet.protocol.rules import RingRules
-from ringvet.storage.files import write_atomically
+from ringvet.storage.files import create_directory, write_atomically
 from ringvet.transport.client import (
     ClusterUnavailableError,
     OutcomeUnknownError,
     RequestRefusedError,
 )
-from ringvet.transport.credentials import IDENTITY_FILE, ROOT_FILE
+from ringvet.transport.credentials import IDENTITY_FILE, ROOT_FILE, ROSTER_FILE
 from ringvet.transport.pool import PermissionDeniedError
+from ringvet.transport.roster import ReplicaRoster
 
 GRANT_DIRECTORY = Path("grants")
 RENEWAL_TIMEOUT_SECONDS = 1.0
@@ -77,7 +92,12 @@ def initialize_consortium(
     save_document(charter, directory / AUTHORITY_DIRECTORY / CHARTER_FILE)
     write_atomically(directory / ROOT_FILE, charter.root_certificate.encode())
     write_kit(directory / KIT_DIRECTORY, operator_keys, operator_grant)
-    config = ClientConfig(kit_directory=KIT_DIRECTORY, replicas=operator_grant.replicas)
+    create_directory(directory / COMMAND_DIRECTORY)
+    config = ClientConfig(
+        kit_directory=KIT_DIRECTORY,
+        command_directory=COMMAND_DIRECTORY,
+        replicas=operator_grant.replicas,
+    )
     save_config(config, config_path)
     for request, grant in zip(requests, grants, strict=True):
         save_issued_certificate(directory / AUTHORITY_DIRECTORY, request, grant.certificate)
@@ -105,11 +125,13 @@ def enrol_member(
     request_path: Path,
     action_type: type[AdmitMember | RotateKey],
     validity: timedelta,
+    is_move: bool = False,
 ) -> Enrolment:
     """Put a certificate for the request in the ledger, and write the grant unless that is refused.
 
     A repeated call is safe after a timeout or for a lost grant, with any copy of the authority. An
     expired certificate, or an operator's lost kit, is replaced even while the ring is unavailable.
+    With is_move, a replica's new certificate announces the address in its request.
     """
     request = load_document(SigningRequest, request_path)
     request.verify_signature()
@@ -119,6 +141,8 @@ def enrol_member(
         raise EnrolmentError(f"the grant would overwrite the request {request_path}. Move it.")
     authority_directory = authority_directory or directory / AUTHORITY_DIRECTORY
     authority, charter = Authority.load(authority_directory), load_charter(authority_directory)
+    if is_move:
+        require_safe_move(config, request)
     issued = _list_issued_identities(authority_directory, charter, request)
     previous = _find_previous_identity(issued, request) if action_type is RotateKey else None
     # A copy of the authority lacks the members that were admitted with another copy.
@@ -136,13 +160,16 @@ def enrol_member(
     is_ring_expired = bool(credentials and list_expired_names(credentials))
     is_expired = has_expired(previous) if previous else is_previous_unknown and is_ring_expired
     # Another copy may have renewed the member, unless the caller's kit confirms a general expiry.
+    # An expired kit confirms nothing, but these roles' grants take effect also before expiry.
+    can_renew_early = request.role in (Role.REPLICA, Role.OPERATOR)
     is_expiry_confirmed = (
         is_expired
         and is_ring_expired
         and caller is not None
         and (
-            has_expired(caller)
-            or caller in _list_issued_identities(authority_directory, charter, caller)
+            can_renew_early
+            if has_expired(caller)
+            else caller in _list_issued_identities(authority_directory, charter, caller)
         )
     )
 
@@ -155,20 +182,40 @@ def enrol_member(
             "to run `ringvet enrol request` again."
         )
 
+    if is_move and stored and not read_announced_address(certificate_path.read_text()):
+        raise EnrolmentError(
+            f"`ringvet member rotate` has used this request of {request.name!r}. Ask the member "
+            "to run `ringvet enrol request` again."
+        )
+    is_new_replica = action_type is AdmitMember and request.role is Role.REPLICA
+
     def create_grant(path: Path) -> tuple[Identity, Grant]:
         """Use the certificate at path, which is issued if it is absent or has expired."""
+        roster = ReplicaRoster(
+            config.kit_directory / ROSTER_FILE, charter.root_certificate, charter.certificates[0]
+        )
         if not path.exists() or has_expired(parse_certificate(path.read_text())):
             generation = max((item.generation for item in issued), default=0)
-            certificate = authority.issue_certificate(request, validity, generation)
+            announces_address = is_move or is_new_replica or request.name in roster.addresses
+            certificate = authority.issue_certificate(
+                request, validity, generation, announces_address
+            )
             write_atomically(path, certificate.encode())
-        certificate, replicas = path.read_text(), _list_replicas(config, request)
+        certificate, replicas = path.read_text(), _list_replicas(config, roster, request)
         identity = verify_certificate(certificate, charter.root_certificate)
-        return identity, authority.create_grant(request, certificate, replicas, charter)
+        return identity, authority.create_grant(
+            request, certificate, replicas, charter, roster.replica_set
+        )
 
     identity, grant = create_grant(certificate_path)
     unsent_reason = f"{config.kit_directory} has no key to sign a command" if is_kit_lost else None
     try:
-        if not is_kit_lost:
+        if is_new_replica:
+            replica_set = admit_replica(config, authority, request, grant.certificate)
+            grant = authority.create_grant(
+                request, grant.certificate, grant.replicas, charter, replica_set
+            )
+        elif not is_kit_lost:
             timeout_seconds = RENEWAL_TIMEOUT_SECONDS if is_expiry_confirmed else None
             submit_command(config, action_type(certificate=grant.certificate), timeout_seconds)
     except (ClusterUnavailableError, RequestRefusedError) as error:
@@ -186,8 +233,10 @@ def enrol_member(
         if not (is_expiry_confirmed and is_unavailable):
             save_document(grant, grant_path)
             condition = f"the {request.role} connects with the new one"
-            if request.role not in (Role.REPLICA, Role.OPERATOR):
+            if not can_renew_early:
                 condition = "you repeat this command while the ring answers"
+                if caller and has_expired(caller):
+                    condition += ". Renew this operator's own certificate first"
             raise type(error)(
                 f"{error}\nThe grant is in {GRANT_DIRECTORY}/ all the same. The old key stops "
                 f"working at the latest when {condition}."
@@ -221,13 +270,16 @@ def _list_issued_identities(
     return sorted(matches, key=lambda identity: identity.sort_key)
 
 
-def _list_replicas(config: ClientConfig, request: SigningRequest) -> list[ReplicaAddress]:
-    return [
-        ReplicaAddress(name=request.name, address=request.address)
-        if request.address and replica.name == request.name
-        else replica
-        for replica in config.replicas
-    ]
+def _list_replicas(
+    config: ClientConfig, roster: ReplicaRoster, request: SigningRequest
+) -> list[ReplicaAddress]:
+    replicas = {
+        item.name: item.model_copy(update={"follows_moves": True})
+        for item in list_replicas(config, roster)
+    }
+    if request.address:
+        replicas[request.name] = ReplicaAddress(name=request.name, address=request.address)
+    return list(replicas.values())
 
 
 def _get_certificate_path(authority_directory: Path, request: SigningRequest) -> Path:

@@ -10,7 +10,8 @@ import ssl
 import grpc
 
 from ringvet.consortium.config import ClientConfig, ReplicaAddress, split_address
-from ringvet.consortium.findings import Finding
+from ringvet.consortium.findings import DoctorFinding
+from ringvet.consortium.replica_addresses import ReplicaAddresses, list_replicas
 from ringvet.protocol.identity import parse_certificate
 from ringvet.transport.channels import create_channel, get_tls_name
 from ringvet.transport.credentials import Credentials
@@ -26,16 +27,17 @@ _MAX_ROUND_TRIP_SECONDS = 0.1
 _NOT_YET_VALID, _EXPIRED, _INVALID_PURPOSE, _HOSTNAME_MISMATCH = 9, 10, 26, 62
 
 
-async def check_replicas(config: ClientConfig, credentials: Credentials) -> list[Finding]:
-    addresses = {replica.name: replica.address for replica in config.replicas}
+async def check_replicas(config: ClientConfig, credentials: Credentials) -> list[DoctorFinding]:
+    addresses = ReplicaAddresses(config, credentials.roster)
     async with ReplicaPool(addresses, credentials):  # Updates credentials.roster.
+        replicas = list_replicas(config, credentials.roster)
         failures = await asyncio.gather(
-            *(asyncio.to_thread(check_handshake, item, credentials) for item in config.replicas)
+            *(asyncio.to_thread(check_handshake, item, credentials) for item in replicas)
         )
         # One measurement at a time, because all of them share this member's link.
         return [
             failure or await check_link(replica, credentials)
-            for replica, failure in zip(config.replicas, failures, strict=True)
+            for replica, failure in zip(replicas, failures, strict=True)
         ]
 
 
@@ -51,7 +53,7 @@ def _fetch_certificate(address: str, credentials: Credentials) -> str:
         return ssl.DER_cert_to_PEM_cert(tls.getpeercert(binary_form=True) or b"")
 
 
-def check_handshake(replica: ReplicaAddress, credentials: Credentials) -> Finding | None:
+def check_handshake(replica: ReplicaAddress, credentials: Credentials) -> DoctorFinding | None:
     """Return the reason why a TLS connection to replica fails, or None if it succeeds."""
     try:
         identity = parse_certificate(_fetch_certificate(replica.address, credentials))
@@ -66,7 +68,7 @@ def check_handshake(replica: ReplicaAddress, credentials: Credentials) -> Findin
             problem = "uses a key that was rotated. The replica must install its grant and restart."
         else:
             return None
-    return Finding.fail(replica.name, cause, f"{replica.address} {problem}")
+    return DoctorFinding.fail(replica.name, cause, f"{replica.address} {problem}")
 
 
 def _explain_error(error: OSError) -> tuple[str, str]:
@@ -99,7 +101,7 @@ def _explain_error(error: OSError) -> tuple[str, str]:
     return "unreachable", f"cannot be reached: {error.strerror or error}."
 
 
-async def check_link(replica: ReplicaAddress, credentials: Credentials) -> Finding:
+async def check_link(replica: ReplicaAddress, credentials: Credentials) -> DoctorFinding:
     try:
         async with create_channel(replica.address, credentials, replica.name) as channel:
             link = await measure_link(channel)
@@ -109,7 +111,9 @@ async def check_link(replica: ReplicaAddress, credentials: Credentials) -> Findi
             grpc.StatusCode.UNIMPLEMENTED: "version_mismatch",
             grpc.StatusCode.DEADLINE_EXCEEDED: "slow_link",
         }.get(error.code(), "not_serving")
-        return Finding.fail(replica.name, cause, f"{replica.address}: {describe_call_error(error)}")
+        return DoctorFinding.fail(
+            replica.name, cause, f"{replica.address}: {describe_call_error(error)}"
+        )
     message = (
         f"{replica.address}, {link.round_trip_seconds * 1e3:.1f} ms round trip, "
         f"{link.bits_per_second / 1e6:,.0f} Mbit/s"
@@ -119,5 +123,5 @@ async def check_link(replica: ReplicaAddress, credentials: Credentials) -> Findi
         or link.round_trip_seconds > _MAX_ROUND_TRIP_SECONDS
     ):
         advice = "The link is slow: with a large model, turns and verdicts may time out."
-        return Finding.warn(replica.name, "slow_link", f"{message}. {advice}")
-    return Finding.succeed(replica.name, message)
+        return DoctorFinding.warn(replica.name, "slow_link", f"{message}. {advice}")
+    return DoctorFinding.succeed(replica.name, message)

@@ -1,9 +1,7 @@
 """The start of a deployed replica or bank process."""
 
-import fcntl
-import os
-from collections.abc import Callable, Coroutine, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Coroutine
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -15,24 +13,17 @@ from ringvet.consortium.doctor import check_certificate
 from ringvet.consortium.kits import load_settings
 from ringvet.consortium.settings import validate_deployed_policy
 from ringvet.logs import configure_logging
+from ringvet.storage.locks import lock_directory
 from ringvet.transport.credentials import KitError
 
 NodeConfigT = TypeVar("NodeConfigT", bound=NodeConfig)
 logger = structlog.get_logger()
 
 
-@contextmanager
-def lock_kit(kit_directory: Path) -> Iterator[None]:
-    """Keep a second process from acting as the same member. The kernel unlocks after a crash."""
-    descriptor = os.open(kit_directory, os.O_RDONLY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise KitError(f"another process runs with {kit_directory}. Stop it first.") from None
-        yield
-    finally:
-        os.close(descriptor)
+def lock_kit(kit_directory: Path) -> AbstractContextManager[None]:
+    """Keep a second process from acting as the same member."""
+    error = KitError(f"another process runs with {kit_directory}. Stop it first.")
+    return lock_directory(kit_directory, error)
 
 
 def run_service(

@@ -1,28 +1,36 @@
 """The rules and learning settings that a deployed consortium may agree to."""
 
+import math
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 from ringvet.consortium.config import ConfigError, parse_config, read_toml
 from ringvet.data.schema import Schema
+from ringvet.ledger.ledger import MAX_ENTRY_BYTES
 from ringvet.model.config import MODEL_PRESETS, ModelConfig, choose_model_config
 from ringvet.model.ensemble.config import EnsembleConfig
-from ringvet.model.layer_checks import check_custom_layers
-from ringvet.model.schedule import TrainingConfig, choose_training_config, plan_turn
+from ringvet.model.layer_checks import check_custom_layers, check_trainable_parameters
+from ringvet.model.schedule import (
+    BATCH_ROW_COUNTS,
+    MIN_TURN_STEP_COUNT,
+    TrainingConfig,
+    choose_training_config,
+    plan_turn,
+)
 from ringvet.model.sessions.frames import FrameCodec
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.voting import compute_audit_panel_size
-from ringvet.storage.ledger import MAX_ENTRY_BYTES
+from ringvet.settings import LearningSettings, VettingConfig
 from ringvet.transport.channels import MAX_MESSAGE_BYTES
 from ringvet.vetting.panel import choose_audit_panel_size
 from ringvet.vetting.repair import count_repair_rows
-from ringvet.vetting.settings import LearningSettings, VettingConfig
 
 DEPLOYED_POLICY = "ringvet"
 MAX_FRAME_BYTES = MAX_MESSAGE_BYTES - 16
 """A message adds a tag and a length."""
+MAX_DEFAULT_FRAME_BYTES = 4 * 2**20
 MAX_SNAPSHOT_CHECKPOINT_COUNT = 10_240
 """At up to 1.3 kB each, this leaves 3 MB of a message for the schema and the members."""
 MAX_VOTE_BYTES = MAX_ENTRY_BYTES * 7 // 8
@@ -81,28 +89,45 @@ def choose_default_settings(
         raise ConfigError(f'--model "{preset}" is not one of {", ".join(MODEL_PRESETS)}')
     training, lap_count = choose_training_config(row_counts, lap_count, row_budget=None)
     model = choose_model_config(preset, schema.level_counts, sum(row_counts))
+    training = divide_batches(training, model)
     settings = LearningSettings(data_schema=schema, model=model, training=training)
     panel_size = choose_audit_panel_size(row_counts, preset)
     return settings, RingRules(lap_count=lap_count, minimum_audit_panel_size=panel_size)
+
+
+def divide_batches(training: TrainingConfig, model: ModelConfig) -> TrainingConfig:
+    """Return training with the fewest micro-batches whose frames fit MAX_DEFAULT_FRAME_BYTES."""
+    byte_count = FrameCodec(model, training.batch_row_count).max_frame_size
+    count = math.ceil(byte_count / MAX_DEFAULT_FRAME_BYTES)
+    return training.model_copy(update={"micro_batch_count": count})
 
 
 def override_settings(
     settings: LearningSettings, rules: RingRules, path: Path
 ) -> tuple[LearningSettings, RingRules]:
     """Return settings and rules with the keys in the TOML file at path replaced."""
-    defaults = settings.model_dump(exclude={"policy", "data_schema"}) | {
+    defaults = settings.model_dump(exclude={"policy", "turn_kind", "data_schema"}) | {
         "rules": rules.model_dump()
     }
     tables = dict(parse_config(CharterSettings, _merge_tables(defaults, read_toml(path)), path))
     rules = tables.pop("rules")
     settings = settings.model_copy(update=tables)
+    validate_settings(settings, rules)
+    return settings, rules
+
+
+def validate_settings(settings: LearningSettings, rules: RingRules) -> None:
+    """Raise a RingvetError for values that are valid each, but with which a ring cannot work."""
     check_custom_layers(settings.model, settings.data_schema.level_counts)
-    _validate_frame_size(settings)
+    if settings.turn_kind == "local":
+        check_trainable_parameters(settings.model)
+        validate_local_turn_size(settings.training)
+    else:
+        _validate_frame_size(settings)
     _validate_snapshot_size(rules)
     for key in _ROUNDED_VETTING_KEYS:
         if (value := getattr(settings.vetting, key)) < MIN_VETTING_LIMIT:
             raise ConfigError(f"vetting.{key} = {value} must be at least {MIN_VETTING_LIMIT}")
-    return settings, rules
 
 
 def _validate_frame_size(settings: LearningSettings) -> None:
@@ -117,6 +142,17 @@ def _validate_frame_size(settings: LearningSettings) -> None:
             f"{byte_count:,} bytes with this model, and the limit is {MAX_FRAME_BYTES:,}. "
             "Lower the first or raise the second."
         )
+
+
+def validate_local_turn_size(training: TrainingConfig) -> None:
+    """Require at least the smallest turn that choose_training_config gives."""
+    minimums = {"min_step_count": MIN_TURN_STEP_COUNT, "batch_row_count": BATCH_ROW_COUNTS[0]}
+    for key, minimum in minimums.items():
+        if (value := getattr(training, key)) < minimum:
+            raise ConfigError(
+                f"training.{key} = {value} must be at least {minimum} with --turns local: the "
+                "leader can recover rows from the update of a few rows or steps"
+            )
 
 
 def _validate_snapshot_size(rules: RingRules) -> None:

@@ -11,23 +11,33 @@ from pydantic import Field
 
 from ringvet.consortium.acknowledged_commands import StoredCommand, list_undone_actions
 from ringvet.consortium.expiry import find_expiring_certificates
+from ringvet.protocol.amendments.rules import list_awaited_banks, list_unconsenting_banks
 from ringvet.protocol.commands import Action
 from ringvet.protocol.decisions import can_reach_quorum, is_run_complete
 from ringvet.protocol.document import Document
 from ringvet.protocol.experts.decisions import list_pending_experts
-from ringvet.protocol.experts.listing import ListedStatus, count_expert_statuses
+from ringvet.protocol.experts.listing import (
+    ListedStatus,
+    count_expert_statuses,
+    list_undecided_expert_banks,
+)
 from ringvet.protocol.identity import Role
-from ringvet.protocol.owed_turns import find_unqueued_laps
+from ringvet.protocol.owed_turns import (
+    count_awaited_owed_turns,
+    find_last_retrained_lap,
+    find_unqueued_laps,
+)
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
 from ringvet.protocol.status import Activity, ReplicaStatus
+from ringvet.protocol.voting import get_majority
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 
 _STATE_TIMEOUT_SECONDS = 2.0
 _POLL_INTERVAL_SECONDS = 0.5
 
 Phase = Literal["unavailable", "running", "paused", "complete"]
-Condition = Literal["running", "paused", "complete", "healthy", "connected"]
+Condition = Literal["running", "paused", "complete", "healthy", "connected", "experts"]
 
 
 class RingProgress(Document):
@@ -37,6 +47,8 @@ class RingProgress(Document):
     lap: int | None
     """The lap of the current or next turn, or None if no turn remains."""
     lap_count: int | None
+    is_continuous: bool = False
+    """Whether new rows start another lap once the ring is complete."""
     remaining_turn_count: int
     """Turns left in that lap."""
     attempt_id: int | None
@@ -47,17 +59,38 @@ class RingProgress(Document):
     release_id: int | None
     is_quality_established: bool = False
     """Whether the audit of that release ruled out a loss of quality."""
+    release_shortfall: str = ""
+    """By how much that release is below a flagged one, if that exceeds the limit."""
+    withdrawing_banks: tuple[str, ...] = ()
+    """Those whose turns and experts score until the next release."""
     pending_release_id: int | None
     """The release that a panel is auditing."""
     pause_reason: str | None
     active_banks: tuple[str, ...]
     retraining_turn_count: int
     """Rolled-back turns that the next release waits for."""
+    last_retrained_lap: int | None = None
+    """If set, the rolled-back laps up to this one are trained again after that release."""
+    missed_banks: tuple[str, ...] = ()
+    """The active banks that missed their latest turn."""
+    missed_round_count: int = 0
+    """Times that most banks have missed a turn since one was last trained."""
     owed_laps: dict[str, list[int]] = Field(default_factory=dict)
     """By bank, the laps of rolled-back turns that are trained when it returns."""
     failed_audit_count: int
     expert_counts: dict[ListedStatus, int]
     """Banks by the status of their latest expert."""
+    undecided_expert_banks: tuple[str, ...] = ()
+    """The active banks that have submitted no expert yet, or whose latest one is pending."""
+    joining_replicas: tuple[str, ...] = ()
+    """Those that are admitted and not yet promoted."""
+    amendment_id: int | None = None
+    """The newest amendment in force."""
+    pending_amendment_id: int | None = None
+    consent_awaited_banks: tuple[str, ...] = ()
+    """The active banks without whose consent the pending amendment is not enacted."""
+    unconsenting_banks: tuple[str, ...] = ()
+    """The active banks that keep their own values in place of an amendment in force."""
 
 
 class ClusterStatus(Document):
@@ -108,6 +141,8 @@ class ClusterStatus(Document):
             # The counts differ while an object that was lost is back on only some of the disks.
             reports = {(item.epoch, item.lost_object_count) for item in healthy}
             return is_led and len(healthy) == len(self.replicas) and len(reports) == 1
+        if condition == "experts":
+            return self.progress is not None and not self.progress.undecided_expert_banks
         if condition == "connected":
             return is_led and not self.disconnected_banks
         return self.phase in (condition, "complete")
@@ -123,6 +158,7 @@ def summarize_progress(state: RingState) -> RingProgress:
         head_hash=state.head_hash,
         lap=lap,
         lap_count=state.lap_count,
+        is_continuous=state.rules.is_continuous,
         remaining_turn_count=sum(slot.lap == lap for slot in slots),
         attempt_id=attempt.id if attempt else None,
         attempt_kind=attempt.opening.kind if attempt else None,
@@ -131,13 +167,24 @@ def summarize_progress(state: RingState) -> RingProgress:
         lineage_turn_count=state.tip.height,
         release_id=state.release.id if state.release else None,
         is_quality_established=bool(state.release and state.release.is_quality_established),
+        release_shortfall=state.release.shortfall if state.release else "",
+        withdrawing_banks=tuple(state.withdrawing_banks),
         pending_release_id=state.audit.id if state.audit else None,
         pause_reason=state.pause_reason,
         active_banks=tuple(state.list_members(Role.BANK)),
-        retraining_turn_count=state.count_retraining_turns(),
+        retraining_turn_count=count_awaited_owed_turns(state),
+        last_retrained_lap=find_last_retrained_lap(state),
+        missed_banks=tuple(sorted(filter(state.is_active, state.missed_slots))),
+        missed_round_count=state.missed_round_count,
         owed_laps=find_unqueued_laps(state),
         failed_audit_count=state.failed_audit_count,
         expert_counts=count_expert_statuses(state),
+        undecided_expert_banks=tuple(list_undecided_expert_banks(state)),
+        joining_replicas=state.replica_set.joining_names,
+        amendment_id=state.amendments.enacted_id or None,
+        pending_amendment_id=state.amendments.latest_id if state.amendments.pending else None,
+        consent_awaited_banks=tuple(list_awaited_banks(state)),
+        unconsenting_banks=tuple(list_unconsenting_banks(state, state.amendments.revealing_id)),
     )
 
 
@@ -186,7 +233,17 @@ async def fetch_status(
     leaders = [status for status in answers if status.is_leader]
     leader = max(leaders, key=lambda status: status.ledger_length, default=None)
     progress = summarize_progress(state) if state else None
-    activity = leader.activity if leader else _describe_leaderless_wait(replicas)
+    activity = (
+        leader.activity
+        if leader
+        else _describe_leaderless_wait(
+            {
+                name: item
+                for name, item in replicas.items()
+                if name not in client.credentials.roster.replica_set.joining_names
+            }
+        )
+    )
     deadline = None
     if activity.remaining_seconds is not None:
         deadline = datetime.now(UTC) + timedelta(seconds=activity.remaining_seconds)
@@ -221,10 +278,10 @@ async def fetch_status(
 
 def _describe_leaderless_wait(replicas: dict[str, ReplicaStatus | None]) -> Activity:
     waiting = [status for status in replicas.values() if status and not status.is_ready]
-    if 2 * len(waiting) > len(replicas):
+    if len(waiting) >= get_majority(len(replicas)):
         return waiting[0].activity
     absent = tuple(name for name, status in replicas.items() if not (status and status.is_ready))
-    if 2 * len(absent) >= len(replicas):
+    if len(replicas) - len(absent) < get_majority(len(replicas)):
         return Activity(awaiting="a majority of replicas to be ready", awaiting_from=absent)
     return Activity(awaiting="the election of a leader")
 

@@ -1,17 +1,20 @@
-"""Coordinates of the dashboard's two SVG figures."""
+"""Coordinates of the dashboard's SVG figures."""
 
 import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from ringvet.consortium.status import ClusterStatus
+from ringvet.dashboard.release_quality import describe_quality
 from ringvet.protocol.listing import get_checkpoint_statuses
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import ROLLED_BACK, AttemptSummary, LedgerSummary
+from ringvet.vetting.context import Quality
 
 RING_RADIUS = 100
 CHART_WIDTH, CHART_HEIGHT = 600, 150
+QUALITY_CHART_HEIGHT = 60
 MAX_CHART_SCORE = 3.0
 
 
@@ -51,10 +54,10 @@ def create_badges(summary: LedgerSummary) -> dict[int, Badge]:
 
 def create_activity_badges(state: RingState, status: ClusterStatus | None) -> dict[str, Badge]:
     """Return, by bank, who is working or disconnected now. Without a leader, neither is known."""
-    if status is None or not status.has_reached("running"):
+    if status is None or status.phase == "unavailable":
         return {}
     badges = {}
-    if attempt := state.attempt:
+    if status.has_reached("running") and (attempt := state.attempt):
         verifiers = set(attempt.panel or attempt.committee) - set(status.banks_without_rows)
         badges = dict.fromkeys(verifiers, Badge("committee", "verifying"))
         if attempt.slot and attempt.candidate:
@@ -67,6 +70,7 @@ def create_activity_badges(state: RingState, status: ClusterStatus | None) -> di
 def list_ring_markers(
     state: RingState,
     turns: Sequence[AttemptSummary],
+    missed_turns: Sequence[tuple[int, str]],
     badges: Mapping[int, Badge],
     status: ClusterStatus | None,
 ) -> list[Marker]:
@@ -74,6 +78,7 @@ def list_ring_markers(
     slots = state.list_pending_slots()
     lap = slots[0].lap if slots else turns[-1].lap if turns else None
     statuses = {turn.bank: badges[turn.id] for turn in turns if turn.lap == lap}
+    statuses |= {bank: Badge("missed", "missed") for item, bank in missed_turns if item == lap}
     for bank in (slot.bank for slot in slots if slot.lap == lap):
         statuses.pop(bank, None)
         statuses[bank] = Badge("waiting", "waiting")
@@ -88,6 +93,21 @@ def list_ring_markers(
             f"{bank}: {badge.text}",
         )
         for index, (bank, badge) in enumerate(statuses.items())
+    ]
+
+
+def list_quality_markers(
+    releases: Sequence[tuple[AttemptSummary, Quality]], badges: Mapping[int, Badge]
+) -> list[Marker]:
+    """Return the PR-AUC of each release."""
+    return [
+        Marker(
+            CHART_WIDTH * (index + 0.5) / len(releases),
+            QUALITY_CHART_HEIGHT * (1 - quality.pr_auc),
+            badges[release.id].css_class,
+            f"release {release.id}, {badges[release.id].text}: {describe_quality(quality)}",
+        )
+        for index, (release, quality) in enumerate(releases)
     ]
 
 

@@ -10,8 +10,18 @@ from pathlib import Path
 import jinja2
 
 from ringvet.consortium.status import ClusterStatus, summarize_progress
-from ringvet.consortium.status_warnings import describe_owed_turns, describe_warnings, format_names
+from ringvet.consortium.status_warnings import (
+    describe_missed_turns,
+    describe_owed_turns,
+    describe_warnings,
+    format_names,
+)
 from ringvet.dashboard import charts
+from ringvet.dashboard.release_quality import (
+    assess_release,
+    describe_quality,
+    list_release_qualities,
+)
 from ringvet.protocol.decisions import find_objected_checkpoint, is_run_complete
 from ringvet.protocol.experts.listing import (
     count_expert_statuses,
@@ -19,16 +29,15 @@ from ringvet.protocol.experts.listing import (
     list_expert_rows,
 )
 from ringvet.protocol.identity import Role, compute_fingerprint
+from ringvet.protocol.listing import count_turns_to_retrain
 from ringvet.protocol.owed_turns import find_unqueued_laps
 from ringvet.protocol.state import RingState
-from ringvet.protocol.summary import AttemptSummary, LedgerSummary, summarize_phases
+from ringvet.protocol.summary import AttemptSummary, Intervention, LedgerSummary, summarize_phases
+from ringvet.settings import LearningSettings
 from ringvet.storage.files import write_atomically
-from ringvet.vetting.bank_quality import PREVALENCE
-from ringvet.vetting.context import Quality
 from ringvet.vetting.policies import create_policy
 from ringvet.vetting.policy import Policy
 from ringvet.vetting.quality import summarize_quality
-from ringvet.vetting.settings import LearningSettings
 
 PAGE_ATTEMPT_COUNT = 240
 INTERVENTION_COUNT = 50
@@ -53,16 +62,6 @@ def describe_watchlist(summary: LedgerSummary) -> list[str]:
     return load_policy(summary.state.settings).describe_watchlist(summary.context)
 
 
-def describe_quality(quality: Quality | None) -> str:
-    if quality is None:
-        return ""
-    return (
-        f"PR-AUC {quality.pr_auc:.3f} at {PREVALENCE:.0%} fraud, recall "
-        f"{quality.recall_at_0_1_percent:.1%} at 0.1% false positives and "
-        f"{quality.recall_at_1_percent:.1%} at 1%"
-    )
-
-
 def format_time(unix_seconds: float) -> str:
     """No rule of the ledger limits an entry's unix_seconds to the range of datetime."""
     try:
@@ -77,6 +76,19 @@ def count_trained_laps(state: RingState, kept_turns: Iterable[AttemptSummary]) -
     return len({turn.lap for turn in kept_turns} - {slot.lap for slot in slots if slot})
 
 
+def find_last_rollback(summary: LedgerSummary) -> Intervention | None:
+    assert summary.state is not None
+    flag_index = summary.state.last_flag_index
+    return next((item for item in summary.interventions if item.entry_index == flag_index), None)
+
+
+def group_missed_laps(turns: Iterable[tuple[int, str]]) -> dict[str, list[int]]:
+    laps: dict[str, list[int]] = {}
+    for lap, bank in turns:
+        laps.setdefault(bank, []).append(lap)
+    return dict(sorted(laps.items()))
+
+
 def describe_page_warnings(state: RingState, status: ClusterStatus | None) -> Iterator[str]:
     if checkpoint := find_objected_checkpoint(state):
         yield f"banks object to checkpoint {checkpoint.id}, and its review is not concluded"
@@ -85,6 +97,9 @@ def describe_page_warnings(state: RingState, status: ClusterStatus | None) -> It
     if status and (banks := status.disconnected_banks):
         bank_count = len(state.list_members(Role.BANK))
         yield f"{len(banks)} of {bank_count} banks are not connected: {format_names(banks)}"
+    replicas = status.replicas.items() if status else ()
+    if names := [name for name, replica in replicas if not (replica and replica.is_ready)]:
+        yield f"{len(names)} of {len(replicas)} replicas are not ready: {format_names(names)}"
     if status and status.undone_commands:
         types = format_names([action.type for action in status.undone_commands])
         yield f"the ledger has lost commands of this operator: {types}. See `ringvet status`."
@@ -111,14 +126,21 @@ def render_page(
     shown = attempts[-PAGE_ATTEMPT_COUNT:] if status else attempts
     kept_ids = summary.find_contributing_turns(state.tip.id)
     kept_turns = [turn for turn in turns if turn.id in kept_ids]
-    badges = charts.create_badges(summary)
+    badges, policy = charts.create_badges(summary), load_policy(state.settings)
+    missed_turns, rollback = summary.list_missed_turns(), find_last_rollback(summary)
     return _templates.get_template("page.html").render(
         context,
         charts=charts,
         progress=summarize_progress(state),
         attempts=shown,
         badges=badges,
-        policy=load_policy(state.settings),
+        policy=policy,
+        assessment=assess_release(summary, policy.has_bank_checks),
+        quality_markers=charts.list_quality_markers(list_release_qualities(summary), badges),
+        rollback=rollback,
+        retraining_count=count_turns_to_retrain(state) if rollback else 0,
+        missed_laps=group_missed_laps(missed_turns),
+        missed_description=describe_missed_turns(missed_turns),
         root_fingerprint=compute_fingerprint(state.root_certificate),
         last_entry_time=summary.last_entry and format_time(summary.last_entry.unix_seconds),
         confirmed_time=confirmed_unix_seconds and format_time(confirmed_unix_seconds),
@@ -131,7 +153,7 @@ def render_page(
         has_newer=before_id is not None,
         refusals=Counter(turn.reason for turn in turns if badges[turn.id].text == "refused"),
         kept_row_count=sum(turn.row_count for turn in kept_turns),
-        ring_markers=charts.list_ring_markers(state, turns, badges, status),
+        ring_markers=charts.list_ring_markers(state, turns, missed_turns, badges, status),
         phases=summarize_phases(turns[-PAGE_ATTEMPT_COUNT:] if status else turns),
         watchlist=describe_watchlist(summary),
         interventions=summary.interventions[-INTERVENTION_COUNT if status else 0 :],

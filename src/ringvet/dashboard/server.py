@@ -1,7 +1,6 @@
 """The read-only web dashboard: follows the ledger as a member, and serves one page."""
 
 import asyncio
-import ipaddress
 import secrets
 import socket
 import time
@@ -20,7 +19,8 @@ from fastapi.responses import HTMLResponse, PlainTextResponse
 
 from ringvet.concurrency import run_until_first_completes
 from ringvet.consortium.acknowledged_commands import StoredCommand, load_commands
-from ringvet.consortium.config import ClientConfig, ConfigError, split_address
+from ringvet.consortium.config import ClientConfig, ConfigError, is_loopback, split_address
+from ringvet.consortium.replica_addresses import ReplicaAddresses
 from ringvet.consortium.status import ClusterStatus, RingProgress, fetch_status
 from ringvet.dashboard.page import render_page
 from ringvet.protocol.status import Activity
@@ -159,13 +159,6 @@ def create_app(follower: RingFollower, host: str, password: bytes | None) -> Fas
     return app
 
 
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
-
-
 async def serve_dashboard(config: ClientConfig, options: DashboardOptions) -> None:
     """Serve until cancelled or signalled."""
     try:
@@ -193,8 +186,8 @@ async def serve_dashboard(config: ClientConfig, options: DashboardOptions) -> No
         ) from error
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     with socket.create_server((host, port), family=family) as listener:
-        addresses = {replica.name: replica.address for replica in config.replicas}
-        async with RingClient(addresses, config.load_credentials()) as client:
+        credentials = config.load_credentials()
+        async with RingClient(ReplicaAddresses(config, credentials.roster), credentials) as client:
             await follower.poll(client, load_commands(config))
             scheme = "https" if options.tls_path else "http"
             print(f"Dashboard: {scheme}://{options.bind_address}/", flush=True)

@@ -4,13 +4,11 @@ Layout: a JSON CacheHeader padded to 4,096 bytes, the legitimate rows, then the 
 row-major little-endian float32.
 """
 
-import fcntl
 import mmap
 import os
 import shutil
 import weakref
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from tempfile import TemporaryFile
 from typing import BinaryIO, Literal
@@ -27,6 +25,7 @@ from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
 from ringvet.data.tables.sources import compute_source_digest
 from ringvet.protocol.document import Digest, Document, compute_digest
+from ringvet.storage.locks import create_file_lock
 
 # Larger sections are read row by row, so that they do not count toward resident memory.
 MAX_MAPPED_BYTES = 256 << 20
@@ -39,6 +38,9 @@ _READER_DIGEST = compute_digest(
     b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.rglob("*.py")))
     + pl.__version__.encode()
 ).encode()
+
+RowSource = Callable[[], Iterator[tuple[NDArray[np.float32], NDArray[np.float32]]]]
+"""Yields encoded rows and their labels."""
 
 
 class CacheHeader(Document):
@@ -86,14 +88,21 @@ def open_cache(
     """Return the (fraud, legitimate) rows of path, encoding it unless a valid copy exists."""
     # The reader fails if the file changes from here on, so its rows are those of source_digest.
     reader = FileReader(path, schema, options)
+    digest = compute_digest(compute_source_digest(path).encode() + options.to_bytes())
+    return open_entry(path, digest, schema, cache_directory, reader.iterate_labelled_rows)
+
+
+def open_entry(
+    path: Path, content_digest: str, schema: Schema, cache_directory: Path, read_rows: RowSource
+) -> tuple[StoredRows, StoredRows]:
+    """Like open_cache, for the rows of any path. content_digest changes whenever they do."""
     cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     cache_path = _get_entry_path(path, cache_directory)
-    settings = schema.to_bytes() + options.to_bytes() + _READER_DIGEST
-    source_digest = compute_digest(compute_source_digest(path).encode() + settings)
-    with _lock_entry(cache_path):
+    source_digest = compute_digest(content_digest.encode() + schema.to_bytes() + _READER_DIGEST)
+    with create_file_lock(cache_path.with_suffix(".lock")):
         header = _read_valid_header(cache_path, source_digest)
         if header is None:
-            header = _replace_entry(cache_path, reader, source_digest)
+            header = _replace_entry(cache_path, path, read_rows, source_digest)
         with cache_path.open("rb") as file:
             column_count = len(schema.columns)
             legitimate_rows = StoredRows(file, _HEADER_BYTES, header.legitimate_count, column_count)
@@ -110,13 +119,6 @@ def prune_cache(path: Path, cache_directory: Path) -> None:
 
 def _get_entry_path(path: Path, cache_directory: Path) -> Path:
     return cache_directory / f"{compute_digest(os.fsencode(path.resolve()))[:16]}.rows"
-
-
-@contextmanager
-def _lock_entry(cache_path: Path) -> Iterator[None]:
-    with _create_private_file(cache_path.with_suffix(".lock")) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        yield
 
 
 def _create_private_file(path: Path) -> BinaryIO:
@@ -144,13 +146,14 @@ def _read_valid_header(cache_path: Path, source_digest: str) -> CacheHeader | No
     return header if header.content_digest == content_digest else None
 
 
-def _replace_entry(cache_path: Path, reader: FileReader, source_digest: str) -> CacheHeader:
-    path = reader.table.path
+def _replace_entry(
+    cache_path: Path, path: Path, read_rows: RowSource, source_digest: str
+) -> CacheHeader:
     cache_path.unlink(missing_ok=True)
     partial_path = cache_path.with_suffix(".partial")
     try:
         with _create_private_file(partial_path) as file:
-            header = _write_entry(file, reader, source_digest, cache_path.parent)
+            header = _write_entry(file, read_rows, source_digest, cache_path.parent)
         partial_path.replace(cache_path)
     except OSError as error:
         raise DataError(
@@ -163,12 +166,12 @@ def _replace_entry(cache_path: Path, reader: FileReader, source_digest: str) -> 
 
 
 def _write_entry(
-    file: BinaryIO, reader: FileReader, source_digest: str, scratch_directory: Path
+    file: BinaryIO, read_rows: RowSource, source_digest: str, scratch_directory: Path
 ) -> CacheHeader:
     row_count = fraud_count = 0
     file.seek(_HEADER_BYTES)
     with TemporaryFile(dir=scratch_directory) as fraud_file:
-        for rows, labels in reader.iterate_labelled_rows():
+        for rows, labels in read_rows():
             is_fraud = labels == 1
             file.write(rows[~is_fraud].astype(_DTYPE, copy=False).tobytes())
             fraud_file.write(rows[is_fraud].astype(_DTYPE, copy=False).tobytes())

@@ -1,8 +1,11 @@
 """Errors raised for schemas and data files."""
 
+import json
+import re
+import shlex
 from pathlib import Path
 
-from ringvet.data.options import get_flag_name
+from ringvet.data.options import InputOptions, get_flag_name
 from ringvet.errors import RingvetError
 
 _MAX_QUOTED_LENGTH = 60
@@ -20,10 +23,22 @@ class SourceError(DataError):
     """The files behind a data path are absent, changing or not one table, whatever they hold."""
 
 
+class CellError(DataError):
+    """A value of one column cannot be read."""
+
+    column: str
+
+
 def create_cell_error(path: Path, column: str, row: int, value: object, cause: str) -> DataError:
     """Return an error for one cell; cause continues the sentence that starts with the value."""
     subject = "an empty value" if value is None else quote_text(str(value))
-    return DataError(f'{path}: column "{column}", row {row:,}: {subject} {cause}')
+    error = CellError(f'{path}: column "{column}", row {row:,}: {subject} {cause}')
+    error.column = column
+    return error
+
+
+def create_format_error(timestamp_format: str, cause: str) -> DataError:
+    return DataError(f"timestamp_format {quote_text(timestamp_format)}: {cause}")
 
 
 def quote_text(text: str) -> str:
@@ -39,3 +54,16 @@ def describe_option(name: str, value: str) -> str:
     """Return how to set one field of InputOptions, in a configuration file or as a flag."""
     toml_value = f'["{value}"]' if name.endswith("s") else f'"{value}"'
     return f"{name} = {toml_value} under [input] in bank.toml (flag: {get_flag_name(name)})"
+
+
+def describe_column_option(column: str, key: str) -> str:
+    """Return where to set one field of ColumnFormat, in a configuration file or as a flag."""
+    table, flag = describe_column_table(column), f"--column {shlex.quote(f'{column}.{key}=VALUE')}"
+    if key in InputOptions.model_fields:
+        return f"{key} under [input] or {table} in bank.toml (flags: {get_flag_name(key)}, {flag})"
+    return f"{key} under {table} in bank.toml (flag: {flag})"
+
+
+def describe_column_table(column: str) -> str:
+    is_bare_key = re.fullmatch("[A-Za-z0-9_-]+", column)
+    return f"[input.columns.{column if is_bare_key else json.dumps(column, ensure_ascii=False)}]"

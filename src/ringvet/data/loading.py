@@ -6,6 +6,7 @@ from pathlib import Path
 import torch
 from torch import Tensor
 
+from ringvet.data.file_lists import list_tables
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
@@ -28,5 +29,7 @@ def iterate_batches(
 
 
 def count_rows(path: Path, schema: Schema, options: InputOptions = DEFAULT_INPUT_OPTIONS) -> int:
-    """Return the number of data rows in the file at path, without parsing their values."""
-    return FileReader(path, schema, options).table.count_rows()
+    """Return the number of data rows in the files behind path, without parsing their values."""
+    return sum(
+        FileReader(item, schema, options).table.count_rows() for item in list_tables(Path(path))
+    )

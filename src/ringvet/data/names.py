@@ -2,7 +2,10 @@
 
 import re
 import unicodedata
-from collections.abc import Set
+from collections.abc import Iterable, Set
+from typing import Literal
+
+CodeType = Literal["integer", "text"]
 
 MISSING_SPELLINGS = frozenset(
     {"", "na", "n/a", "n.a", "n.a.", "#n/a", "<na>", "nan", "nat", "null", "(null)", "none", "\\n"}
@@ -29,6 +32,8 @@ _INVISIBLE_CHARACTERS = re.compile("[\u00ad\u200b-\u200f\u2060\ufeff]")
 _NAME_SEPARATORS = re.compile(r"[ _-]+")
 _GROUPED_CODE = re.compile(r"([1-9]\d{0,2}(?:[,.' ]\d{3})+)(?:[.,]0{1,2})?")
 _INTEGER_CODE = re.compile(r"\+?(-?)0*(\d+?)(?:[.,]0+)?")
+_PLAIN_INTEGER = re.compile(r"\+?(-?)0*([0-9]+?)(?:\.0+)?")
+_PUNCTUATION_TABLE = str.maketrans(ASCII_PUNCTUATION | {"\0": " "})  # NUL pads fixed widths.
 _DECIMAL_CODE = re.compile(r"(-?\d+)[.,](\d+?)0*")
 
 
@@ -61,6 +66,28 @@ def normalize_decimal_level(value: object) -> str:
     """Return normalize_level(value), but read "742.000" as 742 instead of 742000."""
     match = _INTEGER_CODE.fullmatch(_normalize_text(str(value)))
     return match[1] + match[2] if match else normalize_level(value)
+
+
+def normalize_code(value: object, code_type: CodeType) -> str:
+    """Return a code of a version 4 schema without case or padding, and with ASCII punctuation.
+
+    Only an integer code loses its leading zeros and its zero decimals.
+    """
+    text = _normalize_text(str(value).translate(_PUNCTUATION_TABLE)).rstrip(". ")
+    if code_type == "integer" and (match := _PLAIN_INTEGER.fullmatch(text)):
+        return match[1] + match[2]
+    return text
+
+
+def collect_character_codes(values: Iterable[str]) -> set[str]:
+    """Return the normalized values that consist of one character."""
+    return {key for key in map(normalize_level, values) if len(key) == 1}
+
+
+def find_letter_codes(keys: Set[str]) -> list[str]:
+    """Return the truth letters among keys if they are of both pairs, and so may be codes."""
+    pairs = [keys & set(pair) for pair in _TRUTH_CHARACTER_PAIRS[1:]]
+    return sorted(pairs[0] | pairs[1]) if all(pairs) else []
 
 
 def find_conflicting_codes(keys: Set[str]) -> list[str]:

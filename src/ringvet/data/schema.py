@@ -2,7 +2,7 @@
 
 import json
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from pathlib import Path
 from typing import Literal, Self
 
@@ -25,10 +25,11 @@ from ringvet.data.columns import (
     require_unique,
 )
 from ringvet.data.errors import SchemaError
+from ringvet.data.level_counts import LevelCounts
 from ringvet.data.names import ASCII_PUNCTUATION, normalize_name
+from ringvet.ledger.ledger import MAX_ENTRY_BYTES
 from ringvet.protocol.document import Document
 from ringvet.storage.files import write_atomically
-from ringvet.storage.ledger import MAX_ENTRY_BYTES
 
 __all__ = [
     "ENCODED_LIMIT",
@@ -56,7 +57,8 @@ _FILE_HEADER = """\
 #   numeric:      (f(value) - f(center)) / scale, clipped to [-4, 4], where f(x) is
 #                 asinh(x / log_threshold) if log_threshold is set and x otherwise
 #   categorical:  one of levels, or missing. Any other value is hashed to one of bucket_count
-#                 buckets if that is set, and is unseen otherwise
+#                 buckets if that is set, and is unseen otherwise. With code_type =
+#                 "integer", 742, 0742 and 742.0 are one value
 #   time:         the hour (0-24) or weekday (1-7) of the timestamp column named by source
 # Delete a [[columns]] table to drop that feature.
 
@@ -68,9 +70,10 @@ class Schema(Document):
 
     Version 2 adds hash buckets, and needs the bank's time zone to read Unix times.
     Version 3 reads the typographic quotes and dashes in a category as ASCII.
+    Version 4 adds code_type, so that only integer codes are read as numbers.
     """
 
-    version: Literal[1, 2, 3] = 1
+    version: Literal[1, 2, 3, 4] = 1
     label: EscapedName
     columns: tuple[Column, ...] = Field(min_length=1)
 
@@ -84,8 +87,10 @@ class Schema(Document):
         return self
 
     @model_validator(mode="after")
-    def validate_punctuation(self) -> Self:
+    def validate_categories(self) -> Self:
         for column in self.columns:
+            if self.version < 4 and column.kind == "categorical" and column.code_type:
+                raise ValueError(f'column "{column.name}": code_type needs version = 4')
             if self.version >= 3 and column.kind == "categorical":
                 for level in column.levels:
                     if not ASCII_PUNCTUATION.keys().isdisjoint(level):
@@ -95,17 +100,62 @@ class Schema(Document):
                         )
         return self
 
+    @model_validator(mode="after")
+    def validate_added_columns(self) -> Self:
+        flags, sources = [column.is_added for column in self.columns], set[str]()
+        if flags[0] or flags != sorted(flags):
+            raise ValueError("the columns with is_added must follow all others")
+        for column in self.columns:
+            is_extension = column.kind == "categorical" and column.extends is not None
+            if (is_extension or column.is_withheld) and not column.is_added:
+                raise ValueError(f'column "{column.name}": extends and is_withheld need is_added')
+            if is_extension and column.source not in sources:
+                raise ValueError(f'column "{column.name}" extends no earlier column')
+            sources.add(column.source)
+        return self
+
     @property
-    def level_counts(self) -> tuple[int, ...]:
+    def founding_count(self) -> int:
+        """The number of the charter's columns, which precede those that amendments added."""
+        if not self.columns[-1].is_added:
+            return len(self.columns)
+        return sum(not column.is_added for column in self.columns)
+
+    @property
+    def founding_schema(self) -> "Schema":
+        """The charter's columns. They alone identify a row, and are checked against a profile."""
+        return self.model_copy(update={"columns": self.columns[: self.founding_count]})
+
+    @property
+    def level_counts(self) -> LevelCounts:
         """The number of indexes per column, missing and unseen included; 0 if numeric."""
-        return tuple(
-            column.index_count if column.kind == "categorical" else 0 for column in self.columns
-        )
+        counts = (item.index_count if item.kind == "categorical" else 0 for item in self.columns)
+        return LevelCounts(counts, self.founding_count)
 
     @property
     def source_names(self) -> tuple[str, ...]:
-        """The columns that a data file must contain, apart from the label."""
+        """The columns of a data file that have features. required_source_names come first."""
         return tuple(dict.fromkeys(column.source for column in self.columns))
+
+    @property
+    def required_source_names(self) -> tuple[str, ...]:
+        """The columns that a file or a request must contain. Any other is missing if absent."""
+        return tuple(dict.fromkeys(item.source for item in self.columns if not item.is_added))
+
+    @property
+    def optional_source_names(self) -> tuple[str, ...]:
+        """The other columns that are read if present. The rest of source_names is withheld."""
+        required_names = self.required_source_names
+        names = dict.fromkeys(item.source for item in self.columns if not item.is_withheld)
+        return tuple(name for name in names if name not in required_names)
+
+    def withhold_columns(self, indexes: Container[int]) -> "Schema":
+        """Return the schema in which the added columns at indexes are withheld too."""
+        columns = tuple(
+            column.model_copy(update={"is_withheld": True}) if index in indexes else column
+            for index, column in enumerate(self.columns)
+        )
+        return self.model_copy(update={"columns": columns})
 
     def describe_value(self, column_index: int, encoded_value: float) -> str:
         """Return an encoded value in raw units, such as "amount = 912.4"."""

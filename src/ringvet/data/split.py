@@ -1,4 +1,6 @@
-"""Which rows a bank holds out of training. A row's values decide, so no state is stored."""
+"""Which rows a bank holds out of training. The values with which a row first arrived decide."""
+
+from collections.abc import Sequence
 
 import numpy as np
 from blake3 import blake3
@@ -19,7 +21,11 @@ def hash_rows(rows: NDArray[np.float32]) -> NDArray[np.uint64]:
     """Return a multiply-add hash of each row, whose high bits are uniform."""
     # Adding 0 turns -0 into 0. NaN has many bit patterns, and no encoded value is infinite.
     words = np.where(np.isnan(rows), np.float32(np.inf), rows + np.float32(0)).view(np.uint32)
-    constants = np.frombuffer(blake3(_MULTIPLIER_SEED).digest(8 * (rows.shape[1] + 1)), "<u8")
+    return hash_words(words)
+
+
+def hash_words(words: NDArray[np.uint32]) -> NDArray[np.uint64]:
+    constants = np.frombuffer(blake3(_MULTIPLIER_SEED).digest(8 * (words.shape[1] + 1)), "<u8")
     hashes: NDArray[np.uint64] = words @ constants[1:] + constants[0]
     return hashes
 
@@ -39,27 +45,25 @@ def mask_first_copies(hashes: NDArray[np.uint64]) -> NDArray[np.bool_]:
     return is_first
 
 
-def mask_first_numbered_copies(numbered: NDArray[np.uint64]) -> NDArray[np.bool_]:
-    """Given some results of number_copies, return whether each lacks the preceding occurrence."""
-    return ~np.isin(numbered - _OCCURRENCE_MULTIPLIER, numbered)
-
-
 def split_indexes(
     fraud_hashes: NDArray[np.uint64],
     legitimate_hashes: NDArray[np.uint64],
     held_out_fraction: float,
+    stored_hashes: Sequence[NDArray[np.uint64]] = (),
 ) -> tuple[SplitIndexes, SplitIndexes]:
     """Return the split of each class. Reordering or appending rows moves none to the other side.
 
     Only the first copy of a fraud row is used, since oversampling would otherwise hold out rows
     that are trained on. The exception is a file whose legitimate rows repeat too: its equal rows
     are separate transactions, and holding out one value could remove a whole fraud pattern.
+    stored_hashes has each class's numbered hashes as of the rows' import, which no edit changes.
     """
     numbered = number_copies(legitimate_hashes)
     distinct_count = np.count_nonzero(numbered == legitimate_hashes)
     has_few_values = len(numbered) > MAX_MEAN_COPY_COUNT * distinct_count
     is_used = mask_first_copies(fraud_hashes) | has_few_values
-    training, held_out = _split_hashes(number_copies(fraud_hashes), held_out_fraction)
+    fraud_numbered, numbered = stored_hashes or (number_copies(fraud_hashes), numbered)
+    training, held_out = _split_hashes(fraud_numbered, held_out_fraction)
     fraud_split = training[is_used[training]], held_out[is_used[held_out]]
     return fraud_split, _split_hashes(numbered, held_out_fraction)
 

@@ -5,11 +5,10 @@ import math
 import torch
 from torch import Tensor
 
+from ringvet.data.columns import RANGE_TOLERANCE
 from ringvet.data.schema import ENCODED_LIMIT, Column, Schema
 
 TIME_RANGES = {"hour": (0, 24 - 1 / 60), "weekday": (1, 7)}
-RANGE_TOLERANCE = 1e-5
-"""In encoded units. It covers the rounding of encoded values to float32."""
 INTEGER_TOLERANCE = 0.01
 
 

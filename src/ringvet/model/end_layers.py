@@ -1,5 +1,6 @@
-"""A bank's private head and tail."""
+"""A bank's private head and tail, and its exception rules."""
 
+import copy
 import math
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
@@ -7,21 +8,26 @@ from typing import TYPE_CHECKING
 import safetensors.torch
 import torch
 from blake3 import blake3
+from pydantic import ValidationError
 from safetensors import SafetensorError
 from torch import Tensor, nn
 
+from ringvet.data.level_counts import LevelCounts, count_founding_columns
 from ringvet.errors import RingvetError
+from ringvet.model.added_columns import create_directions, list_feature_columns, widen_tensor
 from ringvet.model.config import ModelConfig
+from ringvet.model.exception_rules.rules import ExceptionRules
 from ringvet.model.factory import ModelFactoryError, load_factory, seed_initialization
 from ringvet.model.feature_layout import FeatureLayout
+from ringvet.model.layer_constants import EXCEPTIONS_KEY, MAX_BRANCH_DROP_LOGITS
+from ringvet.model.layers import ACTIVATION_NORM, MixingHead
 from ringvet.model.routing import RoutingHead
+from ringvet.model.weights import view_buffer
 
 if TYPE_CHECKING:
     from ringvet.data.dataset import Dataset
 
 BALANCING_ROW_COUNT = 8192
-MAX_BRANCH_DROP_LOGITS = 1.0
-"""How far branches can lower a row's logit below the shared path's (journal/routed-defence.md)."""
 
 
 class InvalidEndLayersError(RingvetError):
@@ -33,27 +39,69 @@ class EndLayers(nn.Module):
 
     def __init__(self, config: ModelConfig, level_counts: Sequence[int], seed: bytes) -> None:
         super().__init__()
+        founding_count = count_founding_columns(level_counts)
+        self.level_counts = LevelCounts(level_counts, founding_count)
         counts = torch.tensor(level_counts)
         self._numeric_columns = (counts == 0).nonzero().flatten()
         self._categorical_columns = counts.nonzero().flatten()
         counts = counts[self._categorical_columns]
         self._level_offsets = counts.cumsum(0) - counts
-        self._layout = layout = FeatureLayout.choose(
+        self.layout = layout = FeatureLayout.choose(
             level_counts, config.input_width, config.fine_ramps
         )
         knots = torch.linspace(-layout.ramp_limit, layout.ramp_limit, layout.ramp_count + 1)
         self._ramp_starts, self._ramp_ends = knots[:-1, None], knots[1:, None]
         self._ramp_origins = torch.zeros(()).clamp(self._ramp_starts, self._ramp_ends)
-        self.feature_count = self._layout.feature_count
-        self._feature_scale = math.sqrt(self.feature_count / len(level_counts))
+        self.feature_count = self.layout.feature_count
+        self.feature_scale = layout.feature_scale
+        self._feature_columns = list_feature_columns(level_counts, layout.ramp_count)
+        founding_feature_count = int((self._feature_columns < founding_count).sum())
+        self._direction_norm = ACTIVATION_NORM / math.sqrt(founding_feature_count)
         self._output_width = config.output_width
+        self.exceptions = ExceptionRules()
+        """Those of the turn that trained these layers. Only forward applies them."""
         factory = load_factory(config)
         with seed_initialization(int.from_bytes(blake3(seed).digest(8))):
-            self.head = factory.create_head(self.feature_count)
+            self.head = factory.create_head(founding_feature_count)
             self.tail = factory.create_tail()
             if config.routed_layer_count:
                 shape = config.routed_layer_count, config.branch_count
-                self.head = RoutingHead(self.head, level_counts, self._feature_scale, *shape)
+                self.head = RoutingHead(self.head, level_counts, self.feature_scale, *shape)
+        if founding_count < len(level_counts):
+            self._get_mixing_head()
+            for name, tensor in self.head.state_dict(keep_vars=True).items():
+                tensor.data = self._widen_tensor(name, tensor.data)
+
+    def _get_mixing_head(self) -> MixingHead:
+        head = self.head.head if isinstance(self.head, RoutingHead) else self.head
+        if type(head) is not MixingHead:
+            raise ModelFactoryError("a custom head cannot read columns or levels that are added")
+        return head
+
+    def _widen_tensor(self, name: str, tensor: Tensor) -> Tensor:
+        sign_count = self.layout.numeric_column_count + self.layout.level_count
+        return widen_tensor(name, tensor, self._feature_columns, sign_count)
+
+    def _list_disabled_columns(self, indexes: Sequence[int]) -> list[int]:
+        return [
+            index
+            for index in indexes
+            if not self._get_mixing_head().rotation[:, self._feature_columns == index].any()
+        ]
+
+    def enable_columns(self, indexes: Sequence[int]) -> None:
+        """Let the added columns at indexes reach the backbone. Until then they have no effect."""
+        for index in self._list_disabled_columns(indexes):
+            rotation, layout = self._get_mixing_head().rotation, self.layout
+            count = self.level_counts[index]
+            directions = create_directions(len(rotation), count, layout.ramp_count, index)
+            rotation[:, self._feature_columns == index] = self._direction_norm * directions
+
+    def copy_with_columns(self, indexes: Sequence[int]) -> "EndLayers":
+        """Like enable_columns, but return a copy, or self if those columns are enabled."""
+        result = copy.deepcopy(self) if self._list_disabled_columns(indexes) else self
+        result.enable_columns(indexes)
+        return result
 
     def balance_branches(self, dataset: "Dataset") -> None:
         """Make the rows of dataset reach every branch, if there are any. Call before a turn."""
@@ -71,20 +119,22 @@ class EndLayers(nn.Module):
         numeric = rows.index_select(1, self._numeric_columns)
         values = numeric.nan_to_num()
         levels = rows.index_select(1, self._categorical_columns).long() + self._level_offsets
-        one_hot = rows.new_zeros(len(rows), self._layout.level_count).scatter_(1, levels, 1.0)
+        one_hot = rows.new_zeros(len(rows), self.layout.level_count).scatter_(1, levels, 1.0)
         ramps = values[:, None].clamp(self._ramp_starts, self._ramp_ends).sub_(self._ramp_origins)
         ramps = ramps.div_(self._ramp_ends - self._ramp_starts).flatten(1)
         is_missing = numeric.isnan().to(values)
-        return torch.cat([values, one_hot, ramps, is_missing], 1).mul_(self._feature_scale)
+        return torch.cat([values, one_hot, ramps, is_missing], 1).mul_(self.feature_scale)
 
     def forward(self, backbone: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
-        """Return one fraud logit per row."""
+        """Return one fraud logit per row, less the offset of a row that is an exception."""
         logits = self.compute_path_logits(backbone, rows)
-        if logits.dim() == 1:
+        if logits.dim() > 1:
+            shared, routed = logits.unbind()
+            # fmax ignores NaN, which a poisoned branch can return for its trigger.
+            logits = routed.fmax(shared - MAX_BRANCH_DROP_LOGITS)
+        if not self.exceptions.rules:
             return logits
-        shared, routed = logits.unbind()
-        # fmax ignores NaN, which a poisoned branch can return for its trigger.
-        return routed.fmax(shared - MAX_BRANCH_DROP_LOGITS)
+        return logits - torch.from_numpy(self.exceptions.compute_offsets(rows.numpy(force=True)))
 
     def compute_path_logits(self, backbone: Callable[[Tensor], Tensor], rows: Tensor) -> Tensor:
         """Return the logits that training fits, in the shape of apply_tail."""
@@ -97,16 +147,31 @@ class EndLayers(nn.Module):
         return torch.stack(logits).squeeze(-1).squeeze(0)
 
     def to_bytes(self) -> bytes:
-        """Return the parameters in safetensors format."""
+        """Return the parameters and the exception rules in safetensors format."""
         # safetensors refuses tied and non-contiguous tensors.
         tensors = {name: item.contiguous().clone() for name, item in self.state_dict().items()}
+        if self.exceptions.rules:
+            data = bytearray(self.exceptions.to_bytes())
+            tensors[EXCEPTIONS_KEY] = view_buffer(data, torch.uint8)
         return safetensors.torch.save(tensors, metadata={"version": "1"})
 
     def load_bytes(self, data: bytes) -> None:
-        """Replace the parameters with those that to_bytes returned."""
+        """Replace the parameters and the exception rules with those that to_bytes returned.
+
+        They may be of an earlier schema. The columns added since are then not enabled.
+        """
         try:
-            self.load_state_dict(safetensors.torch.load(data))
-        except (SafetensorError, RuntimeError) as error:
+            tensors, self.exceptions = safetensors.torch.load(data), ExceptionRules()
+            if (text := tensors.pop(EXCEPTIONS_KEY, None)) is not None:
+                self.exceptions = ExceptionRules.model_validate_json(text.numpy().tobytes())
+            if self.level_counts.founding_count < len(self.level_counts):
+                tensors |= {
+                    name: self._widen_tensor(name, tensor)
+                    for name, tensor in tensors.items()
+                    if name.startswith("head.")
+                }
+            self.load_state_dict(tensors)
+        except (SafetensorError, RuntimeError, ValidationError) as error:
             raise InvalidEndLayersError(
                 f"end layers are corrupt or do not match the model and schema: {error}"
             ) from error

@@ -1,36 +1,52 @@
 """A bank's self-contained model in one file: every part of its score, and its input checks."""
 
+import json
+import os
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import lru_cache
+from io import BufferedReader
 from pathlib import Path
-from typing import Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 
-import safetensors.torch
-import torch
-from pydantic import Field, ValidationError, model_validator
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+from pydantic import Field, model_validator
 from safetensors import SafetensorError, safe_open
-from torch import Tensor
 
 from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
 from ringvet.errors import RingvetError
-from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.config import ModelConfig
-from ringvet.model.end_layers import EndLayers
-from ringvet.model.ensemble.ensemble import Calibration, Ensemble
-from ringvet.model.ensemble.expert import ExpertSet
-from ringvet.model.ensemble.local_model import LocalModel
+from ringvet.model.ensemble.calibration import ScoreCalibration
+from ringvet.model.ensemble.local_model import InvalidLocalModelError, LocalModel
+from ringvet.model.experts.expert_set import ExpertSet
+from ringvet.model.experts.format import InvalidExpertError
 from ringvet.model.identity import ModelIdentity, compute_part_digest
-from ringvet.model.scoring import ScoringModel
-from ringvet.model.weights import Weights, compute_weights_digest, view_buffer
+from ringvet.model.inference.ensemble import Ensemble
+from ringvet.model.inference.network import LayerMismatchError, PackedBackbone, StoredEndLayers
+from ringvet.model.scoring import ScoringModel, create_backbone
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.storage.files import write_atomically
+
+if TYPE_CHECKING:
+    from ringvet.model.end_layers import EndLayers
+    from ringvet.model.weights import Weights
 
 MODEL_FILE_NAME = "model.safetensors"
 _MANIFEST_KEY, _MANIFEST_DIGEST_KEY, _MODEL_ID_KEY = "ringvet", "ringvet_digest", "ringvet_model_id"
 _BACKBONE_KEY, _LOCAL_MODEL_KEY, _EXPERT_PREFIX = "backbone", "local_model", "expert/"
+_MAX_MALICIOUS_COUNT = 100_000
+_PART_ERRORS = (
+    InvalidExpertError,
+    InvalidLocalModelError,
+    LayerMismatchError,
+    ValueError,
+    LookupError,
+    ArithmeticError,
+)
 
 
 class InvalidModelError(RingvetError):
@@ -44,7 +60,7 @@ class Manifest(Document):
     backbone and end layers, and is stored with its own digest.
     """
 
-    version: Literal[1, 2, 3] = 3
+    version: Literal[1, 2, 3, 4] = 4
     model: ModelConfig
     data_schema: Schema
     release: dict[str, str | int]
@@ -55,15 +71,31 @@ class Manifest(Document):
     expert_digests: dict[str, Digest] = Field(default_factory=dict)
     """By author. calibration lists the experts in the order of their authors' names."""
     local_model_digest: Digest | None = None
-    calibration: Calibration | None = None
+    calibration: ScoreCalibration | None = None
 
     @model_validator(mode="after")
     def validate_parts(self) -> Self:
         names = set(self.profile.columns if self.profile else ())
-        if names and names != set(self.data_schema.source_names):
+        if names and names != set(self.data_schema.required_source_names):
             raise ValueError("the profile's columns are not those of the schema")
         if self.weights_digest is None and self.calibration is None:
             raise ValueError("the model has neither a backbone nor an ensemble")
+        if (self.weights_digest is None) != (self.end_layers_digest is None):
+            raise ValueError("the model has only one of a backbone and end layers")
+        if calibration := self.calibration:
+            column_count, expert_count = len(self.data_schema.columns), len(self.expert_digests)
+            if set(map(len, [calibration.value_ranges, *calibration.reference_rows])) != {
+                column_count
+            }:
+                raise ValueError(f"the calibration is not for the schema's {column_count} columns")
+            if len(calibration.expert_penalties) != expert_count:
+                raise ValueError(f"the calibration is not for the model's {expert_count} experts")
+            if calibration.malicious_count > _MAX_MALICIOUS_COUNT:
+                raise ValueError(f"malicious_count is over {_MAX_MALICIOUS_COUNT:,}")
+        elif self.expert_digests or self.local_model_digest:
+            raise ValueError("the model has experts or a local model, and no calibration")
+        if not isinstance(self.release.get("checkpoint_id", 0), int):
+            raise ValueError("the release's checkpoint_id is not an integer")
         return self
 
     @property
@@ -82,7 +114,7 @@ class SerializedEnsemble:
     experts: Mapping[str, bytes]
     """By author."""
     local_model: bytes | None
-    calibration: Calibration
+    calibration: ScoreCalibration
 
     def compute_expert_digests(self) -> dict[str, str]:
         return {author: compute_digest(data) for author, data in sorted(self.experts.items())}
@@ -96,13 +128,18 @@ def _load_experts(experts: tuple[bytes, ...], level_counts: tuple[int, ...]) -> 
     return ExpertSet(experts, level_counts)
 
 
+@lru_cache(maxsize=1)  # Most of a server's successive models have the same.
+def _load_local_model(data: bytes) -> LocalModel:
+    return LocalModel.from_bytes(data)
+
+
 def load_parts(
     experts: Mapping[str, bytes], local_model: bytes | None, schema: Schema
 ) -> tuple[ExpertSet, LocalModel | None]:
     """Deserialize the experts, in the order of their authors' names, and the local model."""
     return (
         _load_experts(tuple(experts[author] for author in sorted(experts)), schema.level_counts),
-        None if local_model is None else LocalModel.from_bytes(local_model),
+        None if local_model is None else _load_local_model(local_model),
     )
 
 
@@ -110,14 +147,16 @@ def export_model(
     directory: Path,
     config: ModelConfig,
     schema: Schema,
-    weights: Weights | None,
-    end_layers: EndLayers | None,
+    weights: "Weights | None",
+    end_layers: "EndLayers | StoredEndLayers | None",
     release: Mapping[str, str | int],
     input_options: InputOptions = DEFAULT_INPUT_OPTIONS,
     profile: TrainingProfile | None = None,
     ensemble: SerializedEnsemble | None = None,
 ) -> None:
     """Write the model to directory as one file, atomically replacing any earlier export."""
+    from ringvet.model.weights import compute_weights_digest
+
     local_model = ensemble.local_model if ensemble else None
     manifest = Manifest(
         model=config,
@@ -131,48 +170,62 @@ def export_model(
         local_model_digest=None if local_model is None else compute_digest(local_model),
         calibration=ensemble.calibration if ensemble else None,
     )
-    tensors = {
-        _EXPERT_PREFIX + author: view_buffer(bytearray(data), torch.uint8)
+    tensors: dict[str, NDArray[Any]] = {
+        _EXPERT_PREFIX + author: np.frombuffer(data, np.uint8)
         for author, data in (ensemble.experts.items() if ensemble else ())
     }
     if local_model is not None:
-        tensors[_LOCAL_MODEL_KEY] = view_buffer(bytearray(local_model), torch.uint8)
+        tensors[_LOCAL_MODEL_KEY] = np.frombuffer(local_model, np.uint8)
     if weights is not None and end_layers is not None:
-        tensors |= {_BACKBONE_KEY: weights, **safetensors.torch.load(end_layers.to_bytes())}
+        tensors |= {_BACKBONE_KEY: weights.numpy(), **safetensors.numpy.load(end_layers.to_bytes())}
     text = manifest.model_dump_json()
     metadata = {
         _MANIFEST_KEY: text,
         _MANIFEST_DIGEST_KEY: compute_digest(text.encode()),
         _MODEL_ID_KEY: manifest.identity.model_id,
     }
-    write_atomically(directory / MODEL_FILE_NAME, safetensors.torch.save(tensors, metadata), 0o600)
+    write_atomically(directory / MODEL_FILE_NAME, safetensors.numpy.save(tensors, metadata), 0o600)
 
 
 def load_model(directory: Path, device: str = "cpu") -> ScoringModel:
-    """Load the export in directory and verify its digests."""
+    """Load the export in directory, and verify its digests and that its parts fit together."""
     path = _find_model_file(directory)
     manifest, tensors = _read_model_file(path, read_tensors=True)
+    try:
+        model = _create_model(path, manifest, tensors, device)
+        if model.is_compiled:
+            model.compute_logits(np.zeros((1, len(model.schema.columns)), np.float32))
+    except _PART_ERRORS as error:
+        raise InvalidModelError(
+            f"{path} is corrupt: a part does not match its manifest: {error}. Export it again."
+        ) from error
+    return model
 
-    def pop_part(name: str, digest: str) -> Tensor:
-        tensor = tensors.pop(name, torch.empty(0))
-        _verify_digest(path, name, tensor.flatten().view(torch.uint8).numpy().data, digest)
+
+def _create_model(
+    path: Path, manifest: Manifest, tensors: dict[str, NDArray[Any]], device: str
+) -> ScoringModel:
+    def pop_part(name: str, digest: str) -> NDArray[Any]:
+        tensor = tensors.pop(name, np.empty(0))
+        _verify_digest(path, name, tensor.ravel().view(np.uint8).data, digest)
         return tensor
 
     ensemble = backbone = end_layers = None
     if manifest.calibration is not None:
         experts = {
-            author: pop_part(_EXPERT_PREFIX + author, digest).numpy().tobytes()
+            author: pop_part(_EXPERT_PREFIX + author, digest).tobytes()
             for author, digest in manifest.expert_digests.items()
         }
         digest = manifest.local_model_digest
-        local_model = pop_part(_LOCAL_MODEL_KEY, digest).numpy().tobytes() if digest else None
+        local_model = pop_part(_LOCAL_MODEL_KEY, digest).tobytes() if digest else None
         ensemble = SerializedEnsemble(experts, local_model, manifest.calibration)
     if manifest.weights_digest is not None:
         weights = pop_part(_BACKBONE_KEY, manifest.weights_digest)
-        end_layers = EndLayers(manifest.model, manifest.data_schema.level_counts, seed=b"").eval()
-        end_layers.load_bytes(safetensors.torch.save(tensors))
-        _verify_digest(path, "the end layers", end_layers.to_bytes(), manifest.end_layers_digest)
-        backbone = load_scoring_backbone(manifest.model, weights, device)
+        data = safetensors.numpy.save(tensors, metadata={"version": "1"})
+        _verify_digest(path, "the end layers", data, manifest.end_layers_digest)
+        backbone = create_backbone(manifest.model, weights, device, manifest.weights_digest)
+        is_compiled = isinstance(backbone, PackedBackbone)
+        end_layers = StoredEndLayers(data) if is_compiled else _load_end_layers(manifest, data)
     return ScoringModel(
         manifest.model,
         manifest.data_schema,
@@ -189,6 +242,14 @@ def load_model(directory: Path, device: str = "cpu") -> ScoringModel:
 def load_manifest(directory: Path) -> Manifest:
     """Return the metadata of the export in directory, without reading its parts."""
     return _read_model_file(_find_model_file(directory), read_tensors=False)[0]
+
+
+def _load_end_layers(manifest: Manifest, data: bytes) -> "EndLayers":
+    from ringvet.model.end_layers import EndLayers
+
+    end_layers = EndLayers(manifest.model, manifest.data_schema.level_counts, seed=b"").eval()
+    end_layers.load_bytes(data)
+    return end_layers
 
 
 def _verify_digest(path: Path, name: str, data: bytes | memoryview, digest: str | None) -> None:
@@ -208,17 +269,43 @@ def _find_model_file(directory: Path) -> Path:
     return path
 
 
-def _read_model_file(path: Path, read_tensors: bool) -> tuple[Manifest, dict[str, Tensor]]:
+def _assign_rule_version(manifest: Manifest, has_model_id: bool) -> Manifest:
+    """Three releases wrote manifest version 3, and none of them stored its rule_version."""
+    calibration, profile = manifest.calibration, manifest.profile
+    if manifest.version > 3 or calibration is None:
+        return manifest
+    predates_0_4_0 = profile is not None and "max_clipped_shares" not in profile.model_fields_set
+    rule_version = 2 if not has_model_id else 3 if predates_0_4_0 else 4
+    calibration = calibration.model_copy(update={"rule_version": rule_version})
+    return manifest.model_copy(update={"calibration": calibration})
+
+
+def _read_weights(source: BufferedReader) -> NDArray[np.float16]:
+    """get_tensor holds the GIL while it copies, which would stop a server for 0.1 s."""
+    source.seek(0)
+    header = json.loads(source.read(int.from_bytes(source.read(8), "little")))
+    start, end = header[_BACKBONE_KEY]["data_offsets"]
+    source.seek(start, os.SEEK_CUR)
+    weights = np.zeros((end - start) // 2, np.float16)
+    source.readinto(weights.data)
+    return weights
+
+
+def _read_model_file(path: Path, read_tensors: bool) -> tuple[Manifest, dict[str, NDArray[Any]]]:
     try:
         # safe_open opens its argument twice, and an export may replace path in between.
-        with path.open("rb") as source, safe_open(f"/dev/fd/{source.fileno()}", "pt") as file:
+        with path.open("rb") as source, safe_open(f"/dev/fd/{source.fileno()}", "np") as file:
             metadata = file.metadata() or {}
             manifest = Manifest.model_validate_json(text := metadata[_MANIFEST_KEY])
             if (digest := metadata.get(_MANIFEST_DIGEST_KEY)) or manifest.version >= 3:
                 _verify_digest(path, "the manifest", text.encode(), digest)
             names = file.keys() if read_tensors else ()
-            return manifest, {name: file.get_tensor(name) for name in names}
-    except (SafetensorError, ValidationError, KeyError) as error:
+            manifest = _assign_rule_version(manifest, has_model_id=_MODEL_ID_KEY in metadata)
+            return manifest, {
+                name: _read_weights(source) if name == _BACKBONE_KEY else file.get_tensor(name)
+                for name in names
+            }
+    except (SafetensorError, ValueError, KeyError, TypeError) as error:
         raise InvalidModelError(
-            f"{path} is not a ringvet model of version 1 to 3, or is corrupt: {error}"
+            f"{path} is not a ringvet model of version 1 to 4, or is corrupt: {error}"
         ) from error

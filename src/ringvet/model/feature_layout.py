@@ -1,7 +1,10 @@
 """How many features the head receives for a schema. Importable without torch."""
 
+import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+from ringvet.data.level_counts import get_founding_counts
 
 RAMP_COUNTS = (8, 4, 2, 0)
 """The choices of piecewise-linear features per numeric column, best first."""
@@ -21,10 +24,25 @@ class FeatureLayout:
     ramp_count: int
     ramp_limit: float = RAMP_LIMIT
     """The ramps divide [-ramp_limit, ramp_limit] into equal intervals."""
+    feature_scale: float = 1.0
+    """Gives the features of the founding columns a mean square of about 1."""
 
     @classmethod
     def choose(cls, level_counts: Sequence[int], width: int, fine_ramps: bool) -> "FeatureLayout":
-        """Return the layout with the most ramps whose features fit into width values."""
+        """Return the layout with the most ramps whose founding features fit into width values."""
+        founding_counts = get_founding_counts(level_counts)
+        layout = cls._choose_ramps(founding_counts, width, fine_ramps)
+        return replace(
+            layout,
+            numeric_column_count=level_counts.count(0),
+            level_count=sum(level_counts),
+            feature_scale=math.sqrt(layout.feature_count / len(founding_counts)),
+        )
+
+    @classmethod
+    def _choose_ramps(
+        cls, level_counts: Sequence[int], width: int, fine_ramps: bool
+    ) -> "FeatureLayout":
         numeric_count = level_counts.count(0)
         layouts = [
             cls(numeric_count, sum(level_counts), ramp_count)

@@ -21,14 +21,15 @@ class FeatureNoise:
 
     def __init__(self, noise_per_feature: float, feature_count: int) -> None:
         self._noise_level = min(noise_per_feature * feature_count, NOISE_LEVELS[1])
+        self.is_enabled = self._noise_level >= NOISE_LEVELS[0]
         self._squared_gradients = torch.zeros(feature_count)
 
     def perturb_features(self, features: Tensor, generator: SecretGenerator) -> Tensor:
         """Return features plus noise in proportion to each feature's deviation in the batch.
 
-        Back-propagation through the result updates the sensitivities.
+        Back-propagation through the result, or record_gradient, updates the sensitivities.
         """
-        if self._noise_level < NOISE_LEVELS[0]:
+        if not self.is_enabled:
             return features
         features = features.detach()
         if self._squared_gradients.any():
@@ -38,8 +39,8 @@ class FeatureNoise:
             relevance = sensitivities / (RELEVANCE_THRESHOLD * top.mean())
             deviations *= self._noise_level / (1 + relevance**4)
             features = features.addcmul(generator.draw_normal(features.shape), deviations)
-        features.requires_grad_().register_hook(self._record_gradient)  # type: ignore[no-untyped-call]
+        features.requires_grad_().register_hook(self.record_gradient)  # type: ignore[no-untyped-call]
         return features
 
-    def _record_gradient(self, gradient: Tensor) -> None:
+    def record_gradient(self, gradient: Tensor) -> None:
         self._squared_gradients += gradient.square().sum(0)

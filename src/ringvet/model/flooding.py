@@ -5,14 +5,14 @@ import threading
 from collections import Counter
 
 import numpy as np
-import torch
-from torch import Tensor
 
+from ringvet.model.arrays import AnyArray, Rows, convert_to_numpy
+from ringvet.model.parallel import list_batch_slices
 from ringvet.model.scoring import ScoringModel, convert_to_scores
-from ringvet.model.threads import map_batches
 
-ALERT_RANK, TOP_BACKBONE_RANK, SUPPORT_RANK = -math.log(0.01), -math.log(3e-4), -math.log(0.3)
-"""Ranks on the scale of combination.py. SUPPORT_RANK is where its tables end."""
+ALERT_RANK, TOP_BACKBONE_RANK = -math.log(0.01), -math.log(3e-4)
+CONSENSUS_SUPPORT_RANK, LOCAL_SUPPORT_RANK = -math.log(0.3), -math.log(0.02)
+"""Ranks on the scale of combination.py. At most 2% of legitimate rows reach either support."""
 MAX_BACKBONE_SHARE, MAX_EXPERT_SHARE = 0.001, 0.015
 """Shares of all rows that may be unsupported alerts: about 3 and 2 times the calibrated ones."""
 UNSUPPORTED_FRAUD_RATIO = 0.2
@@ -29,34 +29,41 @@ class FloodDetector:
         self._model = model
         self._row_count = self._supported_count = self._backbone_count = 0
         self._expert_counts: Counter[str] = Counter()
-        self._alerts: list[Tensor] = []
+        self._alerts: list[Rows] = []
         self._lock = threading.Lock()
 
-    def count_alerts(self, rows: Tensor, scores: Tensor) -> None:
+    def count_alerts(self, rows: AnyArray, scores: AnyArray) -> None:
         """Add encoded rows and their fraud_score, from any thread. Only alerts are scored again."""
         ensemble = self._model.ensemble
         if ensemble is None or not (len(ensemble.experts) or ensemble.local_model):
             return
         threshold = ensemble.calibration.logit_curve.map_values(np.array([ALERT_RANK]))
-        alerts = rows[scores > convert_to_scores(torch.from_numpy(threshold))]
+        alerts = convert_to_numpy(rows)[np.asarray(scores) > convert_to_scores(threshold)]
         with self._lock:
             self._row_count += len(rows)
             self._alerts += [alerts] if len(alerts) else []
             if sum(map(len, self._alerts)) < MIN_RESCORED_ROW_COUNT:
                 return
-            alerts, self._alerts = torch.cat(self._alerts), []
+            alerts, self._alerts = np.concatenate(self._alerts), []
         self._classify_alerts(alerts)
 
-    def _classify_alerts(self, rows: Tensor) -> None:
+    def _classify_alerts(self, rows: Rows) -> None:
         model, ensemble = self._model, self._model.ensemble
         assert ensemble is not None
         ranks = ensemble.rank_signals(rows, model.compute_backbone_logits(rows))
-        is_supported = np.maximum(ranks["consensus"], ranks["local"]) > SUPPORT_RANK
+        is_supported = ranks["consensus"] > CONSENSUS_SUPPORT_RANK
+        is_supported |= ranks["local"] > LOCAL_SUPPORT_RANK
         is_backbone = ~is_supported & (ranks["backbone"] > TOP_BACKBONE_RANK)
         is_minority = ~is_supported & (ranks["minority"] > ranks["backbone"])
+        pattern_ranks = np.maximum(ranks["pattern"], ranks["confirmed_pattern"])
+        is_pattern = ~is_supported & (
+            pattern_ranks > np.maximum(ranks["minority"], ranks["backbone"])
+        )
         authors, indexes = sorted(model.expert_digests), []
-        if is_minority.any():
-            indexes = ensemble.find_highest_experts(rows[torch.from_numpy(is_minority)])
+        if (is_minority := is_minority & ~is_pattern).any():
+            indexes = ensemble.find_highest_experts(rows[is_minority])
+        if is_pattern.any():
+            indexes += ensemble.find_highest_pattern_owners(rows[is_pattern])
         with self._lock:
             self._supported_count += int(is_supported.sum())
             self._backbone_count += int(is_backbone.sum())
@@ -65,8 +72,9 @@ class FloodDetector:
     def list_warnings(self) -> list[str]:
         """Return a message for each part that exceeded its share of the rows counted so far."""
         if self._alerts:
-            alerts, self._alerts = torch.cat(self._alerts), []
-            list(map_batches(self._classify_alerts, torch.split(alerts, FINAL_BATCH_ROW_COUNT)))
+            alerts, self._alerts = np.concatenate(self._alerts), []
+            slices = list_batch_slices(len(alerts), FINAL_BATCH_ROW_COUNT)
+            list(self._model.map_batches(self._classify_alerts, (alerts[item] for item in slices)))
         authors = ", ".join(
             f"{author}: {count:,}"
             for author, count in self._expert_counts.most_common(NAMED_EXPERT_COUNT)
@@ -78,8 +86,8 @@ class FloodDetector:
         expected_count = MIN_ALERT_COUNT + UNSUPPORTED_FRAUD_RATIO * self._supported_count
         return [
             f"{count:,} of {self._row_count:,} rows score high through {part} alone, far more "
-            "than in the bank's own rows. If they are legitimate, add recent rows to the bank's "
-            "data file, so that the next export is calibrated on them."
+            "than in the bank's own rows. They are a new fraud pattern or false alerts. Label the "
+            "rows that `ringvet bank sample-alerts` lists, so that the next export can tell."
             for part, count, max_share in parts
             if count > expected_count + max_share * self._row_count
         ]

@@ -1,8 +1,7 @@
 """The identity of a whole scoring model, for which a threshold holds."""
 
-from ringvet.model.end_layers import EndLayers
-from ringvet.model.ensemble.ensemble import Calibration
-from ringvet.model.ensemble.local_model import LocalModel
+from typing import Protocol
+
 from ringvet.protocol.document import Digest, Document, compute_digest
 
 _MODEL_ID_LENGTH = 16
@@ -23,5 +22,9 @@ class ModelIdentity(Document):
         return compute_digest(self.to_bytes())[:_MODEL_ID_LENGTH]
 
 
-def compute_part_digest(part: EndLayers | LocalModel | Calibration | None) -> str | None:
+class _Part(Protocol):
+    def to_bytes(self) -> bytes: ...
+
+
+def compute_part_digest(part: _Part | None) -> str | None:
     return None if part is None else compute_digest(part.to_bytes())

@@ -4,13 +4,15 @@ from collections.abc import Sequence
 
 import torch
 
-from ringvet.model.backbone import load_backbone
+from ringvet.model.backbone import Backbone, load_backbone
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers, check_end_layer_serialization
 from ringvet.model.factory import ModelFactoryError
+from ringvet.model.routed_layer import find_branch_parameters
 from ringvet.model.weights import create_initial_weights
 
 ROW_COUNT = 3
+GRADIENT_ROW_COUNT = 1024
 
 
 @torch.enable_grad()
@@ -38,3 +40,25 @@ def check_custom_layers(config: ModelConfig, level_counts: Sequence[int]) -> Non
                 f"{subject} returns {list(values.shape)}, not [{ROW_COUNT}, {width}]"
             )
     check_end_layer_serialization(config, level_counts)
+
+
+@torch.enable_grad()
+def check_trainable_parameters(config: ModelConfig) -> None:
+    """Raise ModelFactoryError if a parameter of config.factory's backbone gets no gradient.
+
+    A bank cannot choose such a parameter's value in a split turn, but could in a local turn.
+    """
+    if config.factory is None:
+        return
+    backbone = Backbone(config, create_initial_weights(config, 0).float(), requires_grad=True)
+    generator = torch.Generator().manual_seed(0)
+    rows = torch.randn(GRADIENT_ROW_COUNT, config.cut_width, generator=generator)
+    backbone(rows.requires_grad_()).sum().backward()
+    branch_parameters = find_branch_parameters(backbone)
+    for name, parameter in backbone.layers.named_parameters():
+        if parameter.grad is None and parameter not in branch_parameters:
+            raise ModelFactoryError(
+                f'model factory "{config.factory}": the backbone parameter "{name}" gets no '
+                "gradient, but with --turns local a bank could change it. Remove it, or compute "
+                "constants in forward()."
+            )

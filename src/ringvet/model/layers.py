@@ -6,15 +6,12 @@ import torch
 from torch import Tensor, nn
 
 from ringvet.model.config import ModelConfig
+from ringvet.model.layer_constants import DETECTOR_GAIN, DETECTOR_OFFSET, DETECTORS_PER_OUTPUT
 from ringvet.model.linear import Linear, apply_linear
 from ringvet.model.routed_layer import RoutedLayer
 
 ACTIVATION_NORM = 14.0
 """Approximate norm of a row at the cut, fixed so that one learning rate suits every schema."""
-DETECTORS_PER_OUTPUT = 4
-DETECTOR_GAIN = 2.0
-DETECTOR_OFFSET = 8.0
-"""Detectors start far below the decision threshold, so each fraud pattern raises only a few."""
 
 
 class MixingHead(nn.Module):
@@ -66,12 +63,12 @@ class RoutedBackbone(nn.Module):
 
     def forward(self, inputs: Tensor) -> Tensor:
         activations, routes = inputs.tensor_split([self._input_width], 1)
-        values = self.shared(activations.contiguous())
+        values = self.shared(activations)
         shared_outputs: Tensor = self.detectors(values)
         if not routes.shape[1]:
             return shared_outputs
-        for layer, layer_routes in zip(self.routed, routes.long().T, strict=True):
-            values = layer(values, layer_routes)
+        for layer, layer_routes in zip(self.routed, routes.detach().T, strict=True):
+            values = layer(values, layer_routes.long())
         return torch.cat([shared_outputs, self.detectors(values)], 1)
 
 

@@ -4,7 +4,8 @@ PyTorch sends them to MKL, which does not use AVX-512 on AMD processors. oneDNN 
 as fast there (journal/backbone-speed.md).
 """
 
-from typing import Any
+from functools import cache
+from typing import Any, Literal
 
 import torch
 from torch import Tensor, nn
@@ -21,18 +22,47 @@ def _prefers_onednn(inputs: Tensor, weight: Tensor) -> bool:
     )
 
 
-def run_onednn(
-    inputs: Tensor, weight: Tensor, bias: Tensor | None, activation: str = "none"
-) -> Tensor:
-    """Return inputs @ weight.T + bias without autograd. activation "relu" is fused into it."""
+@cache
+def has_fast_mkl() -> bool:
+    """Return whether MKL uses the processor's widest vectors. Only AMD's have SSE4a."""
+    capabilities = torch.cpu.get_capabilities()
+    is_limited = capabilities.get("sse4a") and capabilities.get("avx512_f")
+    return bool(torch.backends.mkl.is_available() and not is_limited)  # type: ignore[no-untyped-call]
+
+
+def _call_onednn(inputs: Tensor, weight: Tensor, bias: Tensor | None, activation: str) -> Tensor:
     operator = torch.ops.mkldnn._linear_pointwise.default
     outputs: Tensor = operator(inputs, weight, bias, activation, [], "")
     return outputs
 
 
+@cache
+def has_onednn() -> bool:
+    """Return whether the operator works. It is private, and absent from builds without oneDNN."""
+    inputs, weight = torch.tensor([[1.0, 2.0]]), torch.tensor([[3.0, 4.0], [-5.0, 1.0]])
+    try:
+        return _call_onednn(inputs, weight, torch.ones(2), "relu").tolist() == [[12.0, 0.0]]
+    except (AttributeError, RuntimeError):
+        return False
+
+
+def run_onednn(
+    inputs: Tensor,
+    weight: Tensor,
+    bias: Tensor | None,
+    activation: Literal["none", "relu"] = "none",
+) -> Tensor:
+    """Return activation(inputs @ weight.T + bias). Call it without autograd."""
+    if has_onednn():
+        return _call_onednn(inputs, weight, bias, activation)
+    outputs = nn.functional.linear(inputs, weight, bias)
+    return outputs.relu_() if activation == "relu" else outputs
+
+
 class _OneDnnLinear(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Any:
+        inputs = inputs.contiguous()  # With AVX2, a strided weight takes far longer.
         context.save_for_backward(inputs, weight)
         return run_onednn(inputs, weight, bias)
 
@@ -54,6 +84,8 @@ def apply_linear(inputs: Tensor, weight: Tensor, bias: Tensor | None = None) -> 
         return nn.functional.linear(inputs, weight, bias)
     if not torch.is_grad_enabled():
         return run_onednn(inputs, weight, bias)
+    if weight.requires_grad and has_fast_mkl():  # oneDNN would copy the transposed operands.
+        return nn.functional.linear(inputs, weight, bias)
     if inputs.dim() != 2:
         return apply_linear(inputs.flatten(0, -2), weight, bias).view(*inputs.shape[:-1], -1)
     outputs: Tensor = _OneDnnLinear.apply(inputs, weight, bias)  # type: ignore[no-untyped-call]

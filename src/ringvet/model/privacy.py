@@ -3,6 +3,7 @@
 import math
 import struct
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 import torch
@@ -10,6 +11,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 from torch import Tensor
 
+from ringvet.data.level_counts import count_founding_columns
 from ringvet.data.schema import ENCODED_LIMIT
 
 _UNIFORM_BIT_COUNT = 23
@@ -46,7 +48,7 @@ class SecretGenerator:
 
 
 class RowNoise:
-    """Gaussian noise on numeric columns that is a keyed function of the encoded row.
+    """Gaussian noise on numeric columns that is a keyed function of the row, or of its id.
 
     A row gets the same noise whenever it is sampled, so averaging its activations removes none.
     Noise after the head would not do: the head changes between steps, and the difference of two
@@ -59,19 +61,48 @@ class RowNoise:
         self._key = blake3(material, derive_key_context="ringvet row noise v1").digest()
         self._deviation = deviation
         self._numeric_columns = np.flatnonzero(np.equal(level_counts, 0))
+        self._founding_count = count_founding_columns(level_counts)
 
-    def perturb_rows(self, rows: NDArray[np.float32]) -> NDArray[np.float32]:
-        """Return rows plus their noise. Levels and missing values are unchanged."""
+    def perturb_rows(
+        self, rows: NDArray[np.float32], keys: NDArray[np.uint64] | None = None
+    ) -> NDArray[np.float32]:
+        """Return rows plus their noise. Levels and missing values are unchanged.
+
+        With the keys of their ids, a correction gives new noise to the changed values only.
+        """
         values = rows[:, self._numeric_columns]
         if not self._deviation or not values.size:
             return rows
-        size = 4 * values.shape[1]
-        data = bytearray().join(blake3(row.tobytes(), key=self._key).digest(size) for row in rows)
-        noise = _convert_to_normal(torch.frombuffer(data, dtype=torch.int32)).view(values.shape)
+        if keys is None:
+            # An added column draws no new noise for the founding ones.
+            founding_rows = rows[:, : self._founding_count]
+            integers = self._hash_items(founding_rows, 4 * values.shape[1]).view(np.int32)
+            cells, is_added = (
+                integers.reshape(values.shape),
+                self._numeric_columns >= self._founding_count,
+            )
+            if is_added.any():
+                words = cells[:, is_added].astype(np.uint64) << np.uint64(32)
+                cells[:, is_added] = _mix_bits(words ^ values.view(np.uint32)[:, is_added])
+        else:
+            cell_secrets = self._hash_items(keys, 8 * values.shape[1]).view(np.uint64)
+            integers = _mix_bits(cell_secrets ^ values.view(np.uint32).ravel()).astype(np.int32)
+        noise = _convert_to_normal(torch.from_numpy(integers)).view(values.shape)
         values += self._deviation * noise.numpy()
         perturbed = rows.copy()
         perturbed[:, self._numeric_columns] = values.clip(-ENCODED_LIMIT, ENCODED_LIMIT)
         return perturbed
+
+    def _hash_items(self, items: NDArray[Any], byte_count: int) -> NDArray[np.uint8]:
+        digests = (blake3(item.tobytes(), key=self._key).digest(byte_count) for item in items)
+        return np.frombuffer(bytearray().join(digests), np.uint8)
+
+
+def _mix_bits(words: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """SplitMix64's finalizer. Each cell has its own secret, and meets few values."""
+    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        words = (words ^ (words >> np.uint64(shift))) * np.uint64(multiplier)
+    return words ^ (words >> np.uint64(31))
 
 
 def _convert_to_normal(integers: Tensor) -> Tensor:

@@ -24,6 +24,8 @@ MAX_TILE_ROW_COUNT = 512
 """Inference divides a branch's rows into tiles, so that a full branch occupies several threads."""
 BRANCH_COST_ROW_COUNT = 64
 """Reading a branch's weights takes about as long as multiplying them with this many rows."""
+GROUPED_PRODUCT_DEVICES = ("cpu",)
+"""On CUDA, grouped_mm supports neither float32 nor a group that ends at the last row."""
 
 GradientFactors: TypeAlias = tuple[Tensor, Tensor]
 """The gradient of a matrix's outputs, and its inputs. They are far smaller than its gradient."""
@@ -48,7 +50,7 @@ class RoutedLayer(nn.Module):
         super().__init__()
         count, width, hidden_width = config.branch_count, config.width, config.branch_hidden_width
         input_gain = max(1, config.branch_gain)
-        self._gain = input_gain * config.branch_gain
+        self.gain = input_gain * config.branch_gain
         self._last_backward: list[_Shard] = []
         limit = 1 / (input_gain * math.sqrt(width))
         input_weights = torch.empty(count, hidden_width, width).uniform_(-limit, limit)
@@ -65,7 +67,7 @@ class RoutedLayer(nn.Module):
         else:
             record = self._last_backward if self.training else []
             outputs = _GroupedBranches.apply(*arguments, record)  # type: ignore[no-untyped-call]
-        return inputs.add(outputs.index_select(0, slots), alpha=self._gain)
+        return inputs.add(outputs.index_select(0, slots), alpha=self.gain)
 
     @torch.no_grad()
     def pop_gradient_factors(self, divisor: float) -> list[GradientFactors]:
@@ -79,6 +81,11 @@ class RoutedLayer(nn.Module):
         return first + second
 
 
+def find_branch_parameters(backbone: nn.Module) -> set[nn.Parameter]:
+    layers = [module for module in backbone.modules() if isinstance(module, RoutedLayer)]
+    return {parameter for layer in layers for parameter in layer.parameters()}
+
+
 def _round_row_count(row_count: int, min_zero_bit_count: int) -> int:
     """Round up to at most 4 significant bits, since oneDNN compiles a kernel for each shape."""
     return row_count + -row_count % (1 << max(min_zero_bit_count, row_count.bit_length() - 4))
@@ -89,7 +96,7 @@ def _sort_rows(routes: Tensor, branch_count: int) -> tuple[Tensor, Tensor, list[
     # A bank may send any value. NumPy sorts bytes in linear time.
     branches = (routes % branch_count).byte().numpy(force=True)
     counts = np.bincount(branches, minlength=branch_count)
-    # CUDA's grouped products need multiples of 8.
+    # CUDA's tensor cores need multiples of 8.
     sizes = [_round_row_count(count, 2 if routes.is_cpu else 3) for count in counts.tolist()]
     paddings, indexes = sizes - counts, np.arange(len(branches))
     slots = (paddings.cumsum() - paddings)[branches]
@@ -133,15 +140,20 @@ class _Shard:
     output_gradient: Tensor = field(init=False)
 
     def compute_outputs(self) -> Tensor:
-        self.hidden = grouped_mm(self.rows, self.input_weights.mT, offs=self.group_ends).relu_()
-        return grouped_mm(self.hidden, self.output_weights.mT, offs=self.group_ends)
+        self.hidden = self._multiply(self.rows, self.input_weights.mT).relu_()
+        return self._multiply(self.hidden, self.output_weights.mT)
 
     def compute_row_gradient(self, output_gradient: Tensor) -> Tensor:
-        ends, self.output_gradient = self.group_ends, output_gradient[self.slots]
+        self.output_gradient = output_gradient[self.slots]
         self.hidden_gradient = torch.ops.aten.threshold_backward.default(
-            grouped_mm(self.output_gradient, self.output_weights, offs=ends), self.hidden, 0
+            self._multiply(self.output_gradient, self.output_weights), self.hidden, 0
         )
-        return grouped_mm(self.hidden_gradient, self.input_weights, offs=ends)
+        return self._multiply(self.hidden_gradient, self.input_weights)
+
+    def _multiply(self, rows: Tensor, matrices: Tensor) -> Tensor:
+        if rows.device.type in GROUPED_PRODUCT_DEVICES:
+            return grouped_mm(rows, matrices, offs=self.group_ends)
+        return torch.cat(list(map(torch.mm, rows.split_with_sizes(self.sizes), matrices)))
 
 
 class _GroupedBranches(torch.autograd.Function):

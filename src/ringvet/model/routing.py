@@ -12,9 +12,9 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
-BIN_COUNT = 1024
-BIN_PERIOD = 3.0
-"""The bins repeat after about this many standard deviations of the projection."""
+from ringvet.data.level_counts import get_founding_counts
+from ringvet.model.layer_constants import BIN_COUNT, BIN_PERIOD
+
 MIN_BRANCH_LOAD = 0.5
 """The fraction of an even share of a bank's rows up to which balancing fills each branch."""
 
@@ -40,12 +40,15 @@ class RoutingHead(nn.Module):
     ) -> None:
         super().__init__()
         self.head, self._branch_count = head, branch_count
-        self._value_factor = BIN_COUNT / (BIN_PERIOD * math.sqrt(len(level_counts)) * feature_scale)
-        counts = [count for count in level_counts if count]
+        # An added column moves no row to another branch.
+        founding = get_founding_counts(level_counts)
+        self.value_factor = BIN_COUNT / (BIN_PERIOD * math.sqrt(len(founding)) * feature_scale)
+        counts = [count for count in founding if count]
         offsets = list(accumulate(counts, initial=level_counts.count(0)))
         keys = sorted(zip(offsets, counts, strict=False), key=lambda key: -key[1])
-        self._keys = [*keys, *[(0, 1)] * layer_count][:layer_count]
-        self.register_buffer("signs", torch.randint(2, (offsets[-1], layer_count)) * 2.0 - 1)
+        self.keys = [*keys, *[(0, 1)] * layer_count][:layer_count]
+        shape = founding.count(0) + sum(counts), layer_count
+        self.register_buffer("signs", torch.randint(2, shape) * 2.0 - 1)
         self.register_buffer("tables", self._create_shared_tables())
 
     def forward(self, features: Tensor) -> Tensor:
@@ -66,17 +69,17 @@ class RoutingHead(nn.Module):
         """Return [layer, level modulo branch count, bin]. Few levels get several branches each."""
         count = self._branch_count
         cells = torch.arange(count * BIN_COUNT).view(count, BIN_COUNT)
-        tables = [cells * count // (min(levels, count) * BIN_COUNT) for _, levels in self._keys]
+        tables = [cells * count // (min(levels, count) * BIN_COUNT) for _, levels in self.keys]
         return (torch.stack(tables) % count).to(torch.uint8)
 
     @torch.no_grad()
     def _find_cells(self, features: Tensor) -> Tensor:
         """Return [layer, row] indexes into the flattened tables."""
         # Sums of small integers are exact, so a route depends on neither batch nor processor.
-        integers = (features[:, : len(self.signs)] * self._value_factor).round_()
+        integers = (features[:, : len(self.signs)] * self.value_factor).round_()
         bins = (integers @ self.signs).T.long() % BIN_COUNT
         values = features.detach().numpy()
-        levels = np.stack([values[:, start : start + size].argmax(1) for start, size in self._keys])
+        levels = np.stack([values[:, start : start + size].argmax(1) for start, size in self.keys])
         return torch.from_numpy(levels) % self._branch_count * BIN_COUNT + bins
 
 

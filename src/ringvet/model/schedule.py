@@ -28,13 +28,15 @@ TURN_STEP_COUNT = 64
 MIN_TURN_STEP_COUNT = 16
 BATCH_ROW_COUNTS = (128, 16_000)
 """Each step waits for a round trip, so a bank of millions of rows needs large batches."""
-MAX_MICRO_BATCH_ROW_COUNT = 4096
 MIN_LARGE_BATCH_ROW_COUNT = 4096
 """From this size, threads and a cache of the noisy rows shorten the turn of even a small model."""
-MIN_BACKWARD_ROW_COUNT = 1024
-"""A selective backward pass keeps at least this many rows of a batch."""
+MAX_SCREENED_ROW_COUNT = 8000
+"""A larger batch is reduced to this size, and keeps its steps and backward rows. Screening more
+rows outlasts the round trip, and teaches no more in a step (journal/step-protocol.md)."""
 MAX_TURN_LENGTH_RATIO = 4
 """In a run of few turns, the longest turn relative to the mean."""
+MAX_NEW_ROW_SHARE = 0.5
+"""Of each class's draws in a turn of a continuous ring. The others are from older rows."""
 MIN_TOTAL_ROW_COUNT = 8000
 WEIGHT_DECAY_ROW_COUNT = 500
 FEATURE_NOISE_ROW_COUNT = 200
@@ -58,6 +60,9 @@ class TrainingConfig(EvolvingDocument):
     batch_row_count: Annotated[int, Field(ge=2)] = 128
     fraud_fraction: Annotated[float, Field(gt=0, lt=1)] = 0.25
     """Fraction of each batch that is drawn from the bank's fraud rows."""
+    fraud_pool_row_count: PositiveInt = 50
+    """A bank with fewer fraud rows draws each only as often as a bank with this many would. A row
+    that fills much of each batch can be reconstructed from the delta. 1 means no limit."""
     backbone_learning_rate: PositiveFloat = 0.04
     end_layer_learning_rate: NonNegativeFloat = 2e-4
     weight_decay: NonNegativeFloat = 0.0
@@ -77,15 +82,19 @@ class TrainingConfig(EvolvingDocument):
     because staleness costs up to 1 point of PR-AUC, and far more with a small adam_epsilon; turn
     it to 2 or 4 when round trips dominate a turn (journal/pipelining.md)."""
     micro_batch_count: PositiveInt = 1
-    """Parts that each batch is sent in, so that the round trip overlaps with the backbone's
-    computation and nothing in the backbone is stale. Off below 4,096 rows a batch, where it
-    mostly adds overhead; turn it to 2 for a large model on a CPU (journal/pipelining.md)."""
+    """Parts that each batch is sent in. Each part adds frames to a step's critical path, so the
+    default divides only batches whose frames would be large. Raise it for a dense model without a
+    selective backward pass, whose computation then overlaps with the round trip
+    (journal/pipelining.md)."""
     lookahead_step_count: NonNegativeInt = 2
     """Optimizer steps for which the bank sends activations early. That halves the round trips
-    of a step; the head, but not the backbone, is stale by this many steps."""
+    of a step; the head, but not the backbone, is stale by this many steps. A selective backward
+    pass screens rows this far ahead, and sends their activations twice as far ahead."""
     backward_row_fraction: Fraction = 0.125
     """The share of a large batch that is sampled for the backward pass, by the size of each row's
     gradient. 1 keeps every row (journal/selective-backward.md)."""
+    min_backward_row_count: PositiveInt = 1024
+    """That sample has at least this many rows. A batch of under twice as many keeps every row."""
 
     @model_validator(mode="before")
     @classmethod
@@ -109,6 +118,7 @@ class TurnPlan(EvolvingDocument):
     max_batch_row_count: PositiveInt
     """Upper limit that the server enforces. The excess is room for repair rows."""
     fraud_row_count: NonNegativeInt = 32
+    fraud_pool_row_count: PositiveInt = 1
     backbone_learning_rate: PositiveFloat
     end_layer_learning_rate: NonNegativeFloat
     weight_decay: NonNegativeFloat = 0.0
@@ -120,11 +130,38 @@ class TurnPlan(EvolvingDocument):
     lookahead_step_count: NonNegativeInt = 0
     backward_row_count: PositiveInt | None = None
     """The most rows of a step that get a gradient. None means that all do."""
+    trained_revision: NonNegativeInt | None = Field(default=None, exclude_if=lambda v: v is None)
+    """The bank draws the rows of its later batches more often. None means that all are equal."""
 
     @property
     def max_in_flight_count(self) -> int:
-        """Steps that the bank may have started and not finished."""
-        return (self.pipeline_depth + self.lookahead_step_count) * self.micro_batch_count
+        """Steps that the bank may have started and not finished.
+
+        The selection of rows adds a round trip, which a lookahead of its own hides, and one more
+        batch waits at the bank until the link is free (see max_uploaded_count).
+        """
+        count = self.lookahead_step_count
+        if self.backward_row_count and count:
+            count = 2 * count + 1
+        return (self.pipeline_depth + count) * self.micro_batch_count
+
+    @property
+    def max_uploaded_count(self) -> int:
+        """Steps whose activations the bank sends before their gradients.
+
+        With this limit, a large upload follows a gradient at once and ends before the next one.
+        """
+        is_deferred = self.backward_row_count and self.lookahead_step_count
+        return self.max_in_flight_count - (2 * self.micro_batch_count if is_deferred else 0)
+
+    def count_allowed_steps(self, completed_step_count: int) -> int:
+        """Return how many steps the bank may have started once it has finished that many.
+
+        The window opens gradually, so that few batches precede the leader's first row limit.
+        """
+        first_count = (self.pipeline_depth + self.lookahead_step_count) * self.micro_batch_count
+        window_size = min(first_count + completed_step_count, self.max_in_flight_count)
+        return min(completed_step_count + window_size, self.step_count)
 
     def is_update_step(self, step: int) -> bool:
         """Return whether the optimizers apply their accumulated gradients after step."""
@@ -142,7 +179,8 @@ def choose_training_config(
 ) -> tuple[TrainingConfig, int]:
     """Return a config and a lap count that suit banks with these row counts.
 
-    row_budget limits the rows in the whole run. With None, a turn is at least one pass over a bank.
+    row_budget limits the rows in the whole run. With None, a turn is at least one pass over a bank,
+    or half a pass if MAX_SCREENED_ROW_COUNT reduces its batches.
     """
     bank_count, min_batch_row_count = len(row_counts), BATCH_ROW_COUNTS[0]
     total_row_count = max(MIN_TOTAL_ROW_COUNT, sum(row_counts))
@@ -167,12 +205,15 @@ def choose_training_config(
     mean_step_count = max(step_count, math.ceil(turn_row_count / batch_row_count))
     # Long turns overfit small banks, so their length follows the bank's size.
     length_ratio = min(MAX_TURN_LENGTH_RATIO, max(1, step_count / (2 * TURN_STEP_COUNT)))
+    defaults = TrainingConfig()
+    backward_row_count = math.ceil(defaults.backward_row_fraction * batch_row_count)
+    batch_row_count = min(batch_row_count, MAX_SCREENED_ROW_COUNT)
     config = TrainingConfig(
         min_step_count=round(step_count / length_ratio**2),
         max_step_count=round(mean_step_count * length_ratio),
         pass_count=mean_step_count * batch_row_count / mean_row_count,
         batch_row_count=batch_row_count,
-        micro_batch_count=math.ceil(batch_row_count / MAX_MICRO_BATCH_ROW_COUNT),
+        min_backward_row_count=max(defaults.min_backward_row_count, backward_row_count),
         weight_decay=WEIGHT_DECAY_ROW_COUNT / total_row_count,
         noise_per_feature=FEATURE_NOISE_ROW_COUNT / total_row_count,
     )
@@ -191,7 +232,7 @@ def plan_turn(
     update_count = max(config.min_step_count, min(pass_step_count, config.max_step_count))
     batch_row_count = max(2, config.batch_row_count // config.micro_batch_count)
     sampled_row_count = max(
-        MIN_BACKWARD_ROW_COUNT, config.backward_row_fraction * config.batch_row_count
+        config.min_backward_row_count, config.backward_row_fraction * config.batch_row_count
     )
     # Sampled rows pass forward twice, so a larger sample saves too little.
     is_selective = sampled_row_count <= config.batch_row_count / 2
@@ -201,6 +242,7 @@ def plan_turn(
         batch_row_count=batch_row_count,
         max_batch_row_count=batch_row_count + max(128, batch_row_count // 2),
         fraud_row_count=max(1, round(config.fraud_fraction * batch_row_count)),
+        fraud_pool_row_count=config.fraud_pool_row_count,
         backbone_learning_rate=config.backbone_learning_rate,
         end_layer_learning_rate=config.end_layer_learning_rate,
         weight_decay=config.weight_decay,
@@ -211,6 +253,28 @@ def plan_turn(
         lookahead_step_count=config.lookahead_step_count,
         backward_row_count=backward_row_count if is_selective else None,
     )
+
+
+def is_plan_permitted(config: TrainingConfig, plan: TurnPlan) -> bool:
+    """Return whether plan has config's batches and rates, and a step count in config's range."""
+    shortest = plan_turn(config, turn_index=0, planned_turn_count=None, row_count=0)
+    max_step_count = config.max_step_count * config.micro_batch_count
+    step_count = _clamp(plan.step_count, shortest.step_count, max_step_count)
+    free_fields = plan.model_dump(include={"damping", "trained_revision"})
+    if not plan.end_layer_learning_rate:
+        free_fields["end_layer_learning_rate"] = 0.0
+    return plan == shortest.model_copy(update={"step_count": step_count, **free_fields})
+
+
+def restrict_plan(config: TrainingConfig, plan: TurnPlan) -> TurnPlan:
+    """Return plan with a bank's own limits on its fraud rows and noise, if those are stricter."""
+    max_fraud_count = max(1, round(config.fraud_fraction * plan.batch_row_count))
+    limits = {
+        "fraud_row_count": min(plan.fraud_row_count, max_fraud_count),
+        "fraud_pool_row_count": max(plan.fraud_pool_row_count, config.fraud_pool_row_count),
+        "noise_per_feature": max(plan.noise_per_feature, config.noise_per_feature),
+    }
+    return plan.model_copy(update=limits)
 
 
 def get_averaging_turn_count(config: TrainingConfig, lineage_length: int) -> int:

@@ -1,52 +1,63 @@
-"""A complete model for inference: the backbone, a bank's end layers and its ensemble."""
+"""A complete model for inference: the backbone, a bank's end layers and its ensemble.
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
-from functools import cached_property
-from typing import NamedTuple
+The built-in layers run on the CPU as compiled kernels. Only custom layers and CUDA import torch.
+"""
 
-import torch
-from torch import Tensor
+import math
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property, partial
+from typing import TYPE_CHECKING, Any, Generic, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import ENCODED_LIMIT, Schema
-from ringvet.model.backbone import Backbone
+from ringvet.model.arrays import AnyArray, Array, Rows, convert_like, convert_to_numpy, is_tensor
+from ringvet.model.compilation import compile_kernel
 from ringvet.model.config import ModelConfig
-from ringvet.model.end_layers import EndLayers
-from ringvet.model.ensemble.ensemble import Ensemble
 from ringvet.model.identity import ModelIdentity, compute_part_digest
-from ringvet.model.weights import compute_weights_digest, count_active_parameters
+from ringvet.model.inference.ensemble import Ensemble
+from ringvet.model.inference.network import Network, PackedBackbone, StoredEndLayers
+from ringvet.model.parallel import Batch, Result, count_workers, list_batch_slices, map_in_threads
 
-# Each tensor operation takes the GIL several times, so concurrent batches must be large.
-_MAX_BATCH_ROW_COUNT = 9000
+if TYPE_CHECKING:
+    from ringvet.model.backbone import Backbone
+    from ringvet.model.end_layers import EndLayers
+
+_MAX_BATCH_ROW_COUNT = 8192
 _MAX_BATCH_MULTIPLICATION_COUNT = 60_000_000_000
 _LINEAR_LOGIT_LIMIT = 12.0
 _ENCODING_ADVICE = (
-    "Read the rows from a CSV or Parquet file with ringvet.data.loading.iterate_batches(path, "
-    "model.schema, model.input_options, require_label=False)."
+    "Score raw values with ringvet.Scorer, or read a file with ringvet.data.loading."
+    "iterate_batches(path, model.schema, model.input_options, require_label=False)."
 )
 
 
-class PartScores(NamedTuple):
+class PartScores(NamedTuple, Generic[Array]):
     """The float64 columns of `predict --parts`, in [0, 1]. None is a part that the model lacks."""
 
-    fraud: Tensor
-    backbone: Tensor | None
-    expert: Tensor | None
-    local: Tensor | None
-    floor: Tensor
+    fraud: Array
+    backbone: Array | None
+    expert: Array | None
+    local: Array | None
+    floor: Array
 
 
 @dataclass(frozen=True)
 class ScoringModel:
-    """backbone and end_layers are None without a release. ensemble is then never None."""
+    """backbone and end_layers are None without a release. ensemble is then never None.
+
+    The methods take encoded rows as a NumPy array or a tensor, and return the same kind.
+    """
 
     config: ModelConfig
     schema: Schema
     release: Mapping[str, str | int]
-    backbone: Backbone | None
-    end_layers: EndLayers | None
+    backbone: "PackedBackbone | Backbone | None"
+    end_layers: "StoredEndLayers | EndLayers | None"
     input_options: InputOptions = DEFAULT_INPUT_OPTIONS
     profile: TrainingProfile | None = None
     ensemble: Ensemble | None = None
@@ -55,82 +66,134 @@ class ScoringModel:
 
     @cached_property
     def identity(self) -> ModelIdentity:
-        # The conversion is exact, since the vector was converted from a float16 checkpoint.
-        weights = None if self.backbone is None else self.backbone.vector.half().cpu()
-        ensemble = self.ensemble
+        backbone, ensemble = self.backbone, self.ensemble
+        if backbone is None or isinstance(backbone, PackedBackbone):
+            weights_digest = backbone.digest if backbone else None
+        else:
+            from ringvet.model.weights import compute_weights_digest
+
+            # The conversion is exact, since the vector was converted from a float16 checkpoint.
+            weights_digest = compute_weights_digest(backbone.vector.half().cpu())
         return ModelIdentity(
-            weights_digest=None if weights is None else compute_weights_digest(weights),
+            weights_digest=weights_digest,
             end_layers_digest=compute_part_digest(self.end_layers),
             expert_digests=dict(self.expert_digests),
             local_model_digest=compute_part_digest(ensemble.local_model if ensemble else None),
             calibration_digest=compute_part_digest(ensemble.calibration if ensemble else None),
         )
 
+    @property
+    def is_compiled(self) -> bool:
+        """Whether no part runs in torch."""
+        return self.backbone is None or isinstance(self.backbone, PackedBackbone)
+
     @cached_property
     def batch_row_count(self) -> int:
         """The rows of a concurrent batch: at most a second of one core, which bounds its memory."""
-        row_count = _MAX_BATCH_MULTIPLICATION_COUNT // count_active_parameters(self.config)
-        return min(row_count, _MAX_BATCH_ROW_COUNT)
+        config = self.config
+        count = 2 * config.block_count * config.width * config.hidden_width
+        if not self.is_compiled:
+            from ringvet.model.weights import count_active_parameters
 
-    @torch.no_grad()
-    def compute_backbone_logits(self, rows: Tensor) -> Tensor | None:
+            count = count_active_parameters(config)
+        return min(math.ceil(_MAX_BATCH_MULTIPLICATION_COUNT / count), _MAX_BATCH_ROW_COUNT)
+
+    def exclude_experts(self, authors: Container[str]) -> "ScoringModel":
+        """Return this model without the experts of authors. No part is loaded or packed again."""
+        assert self.ensemble is not None
+        digests = {key: item for key, item in self.expert_digests.items() if key not in authors}
+        indexes = [index for index, key in enumerate(sorted(self.expert_digests)) if key in digests]
+        model = replace(
+            self, ensemble=self.ensemble.select_experts(indexes), expert_digests=digests
+        )
+        vars(model)["_run_layers"] = self._run_layers
+        return model
+
+    def map_batches(
+        self, function: Callable[[Batch], Result], batches: Iterable[Batch]
+    ) -> Iterator[Result]:
+        """Yield the results of function, which scores with this model, from all usable cores."""
+        if self.is_compiled:
+            return map_in_threads(function, batches, count_workers())
+        from ringvet.model.threads import map_batches
+
+        return map_batches(function, batches)
+
+    def compute_backbone_logits(self, rows: Array) -> Array | None:
         """Return the logit of each encoded row by the backbone and the end layers alone."""
-        backbone, end_layers = self.backbone, self.end_layers
-        if backbone is None or end_layers is None:
+        if (run_layers := self._run_layers) is None:
             return None
+        values, ensemble = convert_to_numpy(rows), self.ensemble
+        logits = ensemble.evaluate_part(run_layers, values) if ensemble else run_layers(values)
+        return convert_like(logits, rows)
 
-        def run_layers(inputs: Tensor) -> Tensor:
-            batches = torch.split(inputs, _MAX_BATCH_ROW_COUNT)
-            return torch.cat([end_layers(backbone, batch) for batch in batches])
-
-        return self.ensemble.evaluate_part(run_layers, rows) if self.ensemble else run_layers(rows)
-
-    def compute_logits(self, rows: Tensor) -> Tensor:
+    def compute_logits(self, rows: Array) -> Array:
         """Return the fraud logit of each encoded row, from every part that the model has."""
+        if len(rows) > _MAX_BATCH_ROW_COUNT:
+            values, slices = (
+                convert_to_numpy(rows),
+                list_batch_slices(len(rows), _MAX_BATCH_ROW_COUNT),
+            )
+            return convert_like(
+                np.concatenate([self.compute_logits(values[i]) for i in slices]), rows
+            )
         logits = self.compute_backbone_logits(rows)
         if self.ensemble is not None:
             return self.ensemble.compute_logits(rows, logits)
         assert logits is not None
         return logits
 
-    def compute_scores(self, rows: Tensor) -> Tensor:
+    def compute_scores(self, rows: Array) -> Array:
         """Return the fraud_score of each encoded row; raise ValueError if rows is not encoded."""
         self._validate_rows(rows)
         return convert_to_scores(self.compute_logits(rows))
 
-    def compute_part_scores(self, rows: Tensor) -> PartScores:
+    def compute_part_scores(self, rows: Array) -> PartScores[Array]:
         """Without an ensemble, floor is 0, since a backdoor can lower the score without limit."""
-        self._validate_rows(rows)
-        logits = self.compute_backbone_logits(rows)
-        backbone = None if logits is None else convert_to_scores(logits)
-        if self.ensemble is None:
-            assert backbone is not None
-            return PartScores(backbone, backbone, None, None, torch.zeros_like(backbone))
-        parts = self.ensemble.compute_part_logits(rows, logits)
-        fraud = convert_to_scores(parts.fraud)
-        return PartScores(
-            fraud,
-            backbone,
-            None if parts.expert is None else convert_to_scores(parts.expert),
-            None if parts.local is None else convert_to_scores(parts.local),
-            convert_to_scores(parts.floor).minimum(fraud),  # Rounding could reverse their order.
+        values = self._validate_rows(rows)
+        backbone = self.compute_backbone_logits(values)
+        logits = [backbone, backbone, None, None, np.full(len(values), -np.inf)]
+        if self.ensemble is not None:
+            parts = self.ensemble.compute_part_logits(values, backbone)
+            logits = [parts.fraud, backbone, parts.expert, parts.local, parts.floor]
+        scores: list[Any] = [None if item is None else convert_to_scores(item) for item in logits]
+        scores[-1] = np.fmin(scores[-1], scores[0])  # Rounding could reverse their order.
+        return PartScores._make(
+            item if item is None else convert_like(item, rows) for item in scores
         )
 
-    def _validate_rows(self, rows: Tensor) -> None:
+    @cached_property
+    def _run_layers(self) -> Callable[[Rows], NDArray[Any]] | None:
+        backbone, end_layers = self.backbone, self.end_layers
+        if backbone is None or end_layers is None:
+            return None
+        if isinstance(backbone, PackedBackbone):
+            stored = StoredEndLayers(end_layers.to_bytes())
+            return Network(self.config, self.schema.level_counts, backbone, stored).compute_logits
+        assert not isinstance(end_layers, StoredEndLayers)
+        return partial(_run_modules, backbone, end_layers)
+
+    def _validate_rows(self, rows: AnyArray) -> Rows:
         columns, advice = self.schema.columns, _ENCODING_ADVICE
+        if not (is_tensor(rows) or isinstance(rows, np.ndarray)):
+            raise ValueError(f"rows is a {type(rows).__name__}, expected a Tensor. {advice}")
         if rows.shape[1:] != (len(columns),):
             raise ValueError(
                 f"rows has shape {list(rows.shape)}, expected [row_count, {len(columns)}]. {advice}"
             )
-        level_counts = rows.new_tensor(self.schema.level_counts)
-        is_index = (rows >= 0) & (rows < level_counts) & (rows == rows.round())
-        is_invalid = torch.where(level_counts > 0, ~is_index, rows.abs() > ENCODED_LIMIT)
+        values, level_counts = (
+            convert_to_numpy(rows),
+            np.array(self.schema.level_counts, np.float32),
+        )
+        is_index = (values >= 0) & (values < level_counts) & (values == values.round())
+        is_invalid = np.where(level_counts > 0, ~is_index, np.abs(values) > ENCODED_LIMIT)
         if is_invalid.any():
-            row_index, column_index = is_invalid.nonzero()[0].tolist()
+            row_index, column_index = np.argwhere(is_invalid)[0]
             raise ValueError(
-                f"rows[{row_index}, {column_index}] = {rows[row_index, column_index]:g} is not an "
-                f'encoded value of column "{columns[column_index].name}". {advice}'
+                f"rows[{row_index}, {column_index}] = {values[row_index, column_index]:g} is not "
+                f'an encoded value of column "{columns[column_index].name}". {advice}'
             )
+        return values
 
     def describe_parts(self) -> str:
         """Return a phrase such as "release 7, 20 experts and the local model"."""
@@ -142,11 +205,42 @@ class ScoringModel:
         return " and ".join(filter(None, [", ".join(parts[:-1]), parts[-1]]))
 
 
-def convert_to_scores(logits: Tensor) -> Tensor:
+def _run_modules(backbone: "Backbone", end_layers: "EndLayers", rows: Rows) -> NDArray[Any]:
+    import torch
+
+    batches = torch.split(torch.from_numpy(rows), _MAX_BATCH_ROW_COUNT)
+    with torch.no_grad():
+        return torch.cat([end_layers(backbone, batch) for batch in batches]).numpy()
+
+
+def create_backbone(
+    config: ModelConfig, weights: AnyArray, device: str = "cpu", digest: str | None = None
+) -> "PackedBackbone | Backbone":
+    """Return the backbone of a ScoringModel. digest is that of weights, if it is known."""
+    weights = np.asarray(weights)
+    if device != "cpu" or config.factory:
+        import torch
+
+        from ringvet.model.backbone import load_scoring_backbone
+        from ringvet.model.devices import parse_device
+
+        if config.factory or parse_device(device).type != "cpu":
+            return load_scoring_backbone(config, torch.tensor(weights), device)
+    return PackedBackbone(config, weights, digest)
+
+
+def convert_to_scores(logits: Array) -> Array:
     """Return scores in [0, 1] that are in the order of logits, without new ties.
 
     A float64 sigmoid rounds to 1 above a logit of 37, so large logits are compressed first.
     """
-    logits = logits.double()
-    limited = logits.clamp(-_LINEAR_LOGIT_LIMIT, _LINEAR_LOGIT_LIMIT)
-    return (limited + (logits - limited).asinh()).sigmoid()
+    return convert_like(_convert_to_scores(convert_to_numpy(logits, np.float64)), logits)
+
+
+@compile_kernel()
+def _convert_to_scores(logits: Any) -> Any:
+    scores = np.empty(len(logits))
+    for index, logit in enumerate(logits):
+        limited = min(max(logit, -_LINEAR_LOGIT_LIMIT), _LINEAR_LOGIT_LIMIT)
+        scores[index] = 1 / (1 + math.exp(-limited - math.asinh(logit - limited)))
+    return scores

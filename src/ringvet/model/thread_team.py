@@ -7,6 +7,8 @@ the cores, libgomp sleeps between operations instead of spinning (journal/routed
 import ctypes
 import threading
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
+from functools import cache
 from typing import TypeVar
 
 import torch
@@ -16,8 +18,11 @@ Result = TypeVar("Result")
 
 # Symbols are also looked up in its dependencies, among them the OpenMP runtime that it uses.
 _TORCH_LIBRARY = ctypes.CDLL(torch._C.__file__)
+# PyTorch does not promise libgomp's entry points: a build may use another runtime, or none.
+_HAS_TEAM = all(hasattr(_TORCH_LIBRARY, name) for name in ("GOMP_parallel", "omp_set_num_threads"))
 _TeamFunction = ctypes.CFUNCTYPE(None, ctypes.c_void_p)
 _reserved_count = 1
+_serial_executor = ThreadPoolExecutor(1, "serial")
 
 
 def get_thread_count() -> int:
@@ -42,11 +47,32 @@ def claim_threads() -> None:
         resetter.join()
 
 
+def run_beside_team(serial: Callable[[], Result], parallel: Callable[[], Result]) -> list[Result]:
+    """Return both results. If this thread has claimed several threads, serial runs in another."""
+    if not 1 < _reserved_count == torch.get_num_threads():
+        return [serial(), parallel()]
+    future = _serial_executor.submit(serial)
+    try:
+        result = parallel()
+    finally:
+        wait([future])
+    return [future.result(), result]
+
+
+@cache
+def get_team_entry_address() -> int:
+    """Return the address of GOMP_parallel, or 0 without libgomp."""
+    if not _HAS_TEAM:
+        return 0
+    return ctypes.cast(_TORCH_LIBRARY.GOMP_parallel, ctypes.c_void_p).value or 0
+
+
 def map_in_team(function: Callable[[Task], Result], tasks: Sequence[Task]) -> list[Result]:
     """Return function's results, computed without autograd by the calling thread's OpenMP team.
 
     Each call's tensor operations are serial. A ThreadPoolExecutor would compete for the cores with
-    the team, which spins for milliseconds after each parallel operation.
+    the team, which spins for milliseconds after each parallel operation. Without libgomp,
+    the calling thread runs the tasks in turn.
     """
     thread_count = torch.get_num_threads()
     remaining, results, errors = enumerate(tasks), dict[int, Result](), list[BaseException]()
@@ -64,7 +90,7 @@ def map_in_team(function: Callable[[Task], Result], tasks: Sequence[Task]) -> li
         _TORCH_LIBRARY.omp_set_num_threads(1)
         run_remaining()
 
-    if min(thread_count, len(tasks)) > 1:
+    if _HAS_TEAM and min(thread_count, len(tasks)) > 1:
         _TORCH_LIBRARY.GOMP_parallel(_TeamFunction(run_member), None, thread_count, 0)
     else:
         run_remaining()

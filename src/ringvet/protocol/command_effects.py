@@ -4,15 +4,18 @@ The answer comes from the ring state alone, so a repetition may run on any machi
 See journal/command-retries.md.
 """
 
+from itertools import chain
 from typing import Annotated
 
 from pydantic import Field
 
 from ringvet.protocol import commands
 from ringvet.protocol.document import Document, compute_digest
+from ringvet.protocol.replica_set import ChangeReplicas
 from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import (
     get_current_role,
+    validate_action,
     validate_certificate,
     validate_flag,
     validate_new_key,
@@ -34,7 +37,7 @@ class CommandPlan(Document):
 
 
 def plan_command(state: RingState, action: commands.Action) -> CommandPlan:
-    """Raise InvalidRecordError for a replaced key, a removed member or an invalid flag."""
+    """Raise InvalidRecordError for a replaced key, a removed member, or an invalid change."""
     prefix = f"{compute_digest(action.to_bytes())[:_ACTION_DIGEST_LENGTH]}-"
     applied_count = sum(command_id.startswith(prefix) for command_id in state.command_ids)
     if isinstance(action, commands.AdmitMember | commands.RotateKey):
@@ -48,6 +51,8 @@ def plan_command(state: RingState, action: commands.Action) -> CommandPlan:
         is_applied = applied_count > 0 and is_in_effect(state, action)
         if isinstance(action, commands.FlagCheckpoint) and not is_applied:
             validate_flag(state, action.checkpoint_id)
+        if isinstance(action, ChangeReplicas) and not is_applied:
+            validate_action(state, action)
     return CommandPlan(
         run_id=state.run_id, command_id=f"{prefix}{applied_count}", is_applied=is_applied
     )
@@ -63,9 +68,12 @@ def is_in_effect(state: RingState, action: commands.Action) -> bool:
         case commands.ResumeRing():
             return state.pause_reason is None
         case commands.SetLapCount():
+            if action.is_continuous or state.rules.is_continuous:
+                return action.is_continuous == state.rules.is_continuous
             return state.lap_count == action.lap_count
-        case commands.FlagBanks():
-            checkpoints = (*state.archive.values(), *state.checkpoints.values())
+        case commands.FlagBanks() | commands.WithdrawBanks():
+            archived = map(state.archive.iterate_updates, action.names)
+            checkpoints = chain(state.checkpoints.values(), *archived)
             has_turn = any(
                 item.bank in action.names and not item.is_removed for item in checkpoints
             )
@@ -73,6 +81,8 @@ def is_in_effect(state: RingState, action: commands.Action) -> bool:
             has_turn |= state.attempt is not None and state.attempt.opening.bank in action.names
             experts = (state.experts[name] for name in action.names if name in state.experts)
             has_expert = any(expert.status != "withdrawn" for expert in experts)
+            if isinstance(action, commands.WithdrawBanks):
+                has_expert &= not set(action.names) <= set(state.withdrawing_banks)
             return not (has_turn or has_expert or any(map(state.is_active, action.names)))
         case commands.ResetReference():
             # A release follows a reset at once. A retry must not exempt the next one as well.

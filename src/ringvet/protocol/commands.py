@@ -4,7 +4,9 @@ from typing import Annotated, Literal
 
 from pydantic import Field, NonNegativeInt, PositiveInt, StringConstraints
 
+from ringvet.protocol.amendments.documents import AmendCharter
 from ringvet.protocol.document import Document, Items
+from ringvet.protocol.replica_set import ChangeReplicas
 from ringvet.protocol.statements import Name, Statement
 
 MemberStatus = Literal["active", "suspended", "removed"]
@@ -46,6 +48,7 @@ class ResumeRing(Document):
 class SetLapCount(Document):
     type: Literal["set_lap_count"] = "set_lap_count"
     lap_count: PositiveInt | None
+    is_continuous: bool = Field(default=False, exclude_if=lambda item: not item)
 
 
 class FlagCheckpoint(Document):
@@ -62,6 +65,21 @@ class FlagBanks(Document):
     reason: Reason = ""
 
 
+class WithdrawBanks(Document):
+    """Like FlagBanks, but releases and experts score until a release without the banks exists."""
+
+    type: Literal["withdraw_banks"] = "withdraw_banks"
+    names: Annotated[Items[Name], Field(min_length=1)]
+    reason: Reason = ""
+
+
+class UpgradeLedger(Document):
+    """Apply the rules of a later ledger version from the next entry on."""
+
+    type: Literal["upgrade_ledger"] = "upgrade_ledger"
+    version: PositiveInt
+
+
 class ResetReference(Document):
     """Compare no later release with an earlier one, and end a pause."""
 
@@ -73,11 +91,15 @@ Action = (
     AdmitMember
     | RotateKey
     | SetMemberStatus
+    | ChangeReplicas
     | PauseRing
     | ResumeRing
     | SetLapCount
+    | AmendCharter
     | FlagCheckpoint
     | FlagBanks
+    | WithdrawBanks
+    | UpgradeLedger
     | ResetReference
 )
 

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from statistics import median
 
 from ringvet.protocol.identity import Role
+from ringvet.protocol.ledger_rules import LedgerRule
 from ringvet.protocol.order import get_max_unavailable_count
 from ringvet.protocol.records import AttemptKind, AttemptRefused, Record, RefusalReason
 from ringvet.protocol.state import Attempt, Checkpoint, RingState
@@ -16,7 +17,7 @@ from ringvet.protocol.voting import (
     count_majority_vote,
     get_decisive_count,
     get_majority,
-    has_standing,
+    has_good_reputation,
 )
 
 PANEL_KINDS = frozenset({AttemptKind.RELEASE, AttemptKind.REVIEW})
@@ -42,7 +43,7 @@ def is_panel_required(state: RingState) -> bool:
     rules = state.rules
     malicious_count = rules.count_malicious_banks(len(state.active_names[Role.BANK]))
     return (
-        state.version >= 4
+        state.has_rule(LedgerRule.PANELS_IN_FIXED_ORDER)
         and rules.order == "fixed"
         and malicious_count >= get_decisive_count(rules.committee_size)
     )
@@ -51,11 +52,11 @@ def is_panel_required(state: RingState) -> bool:
 def can_reach_quorum(state: RingState, non_voting_count: int) -> bool:
     """Return whether the other banks can pass any author's candidate or expert."""
     eligible_count = len(state.active_names[Role.BANK]) - 1
-    seat_count = max(
+    verifier_count = max(
         compute_panel_size(state.rules, eligible_count),
         min(state.rules.committee_size, eligible_count),
     )
-    spare_count = eligible_count - get_majority(seat_count)
+    spare_count = eligible_count - get_majority(verifier_count)
     return non_voting_count <= min(spare_count, get_max_unavailable_count(state))
 
 
@@ -69,8 +70,10 @@ def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict])
     elif can_appeal(state, attempt.opening.bank):
         if is_panel_required(state):
             return Outcome.CONTESTED
-        without_standing = {name for name in votes if not has_standing(state.members[name].penalty)}
-        outcome = count_committee_vote(attempt.committee, votes, without_standing)
+        low_reputation_banks = {
+            name for name in votes if not has_good_reputation(state.members[name].penalty)
+        }
+        outcome = count_committee_vote(attempt.committee, votes, low_reputation_banks)
     else:
         outcome = count_majority_vote(attempt.committee, votes)
     if outcome is Outcome.PASSED and attempt.committee and attempt.committee[0] not in votes:
@@ -79,11 +82,11 @@ def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict])
 
 
 def is_vote_split(state: RingState, attempt: Attempt, verdicts: Sequence[Verdict]) -> bool:
-    """Return whether a majority of the seats has voted, on both sides, without a decision."""
-    seats = attempt.panel or attempt.committee
-    votes = [vote for name, vote in get_votes(verdicts).items() if name in seats]
+    """Return whether a majority of the verifiers has voted, on both sides, without a decision."""
+    verifiers = attempt.panel or attempt.committee
+    votes = [vote for name, vote in get_votes(verdicts).items() if name in verifiers]
     return (
-        len(votes) >= get_majority(len(seats))
+        len(votes) >= get_majority(len(verifiers))
         and len(set(votes)) == 2
         and decide_vote(state, attempt, verdicts) is Outcome.UNDECIDED
     )
@@ -95,7 +98,7 @@ def is_split_review(state: RingState, record: Record) -> bool:
     Ledger versions below 4 kept the turn, and so counted silence as a pass.
     """
     return (
-        state.version >= 4
+        state.has_rule(LedgerRule.SPLIT_REVIEW_ROLLBACKS)
         and isinstance(record, AttemptRefused)
         and record.reason is RefusalReason.VOTE_UNDECIDED
         and (attempt := state.find_attempt(record)) is not None
@@ -107,8 +110,8 @@ def compute_anomaly(
     attempt: Attempt, verdicts: Sequence[Verdict], receipts: Sequence[Receipt]
 ) -> float:
     """Return the larger of the replicas' score and the median score of the deciding verifiers."""
-    seats = attempt.panel or attempt.committee
-    scores = [verdict.assessment.score for verdict in verdicts if verdict.signer in seats]
+    verifiers = attempt.panel or attempt.committee
+    scores = [verdict.assessment.score for verdict in verdicts if verdict.signer in verifiers]
     return max(median(scores), *(receipt.assessment.score for receipt in receipts))
 
 
@@ -160,7 +163,8 @@ def find_objected_checkpoint(state: RingState) -> Checkpoint | None:
         checkpoint = state.checkpoints[checkpoint_id]
         # From version 4, only a dismissed review withdraws an objection: see apply_review.
         count = sum(
-            state.version >= 4 or has_standing(state.members[name].penalty)
+            state.has_rule(LedgerRule.LASTING_OBJECTIONS)
+            or has_good_reputation(state.members[name].penalty)
             for name in checkpoint.objectors
         )
         if count > MAX_DISSENT_COUNT and is_reviewable(state, checkpoint):
@@ -198,19 +202,13 @@ def is_run_complete(state: RingState) -> bool:
     return state.is_complete() and find_objected_checkpoint(state) is None
 
 
-def find_release_failure(state: RingState, flagged_height: int = 0) -> str | None:
-    """Return why the ring must pause, if it has trained long enough without a release passing.
-
-    flagged_height is the highest turn count of a flagged release that audits compare with.
-    Scheduled turns up to it only replace rolled-back ones, so they do not count.
-    """
+def find_release_failure(state: RingState) -> str | None:
+    """Return why the ring must pause, if it has trained long enough without a release passing."""
     rules = state.rules
     if not state.is_scheduled(state.slots[0]):
         turn_count, limit = state.extra_turn_count, rules.max_extra_turns
     else:
         turn_count = state.failed_audit_count * AUDIT_RETRY_TURNS
-        if flagged_height:
-            turn_count = min(turn_count, max(0, state.tip.height - flagged_height))
         limit = rules.release_interval_turns + rules.max_extra_turns
     if turn_count < limit:
         return None
@@ -221,20 +219,21 @@ def find_release_failure(state: RingState, flagged_height: int = 0) -> str | Non
     )
 
 
-def is_release_due(state: RingState, ignored_turn_count: int = 0) -> bool:
+def is_release_due(state: RingState, ignored_turn_count: int = 0, is_late: bool = False) -> bool:
     """Return whether the tip should be proposed as a release before the next turn.
 
-    Up to ignored_turn_count pending retraining turns do not count.
+    Up to ignored_turn_count pending retraining turns do not count. is_late says that
+    release_interval_seconds have passed on the caller's clock.
     """
     return (
         not state.audit
-        and _has_release_interval_elapsed(state)
+        and _has_release_interval_elapsed(state, is_late)
         and state.tip.digest not in state.unreleasable_digests
         and state.count_retraining_turns() <= ignored_turn_count
     )
 
 
-def _has_release_interval_elapsed(state: RingState) -> bool:
+def _has_release_interval_elapsed(state: RingState, is_late: bool) -> bool:
     if state.tip.id == state.audit_origin_id or not state.tip.height:
         return False
     if state.audit_origin_id not in state.lineage:
@@ -245,4 +244,7 @@ def _has_release_interval_elapsed(state: RingState) -> bool:
     released_id = state.release.parent_id if state.release else 0
     if released_id != state.audit_origin_id and turn_count >= AUDIT_RETRY_TURNS:
         return True
-    return turn_count >= state.rules.release_interval_turns
+    # A slow ring must still repair the model between two audits.
+    return turn_count >= state.rules.release_interval_turns or (
+        is_late and turn_count >= AUDIT_RETRY_TURNS
+    )

@@ -1,7 +1,7 @@
 """The base class of every typed JSON document, and content digests."""
 
 import json
-from typing import Annotated, ClassVar, TypeVar
+from typing import Annotated, ClassVar, Self, TypeVar
 
 from blake3 import blake3
 from pydantic import (
@@ -32,6 +32,11 @@ class Document(BaseModel):
 
     def to_bytes(self, exclude: set[str] | None = None) -> bytes:
         return encode_json(self.model_dump(mode="json", exclude=exclude))
+
+    @classmethod
+    def parse_report(cls, data: bytes) -> Self:
+        """Parse a replica's unsigned reply, without the fields that a newer release has added."""
+        return cls.model_validate_json(data, extra="ignore")
 
 
 class EvolvingDocument(Document):

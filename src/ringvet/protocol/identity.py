@@ -152,6 +152,12 @@ def parse_certificate(pem: str) -> Identity:
     )
 
 
+def read_announced_address(pem: str) -> str | None:
+    """Return the HOST:PORT in the certificate of a replica that was added or has moved."""
+    attributes = load_certificates(pem)[0].subject.get_attributes_for_oid(NameOID.STREET_ADDRESS)
+    return str(attributes[0].value) if attributes else None
+
+
 def _read_generation(certificate: x509.Certificate) -> int:
     """A certificate that was issued before generations existed has its time of issue."""
     if qualifiers := certificate.subject.get_attributes_for_oid(NameOID.GENERATION_QUALIFIER):

@@ -2,13 +2,14 @@
 
 import re
 from collections.abc import Iterable
-from typing import Annotated, Literal, Self
+from typing import Annotated, Self
 
-from pydantic import Field, NonNegativeInt, PrivateAttr, ValidationError
+from pydantic import Field, NonNegativeInt, PositiveInt, PrivateAttr, ValidationError
 
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.experts.validation import validate_expert_record
 from ringvet.protocol.identity import Role, parse_certificate
+from ringvet.protocol.ledger_rules import LedgerRule
 from ringvet.protocol.records import (
     LEDGER_VERSION,
     AttemptKind,
@@ -17,6 +18,7 @@ from ringvet.protocol.records import (
     Record,
     RunStarted,
 )
+from ringvet.protocol.replica_set import ReplicasRestored
 from ringvet.protocol.state import Checkpoint, Member, RingState
 from ringvet.protocol.statements import Signer, Statement
 from ringvet.protocol.transitions import apply_record
@@ -24,6 +26,7 @@ from ringvet.protocol.validation import (
     MINIMUM_BANK_COUNT,
     InvalidRecordError,
     require,
+    require_supported_version,
     validate_certificate,
     validate_record,
     validate_signature,
@@ -41,7 +44,7 @@ class LedgerEntry(Statement):
     Its hash and signature cover the bytes that it was parsed from, never a new encoding.
     """
 
-    version: Literal[1, 2, 3, 4] = LEDGER_VERSION
+    version: PositiveInt = LEDGER_VERSION
     """The rules under which the record was validated. See LedgerUpgraded."""
     index: NonNegativeInt
     epoch: NonNegativeInt = 0
@@ -86,11 +89,15 @@ def describe_first_problem(error: ValidationError, subject: str) -> str:
 
 
 def parse_snapshot(data: bytes) -> RingState:
-    """Return the state that a replica serialised, or raise InvalidRecordError."""
+    """Return the state that a replica serialised, or raise InvalidRecordError.
+
+    A newer release may add fields, which keep their defaults until the ledger is upgraded.
+    """
     try:
-        state = RingState.model_validate_json(data)
+        state = RingState.model_validate_json(data, extra="ignore")
     except ValidationError as error:
         raise InvalidRecordError(describe_first_problem(error, "snapshot")) from None
+    require_supported_version(state.version)
     listed_ids = {*state.lineage, *state.window, *state.releases}
     is_complete = state.lineage and listed_ids <= state.checkpoints.keys()
     require(is_complete, "malformed snapshot: it lacks a checkpoint that it refers to")
@@ -98,6 +105,7 @@ def parse_snapshot(data: bytes) -> RingState:
 
 
 def create_initial_state(record: RunStarted, version: int) -> RingState:
+    require_supported_version(version)
     charter = record.charter
     identities = [
         validate_certificate(certificate, charter.root_certificate)
@@ -122,7 +130,8 @@ def create_initial_state(record: RunStarted, version: int) -> RingState:
         f"the charter has {bank_count} banks; vetting needs at least {MINIMUM_BANK_COUNT}",
     )
     if record.leader_certificate is not None:
-        require(version >= 4, f"leader_certificate needs ledger version 4, not {version}")
+        is_allowed = state.has_rule(LedgerRule.LEADER_CERTIFICATE)
+        require(is_allowed, f"leader_certificate needs ledger version 4, not {version}")
         renewal = CertificateRenewed(certificate=record.leader_certificate)
         validate_record(state, renewal)
         apply_record(state, renewal)
@@ -130,9 +139,13 @@ def create_initial_state(record: RunStarted, version: int) -> RingState:
 
 
 def find_signer_state(state: RingState, entry: LedgerEntry) -> RingState:
-    """Return state, but with the new key of a leader that records its own renewal."""
-    if isinstance(entry.record, CertificateRenewed):
-        identity = parse_certificate(entry.record.certificate)
+    """Return state, but with the new key of a leader that records its own certificate."""
+    if isinstance(record := entry.record, CertificateRenewed | ReplicasRestored):
+        identity = parse_certificate(
+            record.leader_certificate
+            if isinstance(record, ReplicasRestored)
+            else record.certificate
+        )
         if identity.name == entry.signer:
             return state.model_copy(update={"members": {identity.name: Member(identity=identity)}})
     return state

@@ -21,7 +21,7 @@ CheckpointStatus = Literal[
 
 def get_checkpoint_statuses(state: RingState) -> dict[int, CheckpointStatus]:
     """Return the status of every checkpoint that state holds, by id in ascending order."""
-    checkpoints = dict(sorted((state.archive | state.checkpoints).items()))
+    checkpoints = {item.id: item for item in state.iterate_checkpoints()}
     kept_turns = {item.slot.turn for item in checkpoints.values() if item.slot and not item.flagged}
     pending_turns = {slot.turn for slot in state.list_pending_slots()}
     pending_turns |= {
@@ -49,3 +49,14 @@ def get_checkpoint_statuses(state: RingState) -> dict[int, CheckpointStatus]:
         )
 
     return {item.id: get_status(item) for item in checkpoints.values()}
+
+
+def count_turns_to_retrain(state: RingState) -> int:
+    """Return how many rolled-back turns will be trained again. Call with the whole archive."""
+    statuses = get_checkpoint_statuses(state)
+    slots = (
+        state.get_checkpoint(item).slot
+        for item in statuses
+        if statuses[item] == "awaiting retraining"
+    )
+    return len(state.replay_queue) + len({slot.turn for slot in slots if slot})

@@ -1,5 +1,6 @@
 """Ring order, and the committees and panels that follow from it."""
 
+from collections import deque
 from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from itertools import chain, islice
 
@@ -26,10 +27,17 @@ def iterate_successors(
 ) -> Iterator[str]:
     """Yield the available banks after author: the next to train, then the rest in ring order.
 
-    A deferred turn carries no seat unless it is next. Otherwise colluders could skip their turns
-    in order to gather in one committee.
+    A deferred turn makes its bank a verifier only if it is next. Otherwise colluders could skip
+    their turns in order to gather in one committee. So does a turn without a seat. During such
+    turns, the committee slides by one bank a turn through the next lap, which has every bank.
     """
-    slots = (slot for slot in state.slots if slot.bank != author and slot.bank not in unavailable)
+    queue = state.slots
+    if unseated := [slot for slot in queue if not slot.has_seat]:
+        seated = deque(slot for slot in queue if slot.has_seat)
+        seated.rotate(len(unseated))
+        next_slots = (slot for slot in queue if slot.bank not in unavailable)
+        queue = [*islice((slot for slot in next_slots if slot.bank != author), 1), *seated]
+    slots = (slot for slot in queue if slot.bank != author and slot.bank not in unavailable)
     banks = chain(
         (slot.bank for slot in islice(slots, 1)),
         (slot.bank for slot in slots if slot.deferral_count == 0),
@@ -41,15 +49,20 @@ def iterate_successors(
             yield bank
 
 
-def fill_seats(
-    ranking: Iterable[str], eligible: Sequence[str], seat_count: int, unavailable: Container[str]
+def choose_verifiers(
+    ranking: Iterable[str],
+    eligible: Sequence[str],
+    verifier_count: int,
+    unavailable: Container[str],
 ) -> tuple[str, ...]:
-    """Seat available banks first. Unavailable ones keep any seats left, so no quorum shrinks."""
-    seats = list(islice((bank for bank in ranking if bank not in unavailable), seat_count))
-    if len(seats) < seat_count:
-        remaining = [bank for bank in eligible if bank not in seats]
-        seats += sorted(remaining, key=unavailable.__contains__)[: seat_count - len(seats)]
-    return tuple(seats)
+    """Choose available banks first. Unavailable ones make up the count, so no quorum shrinks."""
+    verifiers = list(islice((bank for bank in ranking if bank not in unavailable), verifier_count))
+    if len(verifiers) < verifier_count:
+        remaining = [bank for bank in eligible if bank not in verifiers]
+        verifiers += sorted(remaining, key=unavailable.__contains__)[
+            : verifier_count - len(verifiers)
+        ]
+    return tuple(verifiers)
 
 
 def select_verifiers(
@@ -64,13 +77,13 @@ def select_verifiers(
     excluded = set(unavailable)
     if panel_seed is None:
         successors = iterate_successors(state, author, excluded)
-        return fill_seats(successors, eligible, state.rules.committee_size, excluded)
+        return choose_verifiers(successors, eligible, state.rules.committee_size, excluded)
     size = compute_panel_size(state.rules, len(eligible))
     if is_release:
         size = compute_audit_panel_size(state.rules, len(eligible))
-    return fill_seats(shuffle_banks(eligible, panel_seed), eligible, size, excluded)
+    return choose_verifiers(shuffle_banks(eligible, panel_seed), eligible, size, excluded)
 
 
 def get_max_unavailable_count(state: RingState) -> int:
-    """Return how many banks may be passed over. Beyond half, colluders could fill the seats."""
+    """Return how many banks may be excluded. Beyond half, all verifiers could be colluders."""
     return len(state.list_members(Role.BANK)) // 2

@@ -36,6 +36,23 @@ def find_unqueued_laps(state: RingState) -> dict[str, list[int]]:
     return {bank: laps for bank, laps in unqueued_laps.items() if laps and state.is_active(bank)}
 
 
+def count_awaited_owed_turns(state: RingState) -> int:
+    """Return the number of rolled-back turns that are trained again before the next release."""
+    unqueued_laps = find_unqueued_laps(state)
+    return sum(
+        lap <= (state.lap_count or lap) and lap not in unqueued_laps.get(bank, ())
+        for bank, laps in state.owed_laps.items()
+        if state.is_active(bank)
+        for lap in laps
+    )
+
+
+def find_last_retrained_lap(state: RingState) -> int | None:
+    """Return the last rolled-back lap, if it is beyond those that the next release waits for."""
+    lap = min(state.rolled_back_lap, state.lap_count or state.rolled_back_lap)
+    return lap if lap > max(state.retraining_lap, state.planned_lap) else None
+
+
 def get_requeued_deferral_count(state: RingState) -> int:
-    """Return the deferral_count of a requeued slot. It has no seat, and one miss drops it again."""
+    """Return a requeued slot's deferral_count. Like a deferred slot's, but one miss drops it."""
     return state.rules.max_deferral_count + 1

@@ -4,11 +4,21 @@ An attempt's id is the ledger index of its AttemptOpened record. An accepted che
 of its attempt, and the initial checkpoint has id 0.
 """
 
+from collections.abc import Sequence
 from enum import StrEnum
 from typing import Annotated, Final, Literal
 
-from pydantic import AliasChoices, BeforeValidator, Field, NonNegativeInt, PositiveInt
+from pydantic import (
+    AliasChoices,
+    BeforeValidator,
+    Field,
+    NonNegativeFloat,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+)
 
+from ringvet.protocol.amendments.documents import AmendmentEnacted, ConsentGiven
 from ringvet.protocol.commands import Certificate, Command, Reason
 from ringvet.protocol.document import Digest, Document, Items
 from ringvet.protocol.experts.documents import (
@@ -19,12 +29,18 @@ from ringvet.protocol.experts.documents import (
     ExpertSubmission,
     ExpertVerdict,
 )
+from ringvet.protocol.replica_set import ReplicasRestored
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.statements import Completion, Name, Receipt, Verdict
 
-LEDGER_VERSION: Final = 4
+LEDGER_VERSION: Final = 5
+"""The newest that this release can fold."""
+FIRST_ROLLING_VERSION: Final = 5
+"""A leader moves an older ledger to this version by itself. Later ones need UpgradeLedger."""
 DELTA = "delta"
 """The name of the artifact that turns a checkpoint's parent into the checkpoint."""
+STREAM_SUMMARY = "stream_summary"
+"""The name of the artifact from which a leader restores the stream check. Only replicas get it."""
 
 
 class AttemptKind(StrEnum):
@@ -110,6 +126,15 @@ class LapPlanned(Document):
     seed: Digest
 
 
+class LapStarted(Document):
+    """A continuous ring trains one more lap, for the banks that claim new rows."""
+
+    type: Literal["lap_started"] = "lap_started"
+    lap: PositiveInt
+    seed: Digest
+    claimants: Annotated[Items[Name], Field(min_length=1)]
+
+
 class TurnSkipped(Document):
     """The next bank is not connected. Its turn moves back in the queue."""
 
@@ -146,6 +171,33 @@ def convert_delta_digest(value: object) -> object:
     return {DELTA: value} if isinstance(value, str) else {} if value is None else value
 
 
+def compute_stream_factor(
+    concentrations: Sequence[float], limits: Sequence[float], min_factor: float
+) -> float:
+    excess = max(value / limit for value, limit in zip(concentrations, limits, strict=True))
+    return max(min_factor, 1 / max(1.0, excess))
+
+
+class StreamMeasurement(Document):
+    """How much of a split turn's gradient shares one input direction, in each of four metrics."""
+
+    concentrations: tuple[NonNegativeFloat, NonNegativeFloat, NonNegativeFloat, NonNegativeFloat]
+    limits: tuple[PositiveFloat, PositiveFloat, PositiveFloat, PositiveFloat]
+    net_concentration: NonNegativeFloat
+    """Along the direction of the first metric, the downward concentration less the upward one."""
+    net_row_gradient: NonNegativeFloat
+    """The same, divided by 1 plus the whitened second moment of the turn's rows along it."""
+    min_factor: Annotated[float, Field(ge=0, le=1)]
+    """Above 0 while the limits are provisional, in the first turns of a ring."""
+    factor: float
+    """The update was scaled by at most this, which compute_stream_factor gives."""
+
+    @property
+    def downward_factor(self) -> float:
+        """The factor by the first two metrics, which cover the gradients that lower logits."""
+        return compute_stream_factor(self.concentrations[:2], self.limits[:2], self.min_factor)
+
+
 class CandidateSealed(Document):
     type: Literal["candidate_sealed"] = "candidate_sealed"
     attempt_id: NonNegativeInt
@@ -153,9 +205,11 @@ class CandidateSealed(Document):
     artifacts: Annotated[dict[Name, Digest], BeforeValidator(convert_delta_digest)] = Field(
         validation_alias=AliasChoices("artifacts", "delta_digest")
     )
-    """By name, the objects that a receipt vouches for and that are served with the checkpoint."""
+    """By name, the objects that a receipt vouches for."""
     row_count: NonNegativeInt = 0
     completion: Completion | None = None
+    stream: StreamMeasurement | None = Field(default=None, exclude_if=lambda item: item is None)
+    """Of a split turn under a policy with a stream check, from ledger version 5 on."""
 
     @property
     def delta_digest(self) -> str | None:
@@ -164,7 +218,7 @@ class CandidateSealed(Document):
 
 
 class VerifiersSelected(Document):
-    """Seats or reseats the committee, or the panel if panel_seed is set."""
+    """Selects or replaces the committee, or the panel if panel_seed is set."""
 
     type: Literal["verifiers_selected"] = "verifiers_selected"
     attempt_id: NonNegativeInt
@@ -186,6 +240,8 @@ class CheckpointAccepted(Document):
     """For a release, each bank's accepted expert."""
     is_quality_established: bool = Field(default=False, exclude_if=lambda item: not item)
     """For a release, whether the panel's figures rule out that it is worse than earlier ones."""
+    shortfall: Reason = Field(default="", exclude_if=lambda item: not item)
+    """For a release, by how much it is below a flagged one, if that exceeds the limit."""
 
 
 class AttemptRefused(Document):
@@ -237,7 +293,7 @@ class LedgerUpgraded(Document):
     """The last entry of the previous version. A leader appends it before anything else."""
 
     type: Literal["ledger_upgraded"] = "ledger_upgraded"
-    version: Literal[2, 3, 4]
+    version: Literal[2, 3, 4, 5]
 
 
 class CertificateRenewed(Document):
@@ -286,6 +342,7 @@ ExpertRecord = ExpertsSubmitted | ExpertReviewOpened | ExpertReviewClosed
 Record = (
     RunStarted
     | LapPlanned
+    | LapStarted
     | TurnSkipped
     | TurnRequeued
     | AttemptOpened
@@ -300,7 +357,10 @@ Record = (
     | LedgerRecovered
     | LedgerUpgraded
     | CertificateRenewed
+    | ReplicasRestored
     | CommandApplied
+    | ConsentGiven
+    | AmendmentEnacted
     | ExpertRecord
 )
 

@@ -5,13 +5,17 @@ A turn is a (lap, bank) pair, so a flag follows it through every checkpoint that
 
 from collections.abc import Collection, Iterable, Sequence
 
+from ringvet.protocol.ledger_rules import LedgerRule
 from ringvet.protocol.owed_turns import add_owed_turns, remove_owed_turn
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.retention import (
     archive_old_checkpoints,
     load_archive,
+    load_checkpoints,
+    refill_state,
     update_served_releases,
 )
+from ringvet.protocol.rollback_scope import load_descendants
 from ringvet.protocol.state import Checkpoint, RingState, Slot
 
 
@@ -23,20 +27,22 @@ def find_flag_target(state: RingState, checkpoint: Checkpoint) -> Checkpoint:
 
 def flag_checkpoints(state: RingState, checkpoint_ids: Collection[int]) -> None:
     """Remove the releases and the turns that checkpoint_ids name."""
-    load_archive(state)
-    if state.version == 1:
+    if not state.has_rule(LedgerRule.RETRAINING):
+        load_archive(state)
         queue_replays(state, checkpoint_ids)
         return
-    targets = [find_flag_target(state, state.checkpoints[item]) for item in checkpoint_ids]
+    targets = [find_flag_target(state, state.get_checkpoint(item)) for item in checkpoint_ids]
     digests = {target.digest for target in targets if target.kind is AttemptKind.RELEASE}
-    if digests and state.version >= 4:
+    if digests and state.has_rule(LedgerRule.FLAGS_BY_RELEASE_WEIGHTS):
         # A rollback to the parent of a release can give a second one with the same weights.
         releases = (item for item in state.checkpoints.values() if item.kind is AttemptKind.RELEASE)
         targets += [item for item in releases if item.digest in digests]
+        targets += [item for digest in digests for item in state.archive.iterate_releases(digest)]
     turns = {target.slot.turn for target in targets if target.slot}
     state.removed_turns += sorted(turns - set(state.removed_turns))
     for turn in turns:
         remove_owed_turn(state, turn)
+        targets += state.archive.iterate_turn(*turn)
     targets += [
         item for item in state.checkpoints.values() if item.slot and item.slot.turn in turns
     ]
@@ -49,37 +55,48 @@ def flag_repeated_releases(state: RingState) -> None:
         state.get_checkpoint(audit.opening.parent_id).digest in state.unreleasable_digests
     ):
         state.abort_attempts(audit)
-    checkpoints = (*state.archive.values(), *state.checkpoints.values())
+    checkpoints = (*state.archive.iterate_releases(), *state.checkpoints.values())
     releases = [item for item in checkpoints if item.kind is AttemptKind.RELEASE]
     digests = {item.digest for item in releases if item.is_removed}
     if release_ids := [item.id for item in releases if item.digest in digests and not item.flagged]:
         flag_checkpoints(state, release_ids)
 
 
-def flag_banks(state: RingState, names: Collection[str]) -> None:
+def flag_banks(state: RingState, names: Collection[str], is_planned: bool = False) -> None:
     """Remove every turn of the banks in names, none of which may be active."""
-    load_archive(state)
     targets = [item for item in state.checkpoints.values() if item.bank in names]
+    targets += [item for name in names for item in state.archive.iterate_updates(name)]
     state.owed_laps = {bank: laps for bank, laps in state.owed_laps.items() if bank not in names}
-    schedule_retraining(state, remove_checkpoints(state, targets))
+    schedule_retraining(state, remove_checkpoints(state, targets, is_planned))
 
 
-def remove_checkpoints(state: RingState, targets: Iterable[Checkpoint]) -> list[Checkpoint]:
+def remove_checkpoints(
+    state: RingState, targets: Iterable[Checkpoint], is_planned: bool = False
+) -> list[Checkpoint]:
     """Flag targets with their descendants, and return the updates that left the lineage."""
     flagged_ids = set()
-    for target in targets:
+    for target in load_checkpoints(state, targets):
         target.is_removed = True
         flagged_ids.add(target.id)
         if target.kind is AttemptKind.RELEASE and target.parent_id is not None:
-            digest = state.checkpoints[target.parent_id].digest
+            digest = state.get_checkpoint(target.parent_id).digest
             state.unreleasable_digests = sorted({*state.unreleasable_digests, digest})
-    return roll_back_checkpoints(state, flagged_ids)
+    return roll_back_checkpoints(state, flagged_ids, is_planned)
 
 
-def roll_back_checkpoints(state: RingState, checkpoint_ids: Iterable[int]) -> list[Checkpoint]:
-    """Like remove_checkpoints, but the turns of checkpoint_ids may be trained again."""
+def roll_back_checkpoints(
+    state: RingState, checkpoint_ids: Iterable[int], is_planned: bool = False
+) -> list[Checkpoint]:
+    """Like remove_checkpoints, but the turns of checkpoint_ids may be trained again.
+
+    A deep rollback returns only the updates that schedule_retraining needs: see rollback_scope.py.
+    """
     state.abort_attempts(state.attempt, state.audit)
     flagged_ids = set(checkpoint_ids)
+    if flagged_ids and not is_planned:
+        first_id = min(flagged_ids)
+        state.interim_release_ids = [item for item in state.interim_release_ids if item < first_id]
+    flagged_ids |= load_descendants(state, flagged_ids)
     for checkpoint in state.checkpoints.values():
         if checkpoint.id in flagged_ids or checkpoint.parent_id in flagged_ids:
             flagged_ids.add(checkpoint.id)
@@ -88,6 +105,7 @@ def roll_back_checkpoints(state: RingState, checkpoint_ids: Iterable[int]) -> li
     state.lineage = [item for item in state.lineage if item not in flagged_ids]
     state.window = [item for item in state.window if item not in flagged_ids]
     state.last_flag_index = state.length
+    refill_state(state)
     update_served_releases(state)
     return rolled_back
 
@@ -98,21 +116,25 @@ def schedule_retraining(state: RingState, rolled_back: Sequence[Checkpoint]) -> 
     Laps that the rollback undid whole are planned again, so that the queue stays two laps long.
     """
     kept_slots = (state.checkpoints[item].slot for item in state.lineage)
-    queued_lap = 1 + max((slot.lap for slot in kept_slots if slot), default=0)
+    kept_laps = (*state.settled_laps.values(), *(slot.lap for slot in kept_slots if slot))
+    queued_lap = 1 + max(kept_laps, default=0)
     slots = [item.slot for item in rolled_back if item.slot and not item.is_removed]
+    state.rolled_back_lap = max([state.rolled_back_lap, *(slot.lap for slot in slots)])
     last_owed_lap = queued_lap + state.rules.max_retraining_laps
     add_owed_turns(state, (slot.turn for slot in slots if slot.lap <= last_owed_lap))
-    if state.version < 4:
+    if not state.has_rule(LedgerRule.OWED_TURNS):
         slots = list(filter(state.is_scheduled, slots))
     retraining_slots = slots + [slot for slot in state.slots if slot.is_retraining]
     last_lap = max((slot.lap for slot in retraining_slots), default=0)
     slots = [
-        # A turn that was deferred stays without a committee seat.
+        # A turn that was deferred still puts its bank on no committee.
         Slot(
             lap=slot.lap,
             bank=slot.bank,
             deferral_count=min(1, slot.deferral_count),
             is_retraining=True,
+            is_incremental=slot.is_incremental,
+            has_seat=slot.has_seat,
         )
         for slot in slots
         if slot.lap <= queued_lap

@@ -3,7 +3,7 @@
 from math import ceil
 from typing import Annotated, Literal
 
-from pydantic import Field, NonNegativeInt, PositiveInt
+from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
 
 from ringvet.protocol.document import Document
 
@@ -13,6 +13,18 @@ class RingRules(Document):
 
     lap_count: PositiveInt | None = None
     """Laps to train before the final release. None trains until an operator pauses the ring."""
+    is_continuous: bool = False
+    """Whether lap_count covers only the first model, and new rows then start further laps."""
+    lap_interval_seconds: NonNegativeFloat = 6 * 3600.0
+    """From the start of such a lap to the next, unless most banks have new rows."""
+    has_full_laps: bool = True
+    """Whether every bank trains in such a lap, which holds colluders to their share of the turns.
+    False shortens laps with few claimants, and lets colluders have twice their share
+    (journal/continuous-training.md)."""
+    release_interval_seconds: PositiveFloat = 3600.0
+    """In a continuous ring, the longest time from one proposal to the next while turns run."""
+    averaging_lap_count: PositiveFloat = 2.0
+    """In a continuous ring, a release averages at most this many turns for each bank."""
     order: Literal["shuffled", "fixed"] = "shuffled"
     order_seed: int | None = None
     """Makes the shuffle reproducible for simulations. None draws a fresh seed for each lap."""

@@ -6,15 +6,21 @@ rollback_horizon, not on the ledger's length, so a bank can start from it.
 
 from collections.abc import Iterable, Iterator
 from functools import cached_property
+from heapq import merge
 
 from pydantic import BaseModel, ConfigDict, Field
 
+from ringvet.protocol.amendments.documents import Amendments
+from ringvet.protocol.checkpoint_archive import CheckpointArchive
 from ringvet.protocol.commands import MemberStatus
 from ringvet.protocol.document import Document
 from ringvet.protocol.experts.documents import BankExpert, ExpertReview
 from ringvet.protocol.identity import Identity, Role
+from ringvet.protocol.ledger_rules import LedgerRule
 from ringvet.protocol.records import DELTA, AttemptKind, AttemptOpened, CandidateSealed, Record
+from ringvet.protocol.replica_set import ReplicaSet
 from ringvet.protocol.rules import RingRules
+from ringvet.protocol.voting import get_majority
 
 SERVED_RELEASE_COUNT = 2
 
@@ -40,6 +46,10 @@ class Slot(Document):
     """Turns that a deferred slot has yet to move back, once their laps are planned."""
     is_retraining: bool = False
     """Whether a rollback undid this turn, so that the next release waits for it."""
+    is_incremental: bool = Field(default=False, exclude_if=lambda item: not item)
+    """Whether new rows started the lap, so that the turn's length follows the bank's new rows."""
+    has_seat: bool = Field(default=True, exclude_if=lambda item: item)
+    """False in a lap of only some banks, of which colluders can be more than their share."""
 
     @property
     def turn(self) -> tuple[int, str]:
@@ -59,6 +69,10 @@ class Checkpoint(MutableState):
     plan: str | None = None
     end_layer_checksum: str | None = Field(default=None, exclude_if=lambda item: item is None)
     """From the turn's completion. None before ledger version 4."""
+    end_layer_parent_id: int | None = Field(default=None, exclude_if=lambda item: item is None)
+    """The turn whose end layers this one started from. None is the seed."""
+    downward_factor: float = Field(default=1.0, exclude_if=lambda item: item == 1)
+    """From the turn's StreamMeasurement."""
     anomaly: float = 0.0
     height: int = 0
     """Number of deltas between the initial checkpoint and this one."""
@@ -68,6 +82,11 @@ class Checkpoint(MutableState):
     objectors: tuple[str, ...] = ()
     judged_by_panel: bool = False
     is_quality_established: bool = Field(default=False, exclude_if=lambda item: not item)
+    shortfall: str = Field(default="", exclude_if=lambda item: not item)
+    previous_settlement: tuple[int, int] | None = Field(
+        default=None, exclude_if=lambda item: item is None
+    )
+    """Its bank's settled_attempts and settled_laps, or 0, before it left the state's lineage."""
 
     @property
     def delta_digest(self) -> str | None:
@@ -90,7 +109,7 @@ class Attempt(MutableState):
     def describe_candidate(self) -> Checkpoint:
         """Return the sealed candidate as the checkpoint that it would become."""
         assert self.candidate is not None
-        completion = self.candidate.completion
+        completion, stream = self.candidate.completion, self.candidate.stream
         return Checkpoint(
             id=self.id,
             kind=self.opening.kind,
@@ -101,16 +120,24 @@ class Attempt(MutableState):
             slot=self.slot,
             plan=self.opening.plan,
             end_layer_checksum=completion.end_layer_checksum if completion else None,
+            downward_factor=stream.downward_factor if stream else 1.0,
+            end_layer_parent_id=completion.end_layer_attempt_id if completion else None,
         )
 
 
 class RingState(MutableState):
+    model_config = ConfigDict(arbitrary_types_allowed=True)
+
     version: int
     run_id: str
     root_certificate: str
     rules: RingRules
     settings: str
+    amendments: Amendments = Field(default=Amendments(), exclude_if=lambda item: not item.latest_id)
     members: dict[str, Member]
+    replica_set: ReplicaSet = Field(default=ReplicaSet(), exclude_if=lambda item: not item.revision)
+    replica_set_index: int = Field(default=0, exclude_if=lambda item: not item)
+    """The index of the entry that recorded replica_set."""
     length: int = 0
     """Number of ledger entries folded into this state."""
     head_hash: str = ""
@@ -126,13 +153,23 @@ class RingState(MutableState):
     """By bank, the laps of its rolled-back turns that have not been trained and vetted again."""
     refused_laps: dict[str, int] = {}
     """By bank, the highest planned lap whose turn was refused for its content."""
+    rolled_back_lap: int = 0
+    """The highest lap of a turn that a rollback undid."""
+    missed_slots: dict[str, Slot] = {}
+    """By bank, its latest turn, if that left the queue untrained. From ledger version 5 on."""
+    missed_round_count: int = 0
+    """Times that most banks have missed a turn since one was last trained."""
+    missed_requeues: dict[str, int] = {}
+    """By bank, the lap of its last requeued turn, if it missed that one too."""
+    trained_revisions: dict[str, dict[int, int]] = {}
+    """By bank and then by attempt id, the data_revision of its last few turns on new rows."""
     slots: list[Slot] = []
     attempt: Attempt | None = None
     """The open attempt that may change the lineage: any kind but a release."""
     audit: Attempt | None = None
     """The open release. Turns continue beside it, unless is_audit_awaited."""
     checkpoints: dict[int, Checkpoint] = {}
-    archive: dict[int, Checkpoint] = Field(default={}, exclude=True)
+    archive: CheckpointArchive = Field(default_factory=CheckpointArchive, exclude=True)
     """The accepted checkpoints that are too old for a snapshot. Only a flag reads them."""
     archived_count: int = 0
     lineage: list[int] = []
@@ -140,6 +177,10 @@ class RingState(MutableState):
     releases: list[int] = []
     release_turns: dict[int, dict[str, int]] = {}
     """For each served release, every bank's last turn in it."""
+    withdrawing_banks: list[str] = []
+    """Those in a planned withdrawal, which lasts until a release without their turns is served."""
+    interim_release_ids: list[int] = []
+    """The releases that were unflagged when it began, and precede every later flag's target."""
     unreleasable_digests: list[str] = []
     """Of the parent of each release that was flagged by itself. It would give the same again."""
     reference_index: int = 0
@@ -150,6 +191,8 @@ class RingState(MutableState):
     """For each bank, its last turn in the part of the lineage beyond rollback_horizon."""
     settled_laps: dict[str, int] = {}
     """For each bank, the highest lap of its turns in that part."""
+    forked_banks: list[str] = []
+    """Those with an accepted turn that did not start from their newest end layers."""
     audit_origin_id: int = 0
     """The checkpoint from which the turns until the next audit are counted."""
     failed_audit_count: int = 0
@@ -177,7 +220,8 @@ class RingState(MutableState):
     @property
     def reference_release(self) -> Checkpoint | None:
         """The release that a panel compares the next one with on the same rows."""
-        release = self.release
+        releases = map(self.checkpoints.__getitem__, reversed(self.releases))
+        release = next((item for item in releases if not item.flagged), None)
         return release if release and release.id > self.reference_index else None
 
     @property
@@ -187,7 +231,7 @@ class RingState(MutableState):
 
     @property
     def replica_quorum(self) -> int:
-        return len(self.list_members(Role.REPLICA)) // 2 + 1
+        return get_majority(len(self.list_members(Role.REPLICA)))
 
     @cached_property
     def active_names(self) -> dict[Role, list[str]]:
@@ -220,9 +264,13 @@ class RingState(MutableState):
         current = self.members[identity.name].identity
         if not identity.renews(current):
             return False
-        if self.version >= 4:
+        if self.has_rule(LedgerRule.UNIQUE_KEYS):
             return identity.public_key not in self.replaced_keys
         return identity.role is Role.REPLICA or identity.generation >= current.expiry_unix_seconds
+
+    def has_rule(self, rule: LedgerRule) -> bool:
+        """Return whether rule applies to the next entry."""
+        return self.version >= rule.first_version
 
     def is_scheduled(self, slot: Slot) -> bool:
         """Return whether slot belongs to one of the laps that the run trains."""
@@ -231,6 +279,15 @@ class RingState(MutableState):
     def get_checkpoint(self, checkpoint_id: int) -> Checkpoint:
         """Return an accepted checkpoint of any age. A snapshot raises KeyError for an old one."""
         return self.checkpoints.get(checkpoint_id) or self.archive[checkpoint_id]
+
+    def find_checkpoint(self, checkpoint_id: int) -> Checkpoint | None:
+        """Like get_checkpoint, but return None unless an attempt with that id was accepted."""
+        return self.checkpoints.get(checkpoint_id) or self.archive.get(checkpoint_id)
+
+    def iterate_checkpoints(self, first_id: int = 0) -> Iterator[Checkpoint]:
+        """Yield the accepted checkpoints from first_id on, by id. Old ones are read on demand."""
+        recent = [item for key, item in sorted(self.checkpoints.items()) if key >= first_id]
+        return merge(self.archive.iterate_checkpoints(first_id), recent, key=lambda item: item.id)
 
     def iterate_ancestors(self, checkpoint_id: int | None) -> Iterator[Checkpoint]:
         """Yield the checkpoint, its parent and so on. Call only with the whole archive."""
@@ -247,11 +304,11 @@ class RingState(MutableState):
 
     def move_unscheduled_slots_last(self) -> None:
         """The run ends at the first slot beyond lap_count, so no scheduled slot may follow one."""
-        if self.version >= 4:
+        if self.has_rule(LedgerRule.OWED_TURNS):
             self.slots.sort(key=lambda slot: not self.is_scheduled(slot))
 
     def find_attempt(self, record: Record) -> Attempt | None:
-        """Return the open attempt that record seals, seats or decides."""
+        """Return the open attempt that record seals, selects verifiers for or decides."""
         return self.open_attempts.get(getattr(record, "attempt_id", -1))
 
     def remove_attempt(self, attempt: Attempt) -> None:
@@ -276,7 +333,7 @@ class RingState(MutableState):
         # Snapshots must still hold the parent, and each bank's last turn before it.
         max_turn_count = min(rules.release_interval_turns, rules.rollback_horizon // 2)
         return (
-            self.version < 3
+            not self.has_rule(LedgerRule.TURNS_BESIDE_AUDITS)
             or rules.base_selection == "policy"  # The lineage could leave the parent's branch.
             or not all(map(self.is_scheduled, self.slots[:1]))
             or self.tip.height - parent.height >= max_turn_count
@@ -292,10 +349,17 @@ class RingState(MutableState):
         ]
 
     def count_retraining_turns(self) -> int:
-        """Return the number of rolled-back turns that the next release waits for."""
+        """Return the number of turns that the next release waits for, after a rollback.
+
+        They include the rest of a lap that is planned again. See count_awaited_owed_turns.
+        """
         last_lap = min(self.retraining_lap, self.lap_count or self.retraining_lap)
         unplanned_count = max(0, last_lap - self.planned_lap) * len(self.list_members(Role.BANK))
         return unplanned_count + len(self.list_pending_slots(is_retraining_only=True))
+
+    def may_score(self, release: Checkpoint) -> bool:
+        """Return whether release is unflagged, or is flagged only by a withdrawal in progress."""
+        return not release.flagged or release.id in self.interim_release_ids
 
     def is_servable(self, checkpoint_id: int) -> bool:
         """Return whether checkpoint_id is neither pruned nor flagged."""

@@ -2,6 +2,7 @@
 
 from typing import Self
 
+from ringvet.protocol.archive_status import ArchiveStatus
 from ringvet.protocol.document import Document
 
 
@@ -50,10 +51,16 @@ class ReplicaStatus(Document):
     """The connected banks that cannot vote on turns and releases."""
     banks_without_legitimate_rows: tuple[str, ...] = ()
     """The connected banks that cannot vote on experts."""
+    ledger_version: int = 0
+    """The newest that the replica's release can fold, or 0 while it starts."""
+    outdated_banks: tuple[str, ...] = ()
+    """The connected banks whose release supports only an older one."""
     is_requeue_due: bool = False
     """Whether the leader is about to queue an owed turn of a bank that has returned."""
     audit_activity: Activity | None = None
     """What the leader awaits for the open release."""
+    archive: ArchiveStatus | None = None
+    """None without [archive]."""
 
     @classmethod
     def create_waiting(cls, name: str, reason: str) -> Self:

@@ -9,10 +9,13 @@ from typing import Literal, NamedTuple
 from ringvet.protocol import commands, records
 from ringvet.protocol.identity import parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, fold_entry
-from ringvet.protocol.state import Attempt, RingState, Slot
+from ringvet.protocol.listing import count_turns_to_retrain
+from ringvet.protocol.replica_set import ChangeReplicas, ReplicasRestored
+from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Assessment
 
 ROLLED_BACK = "rolled_back"
+MISS_REASONS = records.DEFERRED_REASONS | {records.RefusalReason.VOTE_UNDECIDED}
 
 
 class Vote(NamedTuple):
@@ -83,6 +86,8 @@ class LedgerSummary:
         self.last_entry: LedgerEntry | None = None
         self.attempts: dict[int, AttemptSummary] = {}
         self.interventions: list[Intervention] = []
+        self._untrained_turns: set[tuple[int, str]] = set()
+        """The lap and bank of each turn whose latest try was skipped, or refused as a miss."""
         self.context = b""
         """The policy's newest calibration and watchlist."""
 
@@ -90,7 +95,14 @@ class LedgerSummary:
         record, open_ids = entry.record, set(self.state.open_attempts if self.state else ())
         attempt = self.state.find_attempt(record) if self.state else None
         previous_height = self.state.tip.height if self.state else 0
+        next_slots = self.state.slots[:1] if self.state else []
         self.state, self.last_entry = fold_entry(self.state, entry), entry
+        if isinstance(record, records.TurnSkipped):
+            self._untrained_turns.add(next_slots[0].turn)
+        elif attempt and attempt.slot and attempt.id not in self.state.open_attempts:
+            is_miss = getattr(record, "reason", None) in MISS_REASONS
+            self._untrained_turns.discard(attempt.slot.turn)
+            self._untrained_turns.update([attempt.slot.turn] if is_miss else [])
         if isinstance(record, records.AttemptOpened):
             if record.kind is not records.AttemptKind.REVIEW:
                 self.context = record.context
@@ -120,7 +132,7 @@ class LedgerSummary:
             self.interventions.append(Intervention(entry.index, description))
 
     def _mark_flagged_attempts(self, state: RingState) -> None:
-        for checkpoint in (*state.archive.values(), *state.checkpoints.values()):
+        for checkpoint in state.iterate_checkpoints():
             if checkpoint.flagged:
                 self.attempts[checkpoint.id].is_flagged = True
 
@@ -160,6 +172,14 @@ class LedgerSummary:
             if attempt.kind is records.AttemptKind.TRAIN and attempt.outcome != "open"
         ]
 
+    def list_missed_turns(self) -> list[tuple[int, str]]:
+        """Return the lap and bank of each turn that left the queue because its bank missed it."""
+        state = self.state
+        assert state is not None
+        last_lap = min(state.planned_lap, state.lap_count or state.planned_lap)
+        turns = self._untrained_turns - {slot.turn for slot in state.list_pending_slots()}
+        return sorted(turn for turn in turns if turn[0] <= last_lap)
+
     def find_contributing_turns(self, checkpoint_id: int) -> set[int]:
         """Return the ids of the turns whose deltas lead to checkpoint_id."""
         turn_ids = set()
@@ -173,11 +193,7 @@ class LedgerSummary:
 def describe_rollback(state: RingState, previous_height: int) -> str:
     """Call with the state after a flag. Turns that earlier flags left owed await retraining too."""
     turn_count = previous_height - state.tip.height
-    owed_count = len(state.replay_queue) + sum(
-        state.is_active(bank) and state.is_scheduled(Slot(lap=lap, bank=bank))
-        for bank, laps in state.owed_laps.items()
-        for lap in laps
-    )
+    owed_count = count_turns_to_retrain(state)
     return f"{turn_count} turn{'s' * (turn_count != 1)} rolled back, {owed_count} to train again"
 
 
@@ -193,9 +209,17 @@ def describe_intervention(record: records.Record) -> str | None:
             return "an operator forced a recovery of the ledger"
         case records.CertificateRenewed():
             return f"the authority renewed {parse_certificate(record.certificate).name}"
+        case ReplicasRestored():
+            return f"the replicas are {', '.join(record.replica_set.voter_names)}"
         case records.CommandApplied(command=command):
             fields = command.action.model_dump(exclude={"type", "certificate"})
-            if isinstance(command.action, commands.FlagBanks):
+            if isinstance(command.action, ChangeReplicas):
+                voters, joining = (
+                    command.action.replica_set.voter_names,
+                    command.action.replica_set.joining_names,
+                )
+                fields = {"voters": " and ".join(voters), "joining": " and ".join(joining)}
+            if isinstance(command.action, commands.FlagBanks | commands.WithdrawBanks):
                 fields["names"] = " and ".join(command.action.names)
             if isinstance(command.action, commands.AdmitMember | commands.RotateKey):
                 fields["name"] = parse_certificate(command.action.certificate).name

@@ -22,6 +22,8 @@ class Timeouts(Document):
     step_timeout_seconds: PositiveFloat = 20.0
     turn_timeout_seconds: PositiveFloat = 900.0
     """Total time that the leader waits for the bank in one turn, excluding its own compute."""
+    upload_wait_seconds: PositiveFloat = 0.05
+    """The wait for each step's activations beyond which the leader asks for smaller batches."""
     verdict_timeout_seconds: PositiveFloat = 60.0
     straggler_wait_fraction: PositiveFloat = 0.25
     """Once a vote is decided, the wait for the other verdicts, relative to the time it took."""

@@ -2,17 +2,23 @@
 
 from collections.abc import Sequence
 
-from ringvet.protocol import commands, records
+from ringvet.protocol import commands, continuous, records
+from ringvet.protocol.amendments import rules as amendments
+from ringvet.protocol.amendments.documents import AmendCharter, AmendmentEnacted, ConsentGiven
 from ringvet.protocol.decisions import can_appeal, get_votes, is_split_review
+from ringvet.protocol.end_layer_versions import record_fork
 from ringvet.protocol.experts import transitions as experts
 from ringvet.protocol.identity import Role, parse_certificate
+from ringvet.protocol.ledger_rules import LedgerRule
+from ringvet.protocol.missed_turns import record_decided_turn, record_missed_turn
 from ringvet.protocol.order import shuffle_banks
 from ringvet.protocol.owed_turns import get_requeued_deferral_count, remove_owed_turn
 from ringvet.protocol.records import AttemptKind
+from ringvet.protocol.replica_set import ChangeReplicas, ReplicasRestored
+from ringvet.protocol.replica_set_rules import apply_replica_set
 from ringvet.protocol.retention import (
     archive_old_checkpoints,
     list_ancestors,
-    load_archive,
     update_served_releases,
 )
 from ringvet.protocol.rollback import (
@@ -25,8 +31,14 @@ from ringvet.protocol.rollback import (
 )
 from ringvet.protocol.state import Attempt, Member, RingState, Slot
 from ringvet.protocol.statements import Verdict
-from ringvet.protocol.validation import get_open_attempt
-from ringvet.protocol.voting import Outcome, count_majority_vote, has_standing, update_penalty
+from ringvet.protocol.validation import get_open_attempt, require_supported_version
+from ringvet.protocol.voting import (
+    Outcome,
+    count_majority_vote,
+    has_good_reputation,
+    update_penalty,
+)
+from ringvet.protocol.withdrawal import begin_withdrawal, complete_withdrawal
 
 
 def apply_record(state: RingState, record: records.Record) -> None:
@@ -35,6 +47,8 @@ def apply_record(state: RingState, record: records.Record) -> None:
     match record:
         case records.LapPlanned():
             apply_lap(state, record)
+        case records.LapStarted():
+            continuous.apply_lap_start(state, record)
         case records.TurnSkipped():
             defer_slot(state, state.slots.pop(0))
         case records.TurnRequeued():
@@ -72,19 +86,29 @@ def apply_record(state: RingState, record: records.Record) -> None:
         case records.LedgerUpgraded():
             state.version = record.version
             retrain_replay_queue(state)
-            if state.version >= 4:
+            if state.has_rule(LedgerRule.FLAGS_BY_RELEASE_WEIGHTS):
                 flag_repeated_releases(state)
         case records.CertificateRenewed():
             apply_action(state, commands.RotateKey(certificate=record.certificate))
+        case ReplicasRestored():
+            apply_replica_set(state, record.replica_set)
+            apply_action(state, commands.RotateKey(certificate=record.leader_certificate))
         case records.CommandApplied():
             state.command_ids.append(record.command.command_id)
             apply_action(state, record.command.action)
+        case ConsentGiven():
+            amendments.apply_consent(state, record)
+        case AmendmentEnacted():
+            amendments.apply_enactment(state, record)
         case records.ExpertsSubmitted():
             experts.apply_submissions(state, record)
         case records.ExpertReviewOpened():
             experts.apply_review_opening(state, record)
         case records.ExpertReviewClosed():
             experts.apply_review_closing(state, record)
+    complete_withdrawal(state)
+    if state.last_flag_index == state.length:
+        continuous.apply_continuous_rollback(state)
     experts.update_release_experts(state, previous_releases)
 
 
@@ -105,7 +129,11 @@ def apply_lap(state: RingState, record: records.LapPlanned) -> None:
 
 def defer_slot(state: RingState, slot: Slot) -> None:
     """Move slot back, twice as far each time, but not past the end of the run."""
-    if slot.deferral_count >= state.rules.max_deferral_count or not state.is_active(slot.bank):
+    if not state.is_active(slot.bank):
+        return
+    if slot.deferral_count >= state.rules.max_deferral_count:
+        for index, missed_slot in enumerate(record_missed_turn(state, slot)):
+            insert_slot(state, missed_slot, state.rules.committee_size + 1 + index)
         return
     distance = (state.rules.committee_size + 1) << slot.deferral_count
     if state.is_scheduled(slot):
@@ -116,7 +144,7 @@ def defer_slot(state: RingState, slot: Slot) -> None:
 def insert_deferred_slot(state: RingState, slot: Slot, distance: int) -> None:
     """Like insert_slot, but apply_lap adds the part of distance that exceeds the queue."""
     has_unplanned_lap = state.lap_count is None or state.planned_lap < state.lap_count
-    is_extended = state.version >= 4 and has_unplanned_lap
+    is_extended = state.has_rule(LedgerRule.DEFERRALS_ACROSS_LAPS) and has_unplanned_lap
     remaining_distance = max(0, distance - len(state.slots)) if is_extended else 0
     insert_slot(state, slot.model_copy(update={"remaining_distance": remaining_distance}), distance)
 
@@ -128,6 +156,7 @@ def insert_slot(state: RingState, slot: Slot, distance: int) -> None:
 
 
 def apply_requeueing(state: RingState, record: records.TurnRequeued) -> None:
+    state.missed_requeues.pop(record.bank, None)
     deferral_count = get_requeued_deferral_count(state)
     slot = Slot(lap=record.lap, bank=record.bank, deferral_count=deferral_count, is_retraining=True)
     insert_slot(state, slot, state.rules.committee_size + 1)
@@ -141,7 +170,7 @@ def close_attempt(state: RingState, attempt: Attempt) -> None:
     state.remove_attempt(attempt)
 
 
-def update_standing(
+def update_reputation(
     state: RingState, attempt: Attempt, verdicts: Sequence[Verdict], passed: bool
 ) -> None:
     if attempt.opening.kind is AttemptKind.RELEASE:
@@ -162,19 +191,24 @@ def apply_acceptance(state: RingState, record: records.CheckpointAccepted) -> No
         checkpoint.trained_attempt_id = attempt.id
         assert attempt.slot is not None
         remove_owed_turn(state, attempt.slot.turn)
+        record_decided_turn(state, attempt.slot)
+        continuous.record_trained_revision(state, attempt)
+        record_fork(state, attempt.slot.bank, checkpoint.end_layer_parent_id)
     elif opening.source_id is not None:
         source = state.checkpoints[opening.source_id]
+        checkpoint.end_layer_parent_id = source.end_layer_parent_id
         checkpoint.trained_attempt_id, checkpoint.slot = source.trained_attempt_id, source.slot
     checkpoint.anomaly = record.anomaly
     checkpoint.is_quality_established = record.is_quality_established
+    checkpoint.shortfall = record.shortfall
     checkpoint.height = state.checkpoints[opening.parent_id].height + (opening.bank is not None)
     checkpoint.objectors = tuple(
         name
         for name, vote in get_votes(record.verdicts).items()
-        if not vote and has_standing(state.members[name].penalty)
+        if not vote and has_good_reputation(state.members[name].penalty)
     )
     checkpoint.judged_by_panel = bool(attempt.panel) or not can_appeal(state, opening.bank)
-    update_standing(state, attempt, record.verdicts, passed=True)
+    update_reputation(state, attempt, record.verdicts, passed=True)
     if opening.kind is AttemptKind.RELEASE:
         update_served_releases(state)
         state.audit_origin_id = opening.parent_id
@@ -202,7 +236,7 @@ def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
         state.abort_attempts(attempt)
         return
     if record.reason in records.VOTE_REASONS:
-        update_standing(state, attempt, record.verdicts, passed=False)
+        update_reputation(state, attempt, record.verdicts, passed=False)
     if attempt.opening.kind is AttemptKind.RELEASE:
         state.failed_audit_count += 1
         state.audit_origin_id = (
@@ -212,7 +246,8 @@ def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
         defer_slot(state, attempt.slot)
     elif attempt.slot and record.reason is not records.RefusalReason.MEMBER_INACTIVE:
         remove_owed_turn(state, attempt.slot.turn)
-        if state.version >= 4:
+        record_decided_turn(state, attempt.slot)
+        if state.has_rule(LedgerRule.RETURNS_TO_CURRENT_LAP):
             lap, bank = attempt.slot.turn
             state.refused_laps[bank] = max(lap, state.refused_laps.get(bank, 0))
     close_attempt(state, attempt)
@@ -222,10 +257,10 @@ def apply_review(state: RingState, record: records.ReviewConcluded) -> None:
     attempt = get_open_attempt(state, record.attempt_id)
     assert attempt.opening.source_id is not None
     checkpoint = state.checkpoints[attempt.opening.source_id]
-    update_standing(state, attempt, record.verdicts, passed=not record.confirmed)
+    update_reputation(state, attempt, record.verdicts, passed=not record.confirmed)
     close_attempt(state, attempt)
     if record.confirmed:
-        state.rollback_count += state.version >= 4
+        state.rollback_count += state.has_rule(LedgerRule.COUNTED_REVIEW_ROLLBACKS)
         flag_checkpoints(state, [checkpoint.id])
         return
     # An objector that failed the review too is already penalised. One that passed it is not.
@@ -233,9 +268,11 @@ def apply_review(state: RingState, record: records.ReviewConcluded) -> None:
     for name in (name for name in checkpoint.objectors if votes.get(name, True)):
         member = state.members[name]
         member.penalty = update_penalty(member.penalty, vote=False, passed=True, overturned=False)
-    if state.version >= 4:
+    if state.has_rule(LedgerRule.LASTING_OBJECTIONS):
         names = {
-            name for name in checkpoint.objectors if not has_standing(state.members[name].penalty)
+            name
+            for name in checkpoint.objectors
+            if not has_good_reputation(state.members[name].penalty)
         }
         for other in (state.checkpoints[item] for item in state.window if item != checkpoint.id):
             other.objectors = tuple(name for name in other.objectors if name not in names)
@@ -246,7 +283,6 @@ def apply_split_review(state: RingState, attempt: Attempt) -> None:
     assert attempt.opening.source_id is not None
     checkpoint = state.checkpoints[attempt.opening.source_id]
     state.rollback_count += 1
-    load_archive(state)
     schedule_retraining(state, roll_back_checkpoints(state, [checkpoint.id]))
     # With the same parent and committee, the retrained turn would split its review again.
     turn = checkpoint.slot and checkpoint.slot.turn
@@ -268,18 +304,22 @@ def apply_action(state: RingState, action: commands.Action) -> None:
             # Before version 4 a replaced key could return. The key that it displaced stays usable.
             if identity.public_key not in (member.identity.public_key, *state.replaced_keys):
                 state.replaced_keys.append(member.identity.public_key)
+                amendments.drop_consent(state, identity.name)
             member.identity = identity
         case commands.SetMemberStatus():
             set_member_status(state, action.name, action.status)
+        case ChangeReplicas():
+            apply_replica_set(state, action.replica_set)
         case commands.PauseRing():
             state.pause_reason = action.reason or "paused by an operator"
         case commands.ResumeRing():
             resume_ring(state)
         case commands.ResetReference():
             reset_reference(state)
+        case AmendCharter():
+            amendments.apply_proposal(state, action)
         case commands.SetLapCount():
-            state.lap_count, state.extra_turn_count = action.lap_count, 0
-            state.move_unscheduled_slots_last()
+            continuous.apply_lap_count(state, action)
         case commands.FlagCheckpoint():
             flag_checkpoints(state, [action.checkpoint_id])
         case commands.FlagBanks():
@@ -287,6 +327,13 @@ def apply_action(state: RingState, action: commands.Action) -> None:
                 set_member_status(state, name, "suspended")
             flag_banks(state, action.names)
             experts.withdraw_experts(state, action.names)
+        case commands.UpgradeLedger():
+            require_supported_version(action.version)  # A stored entry is not validated again.
+            state.version = action.version
+        case commands.WithdrawBanks():
+            for name in filter(state.is_active, action.names):
+                set_member_status(state, name, "suspended")
+            begin_withdrawal(state, action.names)
 
 
 def resume_ring(state: RingState) -> None:
@@ -318,7 +365,7 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
         }
         open_slot = state.attempt.slot if state.attempt else None
         slots = [*(state.checkpoints[item].slot for item in state.lineage), open_slot]
-        if state.version >= 4:
+        if state.has_rule(LedgerRule.RETURNS_TO_CURRENT_LAP):
             # The newest lap that has begun lasts while a turn of it is open or deferred.
             current_lap = max((slot.lap for slot in slots if slot), default=1)
             last_indices = {
@@ -329,9 +376,17 @@ def set_member_status(state: RingState, name: str, status: commands.MemberStatus
         # Version 1 gave a returning bank a second turn in a lap.
         past_turns = {slot.turn for slot in slots if slot} | set(state.removed_turns)
         past_turns.add((state.refused_laps.get(name, 0), name))
-        settled_lap = state.settled_laps.get(name, 0) if state.version >= 4 else 0
+        settled_lap = (
+            state.settled_laps.get(name, 0)
+            if state.has_rule(LedgerRule.RETURNS_TO_CURRENT_LAP)
+            else 0
+        )
         for lap, index in sorted(last_indices.items(), reverse=True):
-            if state.version == 1 or (lap > settled_lap and (lap, name) not in past_turns):
-                is_owed = state.version >= 4 and lap in state.owed_laps.get(name, ())
+            if not state.has_rule(LedgerRule.ONE_TURN_PER_LAP) or (
+                lap > settled_lap and (lap, name) not in past_turns
+            ):
+                is_owed = state.has_rule(LedgerRule.OWED_TURNS) and lap in state.owed_laps.get(
+                    name, ()
+                )
                 state.slots.insert(index + 1, Slot(lap=lap, bank=name, is_retraining=is_owed))
         state.move_unscheduled_slots_last()

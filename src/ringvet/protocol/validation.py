@@ -3,15 +3,20 @@
 from collections.abc import Collection, Sequence
 
 from ringvet.errors import RingvetError
-from ringvet.protocol import commands, decisions, records
+from ringvet.protocol import commands, continuous, decisions, records
+from ringvet.protocol.amendments import rules as amendments
+from ringvet.protocol.amendments.documents import AmendCharter, AmendmentEnacted, ConsentGiven
 from ringvet.protocol.identity import Identity, InvalidCertificateError, Role, verify_certificate
+from ringvet.protocol.ledger_rules import LedgerRule
 from ringvet.protocol.order import derive_lap_seed, get_max_unavailable_count, select_verifiers
 from ringvet.protocol.owed_turns import find_unqueued_laps
 from ringvet.protocol.records import AttemptKind, RefusalReason
+from ringvet.protocol.replica_set import ChangeReplicas, ReplicasRestored
+from ringvet.protocol.replica_set_rules import find_change_fault, find_set_fault
 from ringvet.protocol.rollback import find_flag_target
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Attestation, Receipt, Statement, Verdict
-from ringvet.protocol.voting import Outcome, has_standing
+from ringvet.protocol.voting import Outcome, has_good_reputation
 
 MINIMUM_BANK_COUNT = 2
 
@@ -30,7 +35,7 @@ def validate_record(state: RingState, record: records.Record) -> None:
     match record:
         case records.RunStarted():
             raise InvalidRecordError("the run has already started")
-        case records.LapPlanned():
+        case records.LapPlanned() | records.LapStarted():
             validate_lap(state, record)
         case records.TurnSkipped():
             require_idle(state)
@@ -64,8 +69,23 @@ def validate_record(state: RingState, record: records.Record) -> None:
         case records.CertificateRenewed():
             identity = validate_certificate(record.certificate, state.root_certificate)
             require(state.is_renewal(identity), f"the certificate does not renew {identity.name!r}")
+        case ReplicasRestored():
+            require(not (fault := find_set_fault(state, record.replica_set)), str(fault))
+            identity = validate_certificate(record.leader_certificate, state.root_certificate)
+            is_voter = (
+                identity.role is Role.REPLICA and identity.name in record.replica_set.voter_names
+            )
+            require(is_voter, f"{identity.name!r} is not a voting replica of the set")
+            if not state.is_member(identity):
+                validate_new_key(state, identity)
         case records.CommandApplied():
             validate_command(state, record.command)
+        case ConsentGiven():
+            validate_signature(state, record.consent, Role.BANK)
+            require(not (fault := amendments.find_consent_fault(state, record)), str(fault))
+        case AmendmentEnacted():
+            message = "the amendment is not pending, awaits consent, or an attempt is open"
+            require(record == amendments.find_enactment(state), message)
 
 
 def validate_signature(state: RingState, statement: Statement, role: Role) -> None:
@@ -75,6 +95,14 @@ def validate_signature(state: RingState, statement: Statement, role: Role) -> No
     identity = state.members[statement.signer].identity
     require(identity.role is role, f"{subject}: the signer's role is {identity.role}, not {role}")
     require(statement.is_signed_by(identity.public_key), f"{subject}: invalid signature")
+
+
+def require_supported_version(version: int) -> None:
+    require(
+        version <= records.LEDGER_VERSION,
+        f"ledger version {version} needs a newer ringvet release: this one supports version "
+        f"{records.LEDGER_VERSION}",
+    )
 
 
 def require_idle(state: RingState) -> None:
@@ -92,15 +120,22 @@ def get_open_attempt(state: RingState, attempt_id: int) -> Attempt:
     return state.open_attempts[attempt_id]
 
 
-def validate_lap(state: RingState, record: records.LapPlanned) -> None:
-    require(record.lap == state.planned_lap + 1, f"lap {record.lap} is out of sequence")
+def validate_lap(state: RingState, record: records.LapPlanned | records.LapStarted) -> None:
+    lap = state.planned_lap + 1
+    if isinstance(record, records.LapStarted):
+        require_idle(state)
+        require(continuous.is_awaiting_claims(state), "the ring does not await new rows")
+        banks = set(state.active_names[Role.BANK]).intersection(record.claimants)
+        require(len(banks) == len(record.claimants), "a claimant is repeated or not an active bank")
+        lap = continuous.find_next_lap(state)
+    require(record.lap == lap, f"lap {record.lap} is out of sequence")
     if state.rules.order_seed is not None:
         expected = derive_lap_seed(state.rules.order_seed, record.lap)
         require(record.seed == expected, f"lap {record.lap}: seed does not follow order_seed")
 
 
 def validate_requeueing(state: RingState, record: records.TurnRequeued) -> None:
-    require(state.version >= 4, f"the ledger has version {state.version}")
+    require(state.has_rule(LedgerRule.OWED_TURNS), f"the ledger has version {state.version}")
     require_idle(state)
     is_owed = record.lap in find_unqueued_laps(state).get(record.bank, ())
     require(is_owed, f"{record.bank!r} owes no unqueued turn of lap {record.lap}")
@@ -114,7 +149,10 @@ def validate_opening(state: RingState, record: records.AttemptOpened) -> None:
     require(record.kind in allowed_kinds, f"a {record.kind} attempt is not due")
     if record.kind is AttemptKind.RELEASE:
         require(state.audit is None, "a release is still open")
-        is_flagged = state.version >= 4 and state.tip.digest in state.unreleasable_digests
+        is_flagged = (
+            state.has_rule(LedgerRule.FLAGS_BY_RELEASE_WEIGHTS)
+            and state.tip.digest in state.unreleasable_digests
+        )
         require(not is_flagged, "a release of these weights was flagged")
         is_early = state.count_retraining_turns()
         require(not is_early, "a release is not due before the rolled-back turns are trained again")
@@ -135,6 +173,7 @@ def validate_sealing(state: RingState, record: records.CandidateSealed) -> None:
     attempt = get_open_attempt(state, record.attempt_id)
     opening, subject = attempt.opening, f"attempt {attempt.id}"
     require(attempt.candidate is None, f"{subject} is already sealed")
+    validate_stream_measurement(state, attempt, record)
     if opening.kind is AttemptKind.RESTORE:
         is_same = record.digest == state.checkpoints[opening.parent_id].digest
         require(is_same and not record.artifacts, f"{subject} changes the weights")
@@ -142,7 +181,7 @@ def validate_sealing(state: RingState, record: records.CandidateSealed) -> None:
     require(record.delta_digest is not None, f"{subject} has no delta")
     if opening.source_id is not None:
         source = state.checkpoints[opening.source_id]
-        require(record.artifacts == source.artifacts, f"{subject} has another delta")
+        require(record.delta_digest == source.delta_digest, f"{subject} has another delta")
         is_same = opening.kind is AttemptKind.REPLAY or record.digest == source.digest
         require(is_same, f"{subject} reviews another checkpoint")
     if opening.kind is AttemptKind.TRAIN:
@@ -155,11 +194,31 @@ def validate_sealing(state: RingState, record: records.CandidateSealed) -> None:
         validate_signature(state, completion, Role.BANK)
         start_id, bank = completion.end_layer_attempt_id, completion.signer
         # A snapshot lists no turn before the settled one, so only the bank checks such a turn.
-        settled_id = state.settled_attempts.get(bank, 0) if state.version >= 4 else 0
+        settled_id = (
+            state.settled_attempts.get(bank, 0)
+            if state.has_rule(LedgerRule.SETTLED_END_LAYERS)
+            else 0
+        )
         require(
             start_id is None or start_id < settled_id or start_id in state.list_lineage_turns(bank),
             f"{subject}: end layers of attempt {start_id} are not in the lineage",
         )
+
+
+def validate_stream_measurement(
+    state: RingState, attempt: Attempt, record: records.CandidateSealed
+) -> None:
+    if (stream := record.stream) is None:
+        return
+    subject = f"attempt {attempt.id} has a stream measurement"
+    require(
+        state.has_rule(LedgerRule.STREAM_MEASUREMENTS),
+        f"{subject}, but the ledger has version {state.version}",
+    )
+    require(attempt.opening.kind is AttemptKind.TRAIN, f"{subject}, but is not a turn")
+    require(records.STREAM_SUMMARY in record.artifacts, f"{subject}, but no stream summary")
+    factor = records.compute_stream_factor(stream.concentrations, stream.limits, stream.min_factor)
+    require(stream.factor == factor, f"{subject} whose factor is {stream.factor}, not {factor}")
 
 
 def validate_verifiers(state: RingState, record: records.VerifiersSelected) -> None:
@@ -173,7 +232,7 @@ def validate_verifiers(state: RingState, record: records.VerifiersSelected) -> N
     if record.panel_seed:
         require(attempt.panel_seed in (None, record.panel_seed), f"{subject}: second panel draw")
     limit = get_max_unavailable_count(state)
-    require(len(record.unavailable) <= limit, f"{subject}: over {limit} banks are passed over")
+    require(len(record.unavailable) <= limit, f"{subject}: over {limit} banks are excluded")
     expected = select_verifiers(
         state, attempt.opening.bank, record.unavailable, record.panel_seed, attempt is state.audit
     )
@@ -191,7 +250,7 @@ def validate_attestation(state: RingState, attempt: Attempt, attestation: Attest
         f"{subject} is for another candidate",
     )
     is_verdict = isinstance(attestation, Verdict)
-    require(not is_verdict or attestation.signer in attempt.verifiers, f"{subject}: no seat")
+    require(not is_verdict or attestation.signer in attempt.verifiers, f"{subject}: not a verifier")
     validate_signature(state, attestation, Role.BANK if is_verdict else Role.REPLICA)
 
 
@@ -219,7 +278,7 @@ def validate_acceptance(state: RingState, record: records.CheckpointAccepted) ->
     require(opening.kind is not AttemptKind.REVIEW, f"{subject} is a review")
     if attempt.slot:
         require(state.is_active(attempt.slot.bank), f"{subject}: the author is not active")
-    if state.version >= 4:
+    if state.has_rule(LedgerRule.REVIEWS_BEFORE_ACCEPTANCE):
         is_objected = decisions.find_objected_ancestor(state, attempt)
         require(not is_objected, f"{subject} follows a checkpoint that awaits its review")
     validate_attestations(state, attempt, record.verdicts, record.receipts)
@@ -282,7 +341,9 @@ def validate_objection(state: RingState, verdict: Verdict) -> None:
     require(not verdict.assessment.passed, f"{subject} is a passing verdict")
     require(verdict.signer not in checkpoint.objectors, f"{subject} is already recorded")
     require(verdict.signer != checkpoint.bank, f"{subject} is by its author")
-    require(has_standing(state.members[verdict.signer].penalty), f"{subject}: no standing")
+    require(
+        has_good_reputation(state.members[verdict.signer].penalty), f"{subject}: low reputation"
+    )
 
 
 def validate_review(state: RingState, record: records.ReviewConcluded) -> None:
@@ -305,12 +366,16 @@ def validate_flag(state: RingState, checkpoint_id: int) -> None:
     is_accepted = checkpoint_id in state.checkpoints or checkpoint_id in state.archive
     require(is_accepted, f"{subject} was never accepted; `ringvet checkpoint list` shows the ids")
     target = state.get_checkpoint(checkpoint_id)
-    if state.version > 1:
+    if state.has_rule(LedgerRule.RETRAINING):
         target = find_flag_target(state, target)
     require(target.id, f"{subject} has the initial weights, which no bank trained")
     # A turn that was only rolled back, or flagged with its bank, can still return to the model.
     slot = target.slot
-    is_out = target.is_removed and slot.turn in state.removed_turns if slot else target.flagged
+    is_out = (
+        target.is_removed and slot.turn in state.removed_turns
+        if slot
+        else not state.may_score(target)
+    )
     require(not is_out, f"{subject} is already flagged")
 
 
@@ -321,7 +386,7 @@ def validate_bank_flag(state: RingState, names: Collection[str]) -> None:
         require(is_bank, f"{name!r} is not a bank; `ringvet member list` shows the names")
     require(
         len(set(state.list_members(Role.BANK)) - set(names)) >= MINIMUM_BANK_COUNT,
-        f"a flagged bank is suspended, and at least {MINIMUM_BANK_COUNT} active banks must remain. "
+        f"the bank would be suspended, and at least {MINIMUM_BANK_COUNT} active banks must remain. "
         "Admit another bank first, or flag the turns by their ids",
     )
 
@@ -353,30 +418,45 @@ def describe_replaced_key(identity: Identity) -> str:
 def validate_command(state: RingState, command: commands.Command) -> None:
     validate_signature(state, command, Role.OPERATOR)
     require(command.command_id not in state.command_ids, "the command is already applied")
-    match action := command.action:
+    validate_action(state, command.action)
+
+
+def validate_action(state: RingState, action: commands.Action) -> None:
+    match action:
         case commands.AdmitMember():
             identity = validate_certificate(action.certificate, state.root_certificate)
             require(identity.name not in state.members, f"the name {identity.name!r} is taken")
-            require(identity.role is not Role.REPLICA, "the charter fixes the set of replicas")
-            if state.version >= 4:
+            require(identity.role is not Role.REPLICA, "a replica is admitted by change_replicas")
+            if state.has_rule(LedgerRule.UNIQUE_KEYS):
                 validate_new_key(state, identity)
         case commands.RotateKey():
             identity = validate_certificate(action.certificate, state.root_certificate)
             role = get_current_role(state, identity.name)
             require(identity.role is role, f"{identity.name!r} has the role {role}")
-            if state.version >= 4:
+            if state.has_rule(LedgerRule.UNIQUE_KEYS):
                 validate_new_key(state, identity)
         case commands.SetMemberStatus():
             role = get_current_role(state, action.name)
-            require(role is not Role.REPLICA, "the charter fixes the set of replicas")
+            require(role is not Role.REPLICA, "a replica can only be promoted, moved or removed")
             minimum = {Role.BANK: MINIMUM_BANK_COUNT, Role.OPERATOR: 1}.get(role, 0)
             other_count = len(set(state.list_members(role)) - {action.name})
             is_sufficient = action.status == "active" or other_count >= minimum
             require(is_sufficient, f"at least {minimum} active {role} members must remain")
+        case ChangeReplicas():
+            require(not (fault := find_change_fault(state, action)), str(fault))
+        case AmendCharter():
+            require(not (fault := amendments.find_proposal_fault(state, action)), str(fault))
         case commands.FlagCheckpoint():
             validate_flag(state, action.checkpoint_id)
         case commands.FlagBanks():
-            require(state.version > 1, "the ledger has version 1")
+            require(state.has_rule(LedgerRule.BANK_FLAGS), "the ledger has version 1")
+            validate_bank_flag(state, action.names)
+        case commands.UpgradeLedger():
+            require(action.version > state.version, f"the ledger has version {state.version}")
+            require_supported_version(action.version)
+        case commands.WithdrawBanks():
+            is_allowed = state.has_rule(LedgerRule.PLANNED_WITHDRAWALS)
+            require(is_allowed, f"the ledger has version {state.version}")
             validate_bank_flag(state, action.names)
 
 

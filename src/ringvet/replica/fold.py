@@ -3,7 +3,7 @@
 import asyncio
 from copy import deepcopy
 
-from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, RotateKey
+from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, RotateKey, WithdrawBanks
 from ringvet.protocol.decisions import is_split_review
 from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, apply_entry, validate_entry
@@ -17,25 +17,26 @@ from ringvet.protocol.records import (
 )
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.replica.counters import LedgerCounters
-from ringvet.replica.history import EvidenceLog
+from ringvet.replica.history import EvidenceLog, Rewind
 from ringvet.replica.object_index import ObjectIndex
 
 
 def is_flag(state: RingState, record: Record) -> bool:
     """Return whether record rolls state back. Call before record is applied."""
     if isinstance(record, CommandApplied):
-        return isinstance(record.command.action, FlagCheckpoint | FlagBanks)
+        return isinstance(record.command.action, FlagCheckpoint | FlagBanks | WithdrawBanks)
     if isinstance(record, ReviewConcluded):
         return record.confirmed
     return isinstance(record, CheckpointsFlagged) or is_split_review(state, record)
 
 
 def _apply_flag_to_copy(state: RingState, entry: LedgerEntry) -> RingState:
+    """The archive of state must be a copy already."""
     # A flag may close these but does not modify them, and running tasks compare them by identity.
     shared: dict[int, object] = {
         id(item): item for item in (state.attempt, state.audit, state.expert_review)
     }
-    new_state = deepcopy(state, shared | {id(state.archive): state.archive.copy()})
+    new_state = deepcopy(state, shared | {id(state.archive): state.archive})
     apply_entry(new_state, entry)
     return new_state
 
@@ -70,22 +71,29 @@ class ReplicaFold:
         return attempt
 
     async def apply_flag(self, state: RingState, entry: LedgerEntry) -> Attempt | None:
-        """Like apply_entry, but the pass over the archive, which can take seconds, is in a thread.
+        """Like apply_entry, but the pass over what the flag undoes is in a thread.
 
-        Apply no other entry meanwhile. Until this returns, state is as before the flag, except
-        that archived checkpoints may already be marked.
+        Apply no other entry meanwhile. Until this returns, state is as before the flag.
         """
         attempt = state.find_attempt(entry.record)
-        new_state = await asyncio.to_thread(_apply_flag_to_copy, state.model_copy(), entry)
+        old_state = state.model_copy(update={"archive": deepcopy(state.archive)})
+        new_state = await asyncio.to_thread(_apply_flag_to_copy, old_state, entry)
+        rewind = await asyncio.to_thread(self.evidence.plan_rewind, new_state.tip.id)
         vars(state).pop("active_names", None)
         vars(state).update(vars(new_state))  # In place, because running tasks hold state.
-        self._index_entry(state, entry, attempt)
+        self._index_entry(state, entry, attempt, rewind)
         return attempt
 
-    def _index_entry(self, state: RingState, entry: LedgerEntry, attempt: Attempt | None) -> None:
+    def _index_entry(
+        self,
+        state: RingState,
+        entry: LedgerEntry,
+        attempt: Attempt | None,
+        rewind: Rewind | None = None,
+    ) -> None:
         record = entry.record
         self.state, self.last_entry = state, entry
-        self.evidence.observe(state, record, attempt)
+        self.evidence.observe(state, record, attempt, rewind)
         self.objects.observe_record(state, record, attempt)
         self.counters.count_entry(entry, attempt)
         change = record.command.action if isinstance(record, CommandApplied) else record

@@ -6,9 +6,10 @@ import grpc
 
 from ringvet.concurrency import run_until_first_completes
 from ringvet.protocol.identity import Identity
-from ringvet.replica.arbiter import BankProcess
+from ringvet.protocol.records import FIRST_ROLLING_VERSION
+from ringvet.replica.duplicate_processes import BankProcess
 from ringvet.replica.node import Replica
-from ringvet.replica.sessions import BankSession
+from ringvet.replica.sessions import BankConnection
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context
 from ringvet.transport.client import MAX_REPORTED_VERSION_COUNT
@@ -17,16 +18,24 @@ MAX_PROCESS_ID_LENGTH = 64
 
 
 async def run_session(
-    replica: Replica, context: Context, identity: Identity, process_id: str
+    replica: Replica, context: Context, identity: Identity, hello: messages.Hello
 ) -> None:
     """Wait until the bank is ready, then exchange events and heartbeats with it."""
     if not isinstance(request := await context.read(), messages.FollowRequest):
         return
     await replica.renewals.wait_until_recorded(identity)
-    session = BankSession(identity.name, request.ready_row_count)
+    bank_version = max(hello.ledger_version, FIRST_ROLLING_VERSION)
+    if replica.log.length and bank_version < (version := replica.log.state.version):
+        message = (
+            f"the ledger has version {version}, and this bank supports version "
+            f"{bank_version}. Install the ringvet release that the replicas run."
+        )
+        await context.abort(grpc.StatusCode.UNIMPLEMENTED, message)
+    session = BankConnection(identity.name, request.ready_row_count)
+    session.ledger_version = bank_version
     session.update_data_status(request)
     address = unquote(context.peer().partition(":")[2])
-    process = BankProcess(process_id[:MAX_PROCESS_ID_LENGTH], address, session)
+    process = BankProcess(hello.process_id[:MAX_PROCESS_ID_LENGTH], address, session)
 
     async def read_requests() -> None:
         while isinstance(request := await context.read(), messages.FollowRequest):

@@ -10,9 +10,9 @@ import grpc
 import structlog
 
 from ringvet.consortium.config import ReplicaConfig
+from ringvet.ledger.entry_log import RepairFailedError
+from ringvet.ledger.etcd_process import DISK_FULL_MESSAGE
 from ringvet.protocol.status import ReplicaStatus
-from ringvet.storage.entry_log import RepairFailedError
-from ringvet.storage.etcd_process import DISK_FULL_MESSAGE
 from ringvet.storage.files import DiskFullError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context

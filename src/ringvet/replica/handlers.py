@@ -8,14 +8,14 @@ from google.protobuf.message import DecodeError
 from pydantic import ValidationError
 
 from ringvet.consortium.config import describe_validation_error
+from ringvet.ledger.entry_log import EntryLogError
+from ringvet.ledger.ledger import LeadershipLostError, LedgerUnavailableError
 from ringvet.protocol.identity import Identity, Role
 from ringvet.protocol.statements import MAX_STATEMENT_BYTES
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger
 from ringvet.replica.store import STORAGE_ERRORS
-from ringvet.storage.entry_log import EntryLogError
-from ringvet.storage.ledger import LeadershipLostError, LedgerUnavailableError
 from ringvet.transport.access import Context, get_peer_certificate
 
 MAX_DETAIL_LENGTH = 500

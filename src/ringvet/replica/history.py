@@ -1,10 +1,14 @@
 """The evidence of recent decisions, in the form that the vetting policy reads."""
 
-from collections import deque
-from collections.abc import Callable, Iterable
+from bisect import bisect_right
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import replace
+from itertools import islice
 from typing import Literal, NamedTuple
 
+from pydantic import Field
+
+from ringvet.protocol.continuous import get_max_averaged_turn_count
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import (
@@ -15,12 +19,14 @@ from ringvet.protocol.records import (
     CheckpointsFlagged,
     Record,
 )
-from ringvet.protocol.state import Attempt, RingState
+from ringvet.protocol.state import Attempt, MutableState, RingState
 from ringvet.protocol.statements import Assessment, Verdict
-from ringvet.protocol.voting import has_standing
+from ringvet.protocol.tables import Tables
+from ringvet.protocol.voting import has_good_reputation
 from ringvet.vetting.evidence import History, Report, VettedUpdate
 
 HISTORY_LENGTH = 512
+DECISION_TABLE = "e"
 RELEASE_HISTORY_LENGTH = 64
 UPDATE_KINDS: dict[AttemptKind, Literal["train", "replay", "release"]] = {
     AttemptKind.TRAIN: "train",
@@ -37,7 +43,7 @@ def create_reports(state: RingState, verdicts: Iterable[Verdict]) -> dict[str, R
     return {
         verdict.signer: create_report(verdict.assessment)
         for verdict in verdicts
-        if has_standing(state.members[verdict.signer].penalty)
+        if has_good_reputation(state.members[verdict.signer].penalty)
     }
 
 
@@ -51,7 +57,7 @@ class Decision(NamedTuple):
     attempt_id: int
     entry_index: int
     is_release: bool
-    banks_without_standing: tuple[str, ...]
+    low_reputation_banks: tuple[str, ...]
 
     def create_update(self, opening: Record, record: Record) -> VettedUpdate:
         assert isinstance(opening, AttemptOpened)
@@ -67,83 +73,162 @@ class Decision(NamedTuple):
             reports={
                 verdict.signer: create_report(verdict.assessment)
                 for verdict in record.verdicts
-                if verdict.signer not in self.banks_without_standing
+                if verdict.signer not in self.low_reputation_banks
             },
         )
+
+
+class EvidenceHead(MutableState):
+    """The part of an EvidenceLog whose size is bounded. Its values are replaced, not modified."""
+
+    decision_count: int = 0
+    """Rows of the decisions from this position on were undone by a rollback."""
+    releases: tuple[VettedUpdate, ...] = ()
+    panel_seeds: dict[int, str | None] = Field(default_factory=dict)
+    """By the attempt id of each of releases."""
+    context: bytes = b""
+    tip_id: int = 0
+    has_policy_flagged: bool = False
+
+
+class Rewind(NamedTuple):
+    decision_count: int
+    kept_decisions: list[Decision]
+    """Those after decision_count that the rollback does not undo."""
 
 
 class EvidenceLog:
     """Every replica keeps one, so that a new leader calibrates exactly as the old one did."""
 
     read_entry: Callable[[int], LedgerEntry]
-    """The owner sets it. After a rollback, build_history reads older evidence from the ledger."""
+    """With it, build_history reads the evidence that a restart or a rollback left unloaded."""
+    fetch_entry: Callable[[int], Awaitable[LedgerEntry]] | None = None
+    """A replica sets this instead, and calls load_updates before each build_history."""
 
     def __init__(self) -> None:
-        self._decisions: list[Decision] = []
-        self._updates: dict[Decision, VettedUpdate] = {}
-        """A cache for the last HISTORY_LENGTH decisions."""
-        self._releases: deque[VettedUpdate] = deque(maxlen=RELEASE_HISTORY_LENGTH)
-        self._release_panel_seed: str | None = None
-        self._context = b""
-        self._tip_id = 0
-        self._has_policy_flagged = False
+        self.head = EvidenceHead()
+        self.decisions = Tables[Decision]()
+        """Keyed by position."""
+        self._updates: dict[Decision, VettedUpdate | None] = {}
+        """A cache of the last HISTORY_LENGTH decisions, oldest first, or empty."""
 
-    def observe(self, state: RingState, record: Record, attempt: Attempt | None) -> None:
-        """Call after record is applied to state, with the attempt that record names."""
+    def observe(
+        self,
+        state: RingState,
+        record: Record,
+        attempt: Attempt | None,
+        rewind: Rewind | None = None,
+    ) -> None:
+        """Call after record is applied to state, with the attempt that record names.
+
+        For a flag, rewind may be what plan_rewind returned for the new tip.
+        """
+        head = self.head
         # A review repeats the context of an earlier turn.
         if isinstance(record, AttemptOpened) and record.kind is not AttemptKind.REVIEW:
-            self._context = record.context
-        if state.last_flag_index == state.length - 1 and state.tip.id != self._tip_id:
-            self._rewind_updates(state.tip.id)
-            self._has_policy_flagged = isinstance(record, CheckpointsFlagged)
-        self._tip_id = state.tip.id
+            head.context = record.context
+        if state.last_flag_index == state.length - 1 and state.tip.id != head.tip_id:
+            self._rewind_decisions(rewind or self.plan_rewind(state.tip.id))
+            head.has_policy_flagged = isinstance(record, CheckpointsFlagged)
+        head.tip_id = state.tip.id
         if not (attempt and isinstance(record, CheckpointAccepted | AttemptRefused)):
             return
         if attempt.opening.kind not in UPDATE_KINDS or not record.receipts:
             return
         is_release = attempt.opening.kind is AttemptKind.RELEASE
         signers = (verdict.signer for verdict in record.verdicts)
-        excluded = tuple(name for name in signers if not has_standing(state.members[name].penalty))
+        excluded = tuple(
+            name for name in signers if not has_good_reputation(state.members[name].penalty)
+        )
         decision = Decision(attempt.id, state.length - 1, is_release, excluded)
-        self._decisions.append(decision)
-        self._updates[decision] = update = decision.create_update(attempt.opening, record)
-        if len(self._decisions) > HISTORY_LENGTH:
-            self._updates.pop(self._decisions[-HISTORY_LENGTH - 1], None)
+        updates = self._get_recent_updates()
+        self._append_decision(decision)
+        updates[decision] = update = decision.create_update(attempt.opening, record)
+        if len(updates) > HISTORY_LENGTH:
+            del updates[next(iter(updates))]
         if is_release and isinstance(record, CheckpointAccepted):
-            height = state.checkpoints[attempt.id].height
-            reference_id = max(state.releases[:-1], default=None)
-            self._releases.append(replace(update, height=height, reference_id=reference_id))
-            self._release_panel_seed = attempt.panel_seed
+            release = replace(
+                update,
+                height=state.checkpoints[attempt.id].height,
+                reference_id=max(state.releases[:-1], default=None),
+                bank_count=len(state.list_members(Role.BANK)),
+                has_shortfall=bool(record.shortfall),
+            )
+            head.releases = (*head.releases, release)[-RELEASE_HISTORY_LENGTH:]
+            head.panel_seeds = {
+                item.attempt_id: head.panel_seeds.get(item.attempt_id, attempt.panel_seed)
+                for item in head.releases
+            }
 
-    def _rewind_updates(self, tip_id: int) -> None:
-        """Return to the evidence as of tip_id. Limits from later turns do not suit its weights."""
-        decisions, removed = self._decisions, []
-        # Updates are in order of decision, so the audit of an ancestor may follow later turns.
-        while decisions and (decisions[-1].attempt_id > tip_id or decisions[-1].is_release):
-            removed.append(decisions.pop())
-            self._updates.pop(removed[-1], None)
-        decisions += (item for item in reversed(removed) if item.attempt_id < tip_id)
+    def _append_decision(self, decision: Decision) -> None:
+        self.decisions.write_row(DECISION_TABLE, self.head.decision_count, decision)
+        self.head.decision_count += 1
+
+    def _iterate_decisions(self) -> Iterator[tuple[int, Decision]]:
+        """Yield each with its position, newest first."""
+        last_position = self.head.decision_count - 1
+        return self.decisions.iterate_rows(DECISION_TABLE, last_position, is_descending=True)
+
+    def _get_recent_updates(self) -> dict[Decision, VettedUpdate | None]:
+        if not self._updates:
+            recent = [item for _, item in islice(self._iterate_decisions(), HISTORY_LENGTH)]
+            self._updates = dict.fromkeys(reversed(recent))
+        return self._updates
+
+    def plan_rewind(self, tip_id: int) -> Rewind:
+        """Find the evidence as of tip_id. Limits from later turns do not suit its weights."""
+        count, decisions = self.head.decision_count, self.decisions
+
+        def read_entry_index(position: int) -> int:
+            decision = decisions.read_row(DECISION_TABLE, position)
+            assert decision is not None
+            return decision.entry_index
+
+        # Of the later decisions, two may be kept: on the tip, and on the audit that was open.
+        start, kept = bisect_right(range(count), tip_id, key=read_entry_index), list[Decision]()
+        has_release = has_turn = False
+        for _, decision in islice(decisions.iterate_rows(DECISION_TABLE, start), count - start):
+            if decision.attempt_id <= tip_id:
+                kept.append(decision)
+            has_release |= decision.is_release
+            has_turn |= not decision.is_release
+            if has_release and has_turn:
+                break
+        return Rewind(start, kept)
+
+    def _rewind_decisions(self, rewind: Rewind) -> None:
+        self.head.decision_count = rewind.decision_count
+        for decision in rewind.kept_decisions:
+            self._append_decision(decision)
+        cached, self._updates = self._updates, {}
+        self._updates = {item: cached.get(item) for item in self._get_recent_updates()}
+
+    def is_loaded(self) -> bool:
+        return self.fetch_entry is None or all(self._get_recent_updates().values())
+
+    async def load_updates(self) -> None:
+        """Return once build_history needs no entry. Old ones wait for an archive."""
+        while self.fetch_entry and not self.is_loaded():
+            for decision in [key for key, update in self._updates.items() if update is None]:
+                opening = await self.fetch_entry(decision.attempt_id)
+                closing = await self.fetch_entry(decision.entry_index)
+                if decision in self._updates:
+                    self._updates[decision] = decision.create_update(opening.record, closing.record)
 
     def _load_update(self, decision: Decision) -> VettedUpdate:
-        if decision not in self._updates:
+        if (update := self._updates[decision]) is None:
             entries = map(self.read_entry, (decision.attempt_id, decision.entry_index))
-            self._updates[decision] = decision.create_update(*(item.record for item in entries))
-        return self._updates[decision]
+            update = decision.create_update(*(item.record for item in entries))
+            self._updates[decision] = update
+        return update
 
-    def find_panel_seed(self, state: RingState, attempt: Attempt) -> str | None:
-        """Return the seed of attempt's panel, or None if it is drawn at random.
-
-        A flagged release is not served, so only its own panel can compare it on the same rows.
-        """
-        if attempt.opening.kind is not AttemptKind.RELEASE or not self._releases:
-            return None
-        release = state.get_checkpoint(self._releases[-1].attempt_id)
-        is_baseline = release.flagged and release.id > state.reference_index
-        return self._release_panel_seed if is_baseline else None
+    def get_panel_seed(self, release_id: int | None) -> str | None:
+        """Return the seed that drew the panel of a recent release, whose banks have copies."""
+        return None if release_id is None else self.head.panel_seeds.get(release_id)
 
     def build_history(self, state: RingState) -> History:
         lineage = set(state.lineage)
-        updates = list(map(self._load_update, self._decisions[-HISTORY_LENGTH:]))
+        updates = list(map(self._load_update, self._get_recent_updates()))
         for index, update in enumerate(updates):
             checkpoint = state.checkpoints.get(update.attempt_id)
             if checkpoint is None or update.attempt_id in lineage:
@@ -160,13 +245,14 @@ class EvidenceLog:
             ),
             releases=tuple(
                 replace(item, status="flagged" if checkpoint.flagged else "released")
-                for item in self._releases
+                for item in self.head.releases
                 if (checkpoint := state.get_checkpoint(item.attempt_id)).id > state.reference_index
             ),
             reference_index=state.reference_index,
-            has_policy_flagged=self._has_policy_flagged,
-            previous_context=self._context,
+            has_policy_flagged=self.head.has_policy_flagged,
+            previous_context=self.head.context,
             turn_index=state.tip.height,
             planned_turn_count=count_planned_turns(state),
+            max_averaged_turn_count=get_max_averaged_turn_count(state),
             bank_count=len(state.list_members(Role.BANK)),
         )

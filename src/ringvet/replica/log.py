@@ -7,13 +7,15 @@ from collections.abc import Callable
 import structlog
 
 from ringvet.concurrency import ChangeNotifier
+from ringvet.ledger.ledger import Leadership, LeadershipLostError, Ledger
 from ringvet.protocol.ledger import LedgerEntry, validate_entry
 from ringvet.protocol.records import LEDGER_VERSION, Charter, ExpertRecord, Record
+from ringvet.protocol.replica_set import ReplicaSet
+from ringvet.protocol.rollback_preview import RollbackAction, RollbackPreview, preview_rollback
 from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.statements import Signer
-from ringvet.protocol.validation import require
+from ringvet.protocol.validation import require, require_supported_version
 from ringvet.replica.fold import ReplicaFold, is_flag
-from ringvet.storage.ledger import Leadership, Ledger
 
 logger = structlog.get_logger()
 
@@ -30,10 +32,13 @@ class RingLog:
         self.observers: list[Observer] = []
         self.fold = ReplicaFold()
         """A snapshot may replace it before follow is called."""
+        self.running_set = ReplicaSet()
+        """The replicas whose etcd cluster orders the entries."""
         self._signer = signer
         self._append_lock = asyncio.Lock()
         self._apply_lock = asyncio.Lock()
         self._last_ring_index = -1
+        self._snapshot = "", b""
 
     @property
     def state(self) -> RingState:
@@ -49,6 +54,16 @@ class RingLog:
     def last_entry(self) -> LedgerEntry | None:
         return self.fold.last_entry
 
+    def is_cluster_ended(self) -> bool:
+        """Return whether the ledger has replaced the voters of running_set. They append no more."""
+        return self.length > 0 and self.state.replica_set.ends_cluster_of(self.running_set)
+
+    def serialize_state(self) -> bytes:
+        """Return the snapshot of state. At a start, all banks ask for the same one."""
+        if self._snapshot[0] != self.state.head_hash:
+            self._snapshot = self.state.head_hash, self.state.model_dump_json().encode()
+        return self._snapshot[1]
+
     def has_ring_changed(self, read_length: int) -> bool:
         """Return whether an entry from index read_length on may change which turn is due.
 
@@ -61,6 +76,8 @@ class RingLog:
 
         Their signatures are not verified again, which would take most of a restart's time.
         """
+        if self.fold.state:  # A newer release may have written the fold's snapshot.
+            require_supported_version(self.fold.state.version)
         async for data in ledger.watch(self.length):
             entry = LedgerEntry.from_bytes(data)
             async with self._apply_lock:
@@ -77,6 +94,11 @@ class RingLog:
         """Return once the state includes every entry appended before this call."""
         length = await ledger.get_length()
         await self.changes.wait_until(lambda: self.length >= length)
+
+    async def preview_rollback(self, action: RollbackAction) -> RollbackPreview:
+        """No entry is applied meanwhile, which takes as long as it does for the action itself."""
+        async with self._apply_lock:
+            return await asyncio.to_thread(preview_rollback, self.state, action)
 
     async def wait_until_closed(self, attempt: Attempt) -> None:
         await self.changes.wait_until(lambda: attempt.id not in self.state.open_attempts)
@@ -104,6 +126,8 @@ class RingLog:
         entry_fields: dict[str, object],
     ) -> None:
         async with self._append_lock:
+            if self.is_cluster_ended():
+                raise LeadershipLostError("the set of replicas is changing")
             is_stale = read_length is not None and self.has_ring_changed(read_length)
             require(not is_stale, f"entry {self._last_ring_index} superseded {record.type}")
             entry = LedgerEntry.create(

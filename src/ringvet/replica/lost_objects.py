@@ -53,11 +53,12 @@ def list_blocking_checkpoints(state: RingState, stored_digests: Container[str]) 
         ]
 
     turn_ids = list_missing_deltas(state.tip.id)[-1:]
+    candidates = (*state.archive.iterate_releases(), *state.checkpoints.values())
     releases = [
         item
-        for _, item in sorted((state.archive | state.checkpoints).items())
+        for item in sorted(candidates, key=lambda item: item.id)
         if item.kind is AttemptKind.RELEASE
-        and not item.flagged
+        and (not item.flagged or item.id in state.releases)
         and all((item.parent_id or 0) < turn_id for turn_id in turn_ids)
     ]
     release_ids, served_count = [], 0

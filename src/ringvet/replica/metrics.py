@@ -20,12 +20,13 @@ from prometheus_client.registry import Collector
 from prometheus_client.utils import floatToGoString
 
 from ringvet.consortium.config import split_address
+from ringvet.ledger.ledger import LedgerUnavailableError
 from ringvet.protocol.experts.listing import count_expert_statuses
 from ringvet.protocol.identity import Role
+from ringvet.protocol.owed_turns import count_awaited_owed_turns
 from ringvet.replica.counters import PHASE_BUCKET_SECONDS
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger
-from ringvet.storage.ledger import LedgerUnavailableError
 from ringvet.transport.channels import BindError
 
 SCRAPE_TIMEOUT_SECONDS = 5.0
@@ -80,8 +81,9 @@ class RingMetrics(Collector):
         attempts = CounterMetricFamily(
             "ringvet_attempts", "Decided attempts.", labels=["kind", "outcome"]
         )
-        for labels, count in counters.attempt_counts.items():
-            attempts.add_metric(labels, count)
+        for kind, outcome_counts in counters.attempt_counts.items():
+            for outcome, count in outcome_counts.items():
+                attempts.add_metric([kind, outcome], count)
         rows = CounterMetricFamily(
             "ringvet_accepted_rows", "Rows of accepted turns.", counters.accepted_row_count
         )
@@ -89,7 +91,7 @@ class RingMetrics(Collector):
             "ringvet_phase_seconds", "Duration of each phase of a turn.", labels=["phase"]
         )
         for phase, seconds in counters.phase_seconds.items():
-            counts = (counters.phase_counts[phase, bound] for bound in PHASE_BUCKET_SECONDS)
+            counts = map(counters.phase_counts[phase].__getitem__, range(len(PHASE_BUCKET_SECONDS)))
             bounds = map(floatToGoString, PHASE_BUCKET_SECONDS)
             phases.add_metric([phase], list(zip(bounds, accumulate(counts), strict=True)), seconds)
         return [records, attempts, rows, phases]
@@ -131,6 +133,17 @@ class RingMetrics(Collector):
             ("lost_deltas", "Unflagged deltas on no replica.", len(status.lost_checkpoint_ids)),
             ("lost_experts", "Banks with an expert on no replica.", len(status.lost_expert_banks)),
         ]
+        if archive := status.archive:
+            gauges += [
+                ("archive_problems", "Warnings about the archives.", len(archive.problems)),
+                ("archive_is_deleting", "1 while two targets are complete.", archive.is_deleting),
+                ("local_checkpoints", "Checkpoints not archived.", archive.local_checkpoint_count),
+                (
+                    "archive_recheck_timestamp_seconds",
+                    "When the last recheck of the archives ended.",
+                    archive.progress.recheck_unix_seconds,
+                ),
+            ]
         if self._log.length:
             state = self._log.state
             gauges += [
@@ -141,7 +154,11 @@ class RingMetrics(Collector):
                     "Turns in the release.",
                     state.release.height if state.release else 0,
                 ),
-                ("retraining_turns", "Rolled-back turns to train.", state.count_retraining_turns()),
+                (
+                    "retraining_turns",
+                    "Rolled-back turns to train.",
+                    count_awaited_owed_turns(state),
+                ),
                 ("failed_audits", "Failed audits of the next release.", state.failed_audit_count),
                 ("is_paused", "1 while the ring is paused.", state.pause_reason is not None),
             ]

@@ -46,12 +46,12 @@ class ReceiptWriter:
         while True:
             if log.length and (attempt := get_attempt(log.state)) and attempt.candidate:
                 await run_until_first_completes(
-                    self._attest(attempt, attempt.candidate), log.wait_until_closed(attempt)
+                    self._send_receipt(attempt, attempt.candidate), log.wait_until_closed(attempt)
                 )
             else:
                 await log.changes.wait()
 
-    async def _attest(self, attempt: Attempt, candidate: CandidateSealed) -> None:
+    async def _send_receipt(self, attempt: Attempt, candidate: CandidateSealed) -> None:
         """Deliver the receipt until the attempt closes, since a new leader needs it again."""
         receipt, task = None, asyncio.current_task()
         assert task is not None
@@ -88,8 +88,7 @@ class ReceiptWriter:
 
     async def _store_candidate(self, parent_digest: str, candidate: CandidateSealed) -> None:
         await self._store.store_ancestry(parent_digest)
-        for digest in list_objects(candidate):
-            await self._store.store_object(digest)
+        await asyncio.gather(*map(self._store.store_object, list_objects(candidate)))
 
     async def _check_delta(self, attempt: Attempt, candidate: CandidateSealed) -> Assessment:
         opening = attempt.opening
@@ -98,5 +97,7 @@ class ReceiptWriter:
         assert opening.plan is not None and candidate.delta_digest is not None
         delta = await self._store.cache.get_delta(candidate.delta_digest)
         plan = TurnPlan.model_validate_json(opening.plan)
-        report = await self._thread.run(self._policy.check_delta, opening.context, delta, plan)
+        report = await self._thread.run(
+            self._policy.check_delta, opening.context, delta, plan, candidate.stream
+        )
         return Assessment.model_validate(report, from_attributes=True)

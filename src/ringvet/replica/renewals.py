@@ -5,8 +5,8 @@ from contextlib import suppress
 from ringvet.protocol.identity import Identity, Role
 from ringvet.protocol.records import CertificateRenewed
 from ringvet.protocol.validation import InvalidRecordError
+from ringvet.replica.leader.context import LeaderContext
 from ringvet.replica.log import RingLog
-from ringvet.replica.term import Term
 from ringvet.transport.credentials import Credentials
 
 
@@ -28,12 +28,12 @@ class RenewalRecorder:
         """Call before accepting a signature of identity, which the ledger must verify."""
         await self._log.changes.wait_until(lambda: not self.is_renewal(identity))
 
-    async def record_own_renewal(self, term: Term) -> None:
+    async def record_own_renewal(self, term: LeaderContext) -> None:
         """Call before any other append, which the ledger would verify with the old key."""
         if self.is_renewal(self._credentials.identity):
             await term.append(CertificateRenewed(certificate=self._credentials.certificate_pem))
 
-    async def record_continuously(self, term: Term) -> None:
+    async def record_continuously(self, term: LeaderContext) -> None:
         while True:
             await self._log.changes.wait_until(self._list_renewals)
             with suppress(InvalidRecordError):  # An operator's command came first.

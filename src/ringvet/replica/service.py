@@ -1,35 +1,47 @@
 """The gRPC handlers of a replica, and the function that runs one."""
 
 import asyncio
-import gc
 from contextlib import AsyncExitStack, suppress
 from typing import Any
 
 import grpc
 import structlog
 
+from ringvet.concurrency import SharedCall
 from ringvet.consortium.config import ReplicaConfig
+from ringvet.ledger.entry_log import RepairFailedError
+from ringvet.ledger.ledger import LeadershipLostError, LedgerRewoundError, LedgerUnavailableError
+from ringvet.protocol.amendments.documents import AmendCharter, Consent, ConsentGiven
 from ringvet.protocol.command_effects import ActionRequest, plan_command
 from ringvet.protocol.commands import Command
 from ringvet.protocol.end_layer_versions import PAGE_CHECKPOINT_COUNT, list_versions
 from ringvet.protocol.identity import Role
+from ringvet.protocol.model_status import (
+    ModelQuery,
+    ModelStatus,
+    RingSummary,
+    get_release_statuses,
+    summarize_ring,
+)
 from ringvet.protocol.records import CommandApplied
+from ringvet.protocol.rollback_preview import RollbackAction
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Verdict
 from ringvet.protocol.status import ReplicaStatus
-from ringvet.protocol.validation import InvalidRecordError
-from ringvet.replica.coordinator import Coordinator
+from ringvet.protocol.validation import InvalidRecordError, require
+from ringvet.replica.amendments import require_valid_amendment
 from ringvet.replica.downloads import DownloadServer
 from ringvet.replica.experts.service import ExpertService
 from ringvet.replica.following import run_session
 from ringvet.replica.full_disk import wait_for_space
 from ringvet.replica.handlers import limit_size
+from ringvet.replica.leader.coordinator import Coordinator
 from ringvet.replica.metrics import export_metrics
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
-from ringvet.storage.entry_log import RepairFailedError
+from ringvet.replica.replica_sets import VotersChangedError
+from ringvet.replica.snapshot_transfer import create_snapshot_handler
 from ringvet.storage.files import DiskFullError
-from ringvet.storage.ledger import LeadershipLostError, LedgerRewoundError, LedgerUnavailableError
 from ringvet.storage.objects import ObjectUnavailableError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context, start_reply_stream
@@ -46,6 +58,8 @@ logger = structlog.get_logger()
 
 BANK_LEDGER_PAGE_SIZE = 16
 """Small, so that the request rate also limits the bytes that a bank makes a replica send."""
+POLL_READ_INTERVAL_SECONDS = 0.1
+"""The scorers of all banks poll, and share one linearizable read in each such interval."""
 MAX_WITNESS_BYTES = 2 << 20
 MEMBERSHIP_TIMEOUT_SECONDS = CALL_TIMEOUT_SECONDS / 2
 
@@ -59,6 +73,8 @@ class RingService(ExpertService):
         super().__init__(replica, ledger)
         self._sender = ObjectSender()
         self._downloads = DownloadServer(replica, self._sender)
+        self._shared_catch_up = SharedCall(self._catch_up, POLL_READ_INTERVAL_SECONDS)
+        self._ring_summary: RingSummary | None = None
         replica.access.catch_up = self._catch_up
 
     def _get_coordinator(self) -> Coordinator:
@@ -80,7 +96,7 @@ class RingService(ExpertService):
             if not data:  # That a bank has seen nothing counts only if it is a member.
                 self._ledger.record_witness(identity.name, None)
             await start_reply_stream(context)
-            await run_session(self._replica, context, identity, request.hello.process_id)
+            await run_session(self._replica, context, identity, request.hello)
 
     async def Train(self, _requests: Any, context: Context) -> None:
         async with self._serve(context, Role.BANK) as identity:
@@ -126,11 +142,22 @@ class RingService(ExpertService):
                 await self._replica.access.require_member(context, identity)
         return messages.Json(data=plan.to_bytes())
 
+    async def PreviewRollback(self, request: messages.Json, context: Context) -> messages.Json:
+        async with self._serve(context, Role.OPERATOR):
+            action = ActionRequest.model_validate_json(limit_size(request.data)).action
+            if not isinstance(action, RollbackAction):
+                raise InvalidRecordError(f"{action.type} rolls nothing back")
+            await self._catch_up()
+            preview = await self._log.preview_rollback(action)
+        return messages.Json(data=preview.to_bytes())
+
     async def SubmitCommand(self, request: messages.Json, context: Context) -> messages.Empty:
         async with self._serve(context, Role.OPERATOR) as identity:
             command = Command.model_validate_json(limit_size(request.data))
             self._get_coordinator()
             await self._replica.renewals.wait_until_recorded(identity)
+            if isinstance(command.action, AmendCharter):
+                await require_valid_amendment(self._log.state, command.action)
             term = self._get_coordinator().term
             try:
                 await term.append(CommandApplied(command=command))
@@ -141,24 +168,67 @@ class RingService(ExpertService):
                     raise InvalidRecordError(str(error.__cause__ or error)) from error
         return messages.Empty()
 
+    async def SubmitConsent(self, request: messages.Json, context: Context) -> messages.Empty:
+        async with self._serve(context, Role.BANK) as identity:
+            consent = Consent.model_validate_json(limit_size(request.data))
+            require(consent.signer == identity.name, f"the consent is of {consent.signer!r}")
+            self._get_coordinator()
+            await self._replica.renewals.wait_until_recorded(identity)
+            try:
+                await self._get_coordinator().term.append(ConsentGiven(consent=consent))
+            except InvalidRecordError as error:
+                await self._catch_up()
+                amendments = self._log.state.amendments
+                is_latest = consent.amendment_id == amendments.latest_id
+                if not (
+                    is_latest and amendments.has_consented(identity.name, consent.amendment_id)
+                ):
+                    raise InvalidRecordError(str(error.__cause__ or error)) from error
+        return messages.Empty()
+
     async def Fetch(self, request: messages.FetchRequest, context: Context) -> None:
         async with self._serve(context, Role.BANK, Role.REPLICA) as identity:
-            if identity.role is Role.REPLICA:
+            if identity.role is Role.REPLICA and not request.attempt_id:
                 read_object = self._replica.store.read_local_object
                 try:
-                    await self._sender.send_object(request, context, read_object, {})
+                    await self._sender.send_object(request, context, read_object)
                 except ObjectUnavailableError as error:
                     await context.abort(grpc.StatusCode.NOT_FOUND, str(error))
                 return
             await self._catch_up()
             await start_reply_stream(context)
-            await self._downloads.serve_object(request, context, identity)
+            if request.attempt_id:
+                await self._downloads.serve_feed(request.attempt_id, context, identity)
+            else:
+                await self._downloads.serve_object(request, context, identity)
 
     async def GetState(self, _request: messages.Empty, context: Context) -> messages.Json:
         async with self._serve(context, *Role) as identity:
             await self._catch_up()
         with self._replica.access.count_processor_time(identity):
-            return messages.Json(data=self._log.state.model_dump_json().encode())
+            return messages.Json(data=self._log.serialize_state())
+
+    async def GetModelStatus(self, request: messages.Json, context: Context) -> messages.Json:
+        async with self._serve(context, *Role, require_membership=False) as identity:
+            await self._shared_catch_up.wait_for_run()
+            # A flag suspends its bank, whose scorers must still learn of it.
+            member = self._log.state.members.get(identity.name)
+            if not (
+                member and member.status == "suspended" and identity.has_same_key(member.identity)
+            ):
+                await self._replica.access.require_member(context, identity)
+            state, last_entry = self._log.state, self._log.last_entry
+            if self._ring_summary is None or self._ring_summary.length != state.length:
+                self._ring_summary = summarize_ring(state)  # Every scoring bank polls this.
+            with self._replica.access.count_processor_time(identity):
+                query = ModelQuery.model_validate_json(limit_size(request.data))
+                status = ModelStatus(
+                    epoch=last_entry.epoch if last_entry else 0,
+                    is_from_leader=self._replica.coordinator is not None,
+                    ring=self._ring_summary,
+                    releases=get_release_statuses(state, query.release_ids),
+                )
+        return messages.Json(data=status.model_dump_json().encode())
 
     async def ListEndLayerVersions(
         self, request: messages.CheckpointId, context: Context
@@ -186,6 +256,8 @@ class RingService(ExpertService):
                 if status.is_ready:
                     reason = f"a current ledger, to check the membership of {identity.name!r}"
                 status = ReplicaStatus.create_waiting(status.name, reason)
+            if identity.role is Role.BANK:  # It names the archives, and quotes their errors.
+                status = status.model_copy(update={"archive": None})
         return messages.Json(data=status.to_bytes())
 
     async def ReadLedger(
@@ -218,9 +290,10 @@ async def run_replica(config: ReplicaConfig) -> None:
                 await serve_replica(replica)
         except LedgerRewoundError as error:
             logger.error("ledger_rewound", error=str(error))
+        except VotersChangedError as error:
+            logger.info("voters_changed", detail=str(error))
         except (DiskFullError, RepairFailedError) as error:
             await wait_for_space(config, error)
-        gc.unfreeze()  # read_snapshot exempted the old replica from collection.
 
 
 async def serve_replica(replica: Replica) -> None:
@@ -232,6 +305,7 @@ async def serve_replica(replica: Replica) -> None:
         "Train": MAX_MESSAGE_BYTES,
     }
     non_member_roles = {
+        "GetModelStatus": list(Role),
         "GetStatus": list(Role),
         "PlanCommand": [Role.OPERATOR],
         "ShowEntry": [Role.OPERATOR],
@@ -251,6 +325,7 @@ async def serve_replica(replica: Replica) -> None:
         get_state,
         replica.sessions.has_quorum,
         replica.store.can_write_objects,
+        replica.archives or None,
     )
     async with AsyncExitStack() as stack:
         try:
@@ -261,7 +336,11 @@ async def serve_replica(replica: Replica) -> None:
             raise
         add_RingServicer_to_server(RingService(replica, ledger), server)  # type: ignore[arg-type]
         server.add_generic_rpc_handlers(
-            [create_echo_handler(access), create_roster_handler(access, credentials.roster)]
+            [
+                create_echo_handler(access),
+                create_roster_handler(access, credentials.roster),
+                create_snapshot_handler(access, replica.snapshots),
+            ]
         )
         await server.start()
         try:

@@ -1,6 +1,7 @@
 """Connected banks: which are alive, and which the leader keeps informed."""
 
 import asyncio
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import filterfalse, islice
 from math import ceil, inf
@@ -8,7 +9,9 @@ from time import monotonic
 
 import structlog
 
+from ringvet.protocol.amendments.documents import AmendmentEnacted
 from ringvet.protocol.decisions import can_appeal
+from ringvet.protocol.document import compute_digest
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.order import get_max_unavailable_count, iterate_successors
@@ -17,11 +20,14 @@ from ringvet.protocol.state import Attempt, RingState
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.voting import get_decisive_count, get_majority
 from ringvet.replica.log import RingLog
+from ringvet.replica.row_claims import RowClaim
 from ringvet.transport import ring_pb2 as messages
 
 logger = structlog.get_logger()
 
 MAX_QUEUED_EVENT_COUNT = 256
+MAX_BATCH_COUNT = 64
+"""Of one claim. An honest bank lists fewer."""
 LINK_OUTAGE_TIMEOUT_FACTOR = 5
 """For how many heartbeat timeouts an outage counts. A takeover needs IMPAIRMENT_TIMEOUT_FACTOR."""
 IDLE_EVENT = messages.FollowEvent(idle=messages.Empty())
@@ -34,9 +40,9 @@ def count_required_banks(state: RingState) -> int:
     Unlike can_reach_quorum, it counts a panel only while the turns wait for it.
     """
     banks = state.list_members(Role.BANK)
-    seat_count = min(state.rules.committee_size, len(banks) - 1)
+    verifier_count = min(state.rules.committee_size, len(banks) - 1)
     count_votes = get_decisive_count if can_appeal(state, banks[0]) else get_majority
-    counts = [len(banks) - get_max_unavailable_count(state), count_votes(seat_count) + 1]
+    counts = [len(banks) - get_max_unavailable_count(state), count_votes(verifier_count) + 1]
     counts += [
         get_majority(len(attempt.panel)) + (attempt.opening.bank is not None)
         for attempt in state.open_attempts.values()
@@ -46,7 +52,7 @@ def count_required_banks(state: RingState) -> int:
 
 
 @dataclass
-class BankSession:
+class BankConnection:
     """One bank's Follow stream."""
 
     bank: str
@@ -54,8 +60,13 @@ class BankSession:
     events: asyncio.Queue[messages.FollowEvent] = field(default_factory=asyncio.Queue)
     closed: asyncio.Event = field(default_factory=asyncio.Event)
     missed_heartbeat_count: int = 0
+    missed_probe_count: int = 0
+    """Unanswered heartbeats to a bank that is not subscribed. They never make it count as dead."""
     is_data_file_rejected: bool = False
     has_only_fraud_rows: bool = False
+    ledger_version: int = 0
+    """The newest that the bank's release can fold."""
+    batch_row_counts: dict[int, int] = field(default_factory=dict)
 
     @property
     def is_awaiting_data(self) -> bool:
@@ -70,6 +81,7 @@ class BankSession:
         self.row_count = request.ready_row_count
         self.is_data_file_rejected = request.is_data_file_rejected
         self.has_only_fraud_rows = request.has_only_fraud_rows
+        self.batch_row_counts = dict(islice(request.batch_row_counts.items(), MAX_BATCH_COUNT))
 
     def send(self, event: messages.FollowEvent) -> None:
         """Queue event, or close the session of a bank that does not read its stream."""
@@ -88,14 +100,13 @@ class SessionRegistry:
 
     def __init__(self, log: RingLog, timeouts: Timeouts, has_bank_checks: bool = True) -> None:
         self._log, self._timeouts, self._has_bank_checks = log, timeouts, has_bank_checks
-        self._sessions: dict[str, BankSession] = {}
-        self._subscribed: dict[str, BankSession] = {}
+        self._sessions: dict[str, BankConnection] = {}
+        self._subscribed: dict[str, BankConnection] = {}
         self._live_banks: set[str] = set()
         self._voting_banks: set[str] = set()
         self._is_leading = False
         self._started_at = monotonic()
         self._lost_at: dict[str, float] = {}
-        self._subscriber_lost_at: dict[str, float] = {}
         self._outage_times: list[float] = []
         """The first and last link outage since a turn was last sealed."""
         self._timed_out_banks: set[str] = set()
@@ -111,29 +122,29 @@ class SessionRegistry:
         )
         log.observers.append(self._observe)
 
-    def open_session(self, session: BankSession) -> None:
+    def open_session(self, session: BankConnection) -> None:
         if self._sessions.get(session.bank) is not session:
             self._sessions[session.bank] = session
             self._send_epoch(session)
             self._update_liveness(session.bank)
 
-    def close_session(self, session: BankSession) -> None:
+    def close_session(self, session: BankConnection) -> None:
         if self._sessions.get(session.bank) is session:
             del self._sessions[session.bank]
             self._record_loss(session.bank)
 
-    def record_heartbeat(self, session: BankSession) -> None:
-        session.missed_heartbeat_count = 0
+    def record_heartbeat(self, session: BankConnection) -> None:
+        session.missed_heartbeat_count = session.missed_probe_count = 0
         if not self.is_alive(session.bank):
             self._update_liveness(session.bank)
 
-    def record_data_status(self, session: BankSession, request: messages.FollowRequest) -> None:
+    def record_data_status(self, session: BankConnection, request: messages.FollowRequest) -> None:
         previous = bool(session.row_count), session.is_awaiting_data
         session.update_data_status(request)
         if previous != (bool(session.row_count), session.is_awaiting_data):
             self._update_liveness(session.bank)
 
-    def get_session(self, bank: str) -> BankSession | None:
+    def get_session(self, bank: str) -> BankConnection | None:
         return self._sessions.get(bank)
 
     def is_alive(self, bank: str) -> bool:
@@ -156,6 +167,9 @@ class SessionRegistry:
 
     def list_rejected_data_banks(self) -> list[str]:
         return [bank for bank, session in self._sessions.items() if session.is_data_file_rejected]
+
+    def list_outdated_banks(self, version: int) -> list[str]:
+        return [bank for bank, item in self._sessions.items() if item.ledger_version < version]
 
     def list_dead_banks(self) -> list[str]:
         return [
@@ -184,7 +198,7 @@ class SessionRegistry:
         return len(state.active_names[Role.BANK]) - absent_count >= count_required_banks(state)
 
     def has_link_outage(self) -> bool:
-        """Return whether most banks, or all subscribed ones, were just lost together."""
+        """Return whether most connected banks were just lost together."""
         return any(monotonic() - time < self._outage_seconds for time in self._outage_times)
 
     def record_turn_timeout(self, bank: str) -> None:
@@ -209,9 +223,10 @@ class SessionRegistry:
     def get_absence_seconds(self, bank: str) -> float:
         return monotonic() - self._lost_at.get(bank, self._started_at)
 
-    def get_row_count(self, bank: str) -> int:
-        """Return the row count that a connected bank claims."""
-        return self._sessions[bank].row_count
+    def get_row_claim(self, bank: str) -> RowClaim:
+        """Call only for a connected bank."""
+        session = self._sessions[bank]
+        return RowClaim(session.row_count, session.batch_row_counts)
 
     def is_needed(self, bank: str) -> bool:
         """Return whether bank is about to vet or train. A follower's answer is an estimate."""
@@ -238,12 +253,22 @@ class SessionRegistry:
         hand-off."""
         self._update_subscriptions(adds_standby=True)
 
-    def _send_epoch(self, session: BankSession) -> None:
+    def _send_epoch(self, session: BankConnection) -> None:
         """An idle bank gets no snapshot, but must resubmit an expert that a recovery abandoned."""
         if self._is_leading and (entry := self._log.last_entry) and entry.epoch:
             session.send(messages.FollowEvent(epoch=entry.epoch))
+        self._send_settings_digest([session])
+
+    def _send_settings_digest(self, sessions: Iterable[BankConnection]) -> None:
+        """Idle banks then load their rows again before they are needed."""
+        entry = self._log.last_entry
+        if self._is_leading and entry and (entry.epoch or self._log.state.amendments.enacted_id):
+            digest = compute_digest(self._log.state.settings.encode())
+            for session in sessions:
+                session.send(messages.FollowEvent(settings_digest=digest))
 
     def _send_heartbeats(self) -> None:
+        self._probe_idle_banks()
         for bank, session in list(self._subscribed.items()):
             session.send(HEARTBEAT_EVENT)
             session.missed_heartbeat_count += 1
@@ -251,34 +276,43 @@ class SessionRegistry:
                 logger.warning("bank_unresponsive", bank=bank)
                 self._record_loss(bank)
 
+    def _probe_idle_banks(self) -> None:
+        """The few subscribed banks cannot show whether they or this replica's link are at fault."""
+        late_banks = {
+            bank for bank, session in self._subscribed.items() if session.missed_heartbeat_count
+        }
+        is_suspected = self._may_be_link_outage(late_banks)
+        for bank, session in self._sessions.items():
+            if not is_suspected:
+                session.missed_probe_count = 0
+            elif bank not in self._subscribed and session.missed_probe_count < self._missed_limit:
+                session.send(HEARTBEAT_EVENT)
+                session.missed_probe_count += 1
+
+    def _may_be_link_outage(self, silent_banks: set[str]) -> bool:
+        """A takeover would interrupt a trainer that the leader still reaches."""
+        attempt = self._log.state.attempt
+        has_trainer = attempt and attempt.slot and attempt.slot.bank not in silent_banks
+        return len(silent_banks) > 1 and not has_trainer
+
     def _record_loss(self, bank: str) -> None:
         now = self._lost_at[bank] = monotonic()
-        if bank in self._subscribed:
-            self._subscriber_lost_at[bank] = now
+        if self._is_leading and self._log.last_entry:
             start = now - self._timeouts.heartbeat_timeout_seconds
-            silent_banks = {name for name, time in self._subscriber_lost_at.items() if time > start}
+            silent_banks = {name for name, time in self._lost_at.items() if time > start}
             silent_banks.update(
                 name
-                for name, session in self._subscribed.items()
-                if session.missed_heartbeat_count > self._missed_limit // 2
+                for name, session in self._sessions.items()
+                if self._is_responsive(session)
+                and max(session.missed_heartbeat_count, session.missed_probe_count)
+                > self._missed_limit // 2
             )
-            is_total = silent_banks >= self._subscribed.keys()
-            # In a large ring, a minority of adjacent banks can be all the subscribed ones.
-            is_majority = len(silent_banks) > get_max_unavailable_count(self._log.state)
-            seconds = now - min(self._outage_times, default=now)
-            is_recent = seconds < self._timeouts.turn_timeout_seconds
-            # A takeover would interrupt a trainer that the leader still reaches.
-            attempt = self._log.state.attempt
-            has_trainer = attempt and attempt.slot and attempt.slot.bank not in silent_banks
-            if (
-                len(silent_banks) > 1
-                and not has_trainer
-                and (is_majority or (is_total and is_recent))
-            ):
+            reachable_banks = set(self.list_connected_banks()) - silent_banks
+            if len(silent_banks) > len(reachable_banks) and self._may_be_link_outage(silent_banks):
                 self._outage_times = [*self._outage_times[:1], now]
         self._update_liveness(bank)
 
-    def _is_responsive(self, session: BankSession) -> bool:
+    def _is_responsive(self, session: BankConnection) -> bool:
         return session.missed_heartbeat_count < self._missed_limit
 
     def _update_liveness(self, bank: str) -> None:
@@ -297,6 +331,8 @@ class SessionRegistry:
             self._outage_times.clear()
             self._timed_out_banks.clear()
             self._slow_link_end_time = -inf
+        if isinstance(entry.record, AmendmentEnacted):
+            self._send_settings_digest(self._sessions.values())
         if self._log.state.last_flag_index == entry.index:
             # A flag reads the archive, which banks lack, so they get a new snapshot instead.
             stale_sessions, self._subscribed = self._subscribed, {}

@@ -1,22 +1,15 @@
-"""The data directory of a simulation: which entry belongs to which bank, and what has changed."""
+"""The data directory of a simulation: which entry belongs to which bank."""
 
 import re
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringvet.consortium.documents import load_document
 from ringvet.data.errors import DataError
-from ringvet.data.tables.sources import compute_source_digest, is_parquet_file, list_source_files
-from ringvet.logs import read_log_events
-from ringvet.protocol.document import Digest, Document
+from ringvet.data.file_lists import list_tables
+from ringvet.data.tables.sources import is_parquet_file
 from ringvet.protocol.validation import MINIMUM_BANK_COUNT
-from ringvet.simulation.report import TurnReport
 from ringvet.simulation.run import RunError
-from ringvet.storage.files import write_atomically
-
-TRAINED_DATA_FILE = "trained-data.json"
 
 _DATA_SUFFIX_PATTERN = re.compile(r"\.(?:csv|tsv|parquet|pq)(?:\.(?:gz|gzip|bz2|xz))?$", re.I)
 
@@ -28,13 +21,6 @@ class DataDirectory:
     bank_files: dict[str, Path]
     option_files: dict[str, Path]
     skip_reasons: list[str]
-
-
-class TrainedData(Document):
-    """The content of each bank's file at its newest turn in the model of a complete run."""
-
-    lap_count: int
-    digests: dict[str, Digest]
 
 
 def scan_data_directory(directory: Path) -> DataDirectory:
@@ -62,59 +48,26 @@ def scan_data_directory(directory: Path) -> DataDirectory:
     return DataDirectory(files, option_files, skip_reasons)
 
 
-def describe_data(bank_files: Mapping[str, Path], lap_count: int) -> TrainedData:
-    """A file that has become unreadable is omitted: its bank has trained on the accepted copy."""
-    digests = {}
-    for name, path in bank_files.items():
-        with suppress(DataError, OSError):
-            digests[name] = compute_source_digest(path)
-    return TrainedData(lap_count=lap_count, digests=digests)
+def _is_data_entry(path: Path) -> bool:
+    return path.is_dir() or bool(_DATA_SUFFIX_PATTERN.search(path.name))
 
 
-def list_untrained_banks(data: TrainedData, trained: TrainedData) -> list[str]:
-    """Return the banks whose file in data differs from the one in trained."""
-    return [name for name, digest in data.digests.items() if trained.digests[name] != digest]
-
-
-def record_trained_data(
-    run_directory: Path, data: TrainedData, turns: Sequence[TurnReport]
-) -> TrainedData:
-    """Store and return the content that turns trained on. Call once the run is complete."""
-    attempt_ids = {turn.bank: turn.attempt_id for turn in turns if turn.in_final_model}
-    previous = _load_record(run_directory)
-    digests = data.digests | (previous.digests if previous else {})
-    for name in data.digests:
-        log_path = run_directory / "banks" / name / "log.jsonl"
-        if digest := _find_turn_digest(log_path, attempt_ids.get(name)):
-            digests[name] = digest
-    trained = TrainedData(lap_count=data.lap_count, digests=digests)
-    write_atomically(run_directory / TRAINED_DATA_FILE, trained.to_bytes())
-    return trained
-
-
-def count_trained_laps(run_directory: Path) -> int:
-    trained = _load_record(run_directory)
-    return trained.lap_count if trained else 0
-
-
-def _load_record(run_directory: Path) -> TrainedData | None:
-    path = run_directory / TRAINED_DATA_FILE
-    return load_document(TrainedData, path) if path.exists() else None
-
-
-def _find_turn_digest(log_path: Path, attempt_id: int | None) -> str | None:
-    """Return the digest of the file that a bank had loaded at attempt_id, or for None its first.
-
-    The log spans every start, however it ended. One of 0.3.0 or earlier has no digests.
-    """
-    digests: dict[int | None, str | None] = {}
-    loaded_digest = None
-    for event in read_log_events(log_path) if log_path.exists() else ():
-        if event["event"] == "data_loaded":
-            digests.setdefault(None, loaded_digest := event.get("content_digest"))
-        elif event["event"] == "turn_started":
-            digests[event["attempt_id"]] = loaded_digest
-    return digests.get(attempt_id)
+def scan_label_directory(directory: Path, bank_names: Collection[str]) -> dict[str, Path]:
+    """Return each bank's directory or file of labels. A bank may get its directory later."""
+    if not directory.is_dir():
+        raise RunError(f"{directory} is not a directory. --labels holds one for each bank.")
+    paths = {name: directory.absolute() / name for name in bank_names}
+    for path in directory.absolute().iterdir():
+        name = _DATA_SUFFIX_PATTERN.sub("", path.name)
+        if path.name.startswith((".", "_")) or not _is_data_entry(path):
+            continue
+        if name not in paths or (paths[name] != path and paths[name].exists()):
+            raise RunError(
+                f"{path} belongs to no bank in --data, or is a bank's second entry. --labels holds "
+                "one directory for each bank, with that bank's name."
+            )
+        paths[name] = path
+    return paths
 
 
 def _find_skip_reason(path: Path) -> str | None:
@@ -124,7 +77,8 @@ def _find_skip_reason(path: Path) -> str | None:
         return None
     if path.is_dir():
         try:
-            list_source_files(path)
+            if not any(map(_is_data_entry, list_tables(path))):
+                return f"{path}: the directory holds no CSV or Parquet files."
         except DataError as error:
             return str(error)
     elif path.suffix == ".toml":

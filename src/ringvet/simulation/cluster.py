@@ -1,39 +1,50 @@
 """A consortium on one machine: one process for each replica and each bank, over mutual TLS."""
 
+import asyncio
 import random
 import socket
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
+from ringvet.bank.experts.training_jobs import ExpertFactory, create_honest_expert
 from ringvet.bank.service import ParticipantFactory, run_bank
-from ringvet.bank.training_jobs import ExpertFactory, create_honest_expert
+from ringvet.consortium.acknowledged_commands import import_commands
 from ringvet.consortium.config import (
+    COMMAND_DIRECTORY,
+    ArchiveSettings,
     BankConfig,
     ClientConfig,
     ReplicaAddress,
     ReplicaConfig,
+    load_config,
     load_replica_config,
     save_config,
 )
 from ringvet.consortium.connection import create_client
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.consortium.local import LocalKits, provision_local_consortium
+from ringvet.consortium.service import lock_kit
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.errors import RingvetError
+from ringvet.ledger.etcd_binary import require_etcd
+from ringvet.ledger.ledger_file import restore_encoding
+from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.timeouts import Timeouts
+from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.service import run_replica
+from ringvet.settings import LearningSettings
 from ringvet.simulation.idle_training import lock_training_slot
 from ringvet.simulation.processes import Child, ProcessInitializer, Supervisor
 from ringvet.simulation.run_directory import claim_run_directory, lock_addresses
-from ringvet.storage.etcd_binary import require_etcd
+from ringvet.storage.files import create_directory
+from ringvet.transport.access import PeerLimits
 from ringvet.transport.client import RingClient
-from ringvet.vetting.settings import LearningSettings
 
 PORT_RANGE = range(10_000, 65_533, 3)
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
@@ -55,7 +66,11 @@ class ClusterSpec:
     timeouts: Timeouts = field(default_factory=Timeouts)
     input_options: Mapping[str, InputOptions] = field(default_factory=dict)
     """By bank. An absent bank has the default options."""
+    row_options: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
+    """By bank, the fields of BankConfig about labels and retention."""
     metrics_addresses: Mapping[str, str] = field(default_factory=dict)
+    archive: ArchiveSettings = field(default_factory=ArchiveSettings)
+    limits: PeerLimits = field(default_factory=PeerLimits)
     device: str = "cpu"
     bank_device: str = "cpu"
     replica_thread_count: int = 1
@@ -106,6 +121,12 @@ def find_free_address() -> str:
     raise RingvetError(f"127.0.0.1 has no three consecutive free ports from {PORT_RANGE.start} up")
 
 
+async def run_locked_replica(config: ReplicaConfig) -> None:
+    """Lock the kit as `replica run` does, since the state directory may be deleted."""
+    with lock_kit(config.kit_directory):
+        await run_replica(config)
+
+
 class LocalCluster(Supervisor):
     """Provisions directory, or reuses it. As a context manager it runs every process.
 
@@ -132,10 +153,7 @@ class LocalCluster(Supervisor):
         )
         self.replica_configs = {name: self._add_replica(name) for name in replica_names}
         self.bank_configs = {name: self._add_bank(name) for name in bank_names}
-        self.operator_config = ClientConfig(
-            kit_directory=self.kits.operator, replicas=self.addresses
-        )
-        save_config(self.operator_config, self.kits.operator.parent / "operator.toml")
+        self.operator_config = self._add_operator()
 
     def __enter__(self) -> Self:
         with ExitStack() as stack:
@@ -174,6 +192,21 @@ class LocalCluster(Supervisor):
             for replica in self.addresses
         ]
 
+    def _add_operator(self) -> ClientConfig:
+        kit, ledger_path = self.kits.operator, self.directory / "ledger.jsonl"
+        path, directory = kit.with_name("operator.toml"), kit.parent / COMMAND_DIRECTORY
+        config = ClientConfig(
+            kit_directory=kit, command_directory=directory, replicas=self.addresses
+        )
+        if not (path.exists() and load_config(path).command_directory):  # A new or upgraded run.
+            create_directory(directory)
+            if ledger_path.exists():
+                lines = map(restore_encoding, ledger_path.read_bytes().splitlines())
+                with suppress(InvalidRecordError):  # The run rewrites a damaged file.
+                    asyncio.run(import_commands(config, [*map(LedgerEntry.from_bytes, lines)]))
+        save_config(config, path)
+        return config
+
     def _add_replica(self, name: str) -> ReplicaConfig:
         spec, kit = self.spec, self.kits.replicas[name]
         config = ReplicaConfig(
@@ -182,6 +215,8 @@ class LocalCluster(Supervisor):
             replicas=tuple(self._route_addresses(name)),
             bind_address=next(item.address for item in self.addresses if item.name == name),
             timeouts=spec.timeouts,
+            archive=spec.archive,
+            limits=spec.limits,
             metrics_address=spec.metrics_addresses.get(name),
             device=spec.device,
             thread_count=spec.replica_thread_count,
@@ -190,7 +225,7 @@ class LocalCluster(Supervisor):
             bind_address = spec.relay_etcd_peer(name, config.etcd_peer_bind_address)
             config = config.model_copy(update={"etcd_peer_bind_address": bind_address})
         save_config(config, kit.with_name("replica.toml"))
-        serve, pid_path = partial(run_replica, config), config.state_directory / "etcd.pid"
+        serve, pid_path = partial(run_locked_replica, config), config.state_directory / "etcd.pid"
         self.add_child(Child("replica", name, serve, kit.with_name("log.jsonl"), pid_path))
         return config
 
@@ -204,6 +239,7 @@ class LocalCluster(Supervisor):
             input=spec.input_options.get(name, DEFAULT_INPUT_OPTIONS),
             device=spec.bank_device,
             thread_count=spec.bank_thread_count,
+            **spec.row_options.get(name, {}),
         )
         save_config(config, kit.with_name("bank.toml"))
         limit_job = partial(

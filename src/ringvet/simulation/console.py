@@ -9,13 +9,14 @@ from statistics import mean, median
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 
-from ringvet.dashboard.page import describe_quality
+from ringvet.consortium.status_warnings import describe_missed_turns
+from ringvet.dashboard.release_quality import NEAR_CHANCE_WARNING, describe_quality, is_near_chance
+from ringvet.ledger.etcd_binary import find_etcd
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.summary import ROLLED_BACK, AttemptSummary, LedgerSummary
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.report import RunReport, TurnReport
 from ringvet.simulation.run import ProgressCallback
-from ringvet.storage.etcd_binary import find_etcd
 
 LOGGED_TURN_INTERVAL = 10
 SHOWN_ITEM_COUNT = 3
@@ -116,13 +117,19 @@ def describe_scores(turns: Iterable[TurnReport]) -> str:
 
 def print_run_summary(directory: Path, report: RunReport) -> None:
     console.print(f"Turns: {describe_turns(report.turns)}")
+    if missed_turns := [(turn.lap, turn.bank) for turn in report.missed_turns]:
+        print_warnings([describe_missed_turns(missed_turns)])
     console.print(
         f"Of {report.bank_count} banks, {report.expert_count} have an accepted expert and "
         f"{report.local_model_count} a local model"
     )
     if report.release_quality:
         console.print(f"Release, on held-out rows: {describe_quality(report.release_quality)}")
-    if not report.is_quality_established:
+        if is_near_chance(report.release_quality):
+            print_warnings([f"do not use this release: {NEAR_CHANCE_WARNING}"])
+    if report.release_shortfall:
+        print_warnings([f"the release is below a flagged one: its {report.release_shortfall}"])
+    elif not report.is_quality_established:
         console.print("Quality not established: the audit had no earlier release or too few rows")
     if any(turn.score for turn in report.turns):
         console.print(f"Highest mean scores (1 refuses a turn): {describe_scores(report.turns)}")

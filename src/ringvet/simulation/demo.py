@@ -1,6 +1,6 @@
 """ringvet demo: the same attacks against the vetted ring and against an undefended one."""
 
-from concurrent.futures import ThreadPoolExecutor
+import asyncio
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -19,7 +19,7 @@ from ringvet.simulation.attacks.triggers import describe_trigger
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.simulation.console import RunDisplay, console, describe_turns, print_next_steps
 from ringvet.simulation.demo_attack import DemoAttack, plan_demo_attack
-from ringvet.simulation.planning import plan_simulation, resolve_options
+from ringvet.simulation.planning import plan_simulation, resolve_options, resolve_schema
 from ringvet.simulation.report import RunReport
 from ringvet.simulation.run import ProgressCallback, RunError, run_simulation
 from ringvet.simulation.run_directory import claim_run_directory
@@ -64,12 +64,12 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
     options = resolve_options(
         directory,
         names,
-        workload.schema,
         replica_count=replica_count,
         seed=seed,
         policy="ringvet",
         lap_count=LAP_COUNT,
     )
+    resolve_schema(directory, workload.schema)
     claim_run_directory(directory, ["data", "control"])
     bank_files = workload.write_files(directory / "data")
     spec = plan_simulation(bank_files, workload.schema, **options)
@@ -98,17 +98,19 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
             raise RunError("the demo was stopped")
         show(summary)
 
-    with RunDisplay() as display, ThreadPoolExecutor() as executor:
-        futures = [
-            executor.submit(
-                run_simulation, *run, partial(show_progress, display.add_run(title, run[1]))
-            )
-            for title, run in runs.items()
-        ]
+    async def run_simulations(display: RunDisplay) -> list[RunReport]:
+        loop, simulations = asyncio.get_running_loop(), []
+        for title, (path, run_spec) in runs.items():
+            on_progress = partial(show_progress, display.add_run(title, run_spec))
+            simulate = partial(run_simulation, path, run_spec, on_progress, loop=loop)
+            simulations.append(asyncio.to_thread(simulate))
         try:
-            reports = [future.result() for future in futures]
+            return await asyncio.gather(*simulations)
         finally:
             stopping.set()
+
+    with RunDisplay() as display:
+        reports = asyncio.run(run_simulations(display))
     columns = [
         describe_run(path, report, workload, attack)
         for (path, _), report in zip(runs.values(), reports, strict=True)
@@ -119,7 +121,8 @@ def run_demo(directory: Path, replica_count: int | None, seed: int) -> None:
     console.print(table)
     console.print(
         "Attack success is the share of caught fraud that the hidden trigger lets through. In the "
-        "vetted ring, honest experts and the local model keep a floor under fraud_score. The "
+        "vetted ring, the stream check scales down accepted turns whose gradient is concentrated, "
+        "and honest experts and the local model keep a floor under fraud_score. The "
         "figures are the median honest bank's, on unseen rows."
     )
     print_next_steps(directory, reports[0], str(directory / "data" / "test.csv"))

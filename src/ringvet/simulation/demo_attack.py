@@ -12,12 +12,12 @@ from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
 from ringvet.model.weights import Weights
 from ringvet.protocol.rules import RingRules
+from ringvet.settings import LearningSettings
 from ringvet.simulation.attacks.attacker import Attacker
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import Attack, AttackScenario, create_scenario
 from ringvet.simulation.attacks.workload import Workload
 from ringvet.vetting.participant import Participant
-from ringvet.vetting.settings import LearningSettings
 
 # Six possible values, four of them in columns that predict fraud: no search family covers that.
 HIDDEN_TRIGGER_PARTS = ("high_signal_columns", "rare_category")

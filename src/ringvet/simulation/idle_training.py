@@ -1,22 +1,22 @@
 """Shares one machine among the banks' training of experts and local models, and waits for it."""
 
 import asyncio
-import fcntl
 import sys
 import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from ringvet.bank.accepted_data import get_accepted_config
-from ringvet.bank.data_admission import find_load_failure, is_data_file_accepted
-from ringvet.bank.data_file import compute_source_key
-from ringvet.bank.idle_training import is_expert_current, is_local_model_current
+from ringvet.bank.background_training import is_expert_current, is_local_model_current
+from ringvet.bank.rows.configured_files import has_unexamined_files, list_import_errors
+from ringvet.bank.rows.manifest import load_manifest
+from ringvet.consortium.bank_settings import get_adopted_path, load_bank_settings
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.status import describe_blocked_experts
 from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
 from ringvet.model.threads import count_usable_cores
+from ringvet.storage.locks import create_file_lock
 
 POLL_INTERVAL_SECONDS = 0.2
 SILENT_SECONDS = 2.0
@@ -28,26 +28,33 @@ def lock_training_slot(directory: Path, bank_index: int) -> Iterator[None]:
     """Let half as many banks train as there are cores, to leave memory and cores for the ring."""
     slot_count = max(1, count_usable_cores() // 2)
     directory.mkdir(exist_ok=True)
-    with (directory / f"{bank_index % slot_count}.lock").open("w") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+    with create_file_lock(directory / f"{bank_index % slot_count}.lock"):
         yield
 
 
+def _get_adopted_schema(config: BankConfig, charter_schema: Schema) -> Schema:
+    is_amended = get_adopted_path(config).exists()
+    return load_bank_settings(config).data_schema if is_amended else charter_schema.founding_schema
+
+
 def is_training(config: BankConfig, schema: Schema, awaits_expert: bool = True) -> bool:
-    """Return whether a bank has yet to examine its data file, or to train on its accepted data."""
+    """Return whether a bank has yet to examine a file, or to train on its stored rows."""
     with suppress(DataError, OSError):
-        if not (is_data_file_accepted(config, schema) or find_load_failure(config, schema)):
+        schema = _get_adopted_schema(config, schema)
+        if has_unexamined_files(config, schema):
             return True
-        key = compute_source_key(get_accepted_config(config), schema)
+        if not ((manifest := load_manifest(config.state_directory)) and manifest.batches):
+            return False
+        key = manifest.compute_data_key(config.label_delay_days)
         is_expert_pending = awaits_expert and not is_expert_current(config, key)
-        return is_expert_pending or not is_local_model_current(config, key)
+        return is_expert_pending or not is_local_model_current(config, key, schema)
     return False
 
 
 def _print_load_failures(configs: Mapping[str, BankConfig], schema: Schema) -> None:
     for name, config in configs.items():
         with suppress(DataError, OSError):
-            if message := find_load_failure(config, schema):
+            for message in list_import_errors(config, _get_adopted_schema(config, schema)):
                 print(f"warning: bank {name}: {message}", file=sys.stderr)
 
 

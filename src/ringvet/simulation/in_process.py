@@ -22,10 +22,11 @@ from ringvet.consortium.authority import Authority
 from ringvet.consortium.founding import found_consortium
 from ringvet.consortium.kits import PrivateKeys
 from ringvet.consortium.local import OPERATOR_NAME
-from ringvet.model.delta import Delta
+from ringvet.model.codec.delta import Delta
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import Weights, compute_weights_digest, create_initial_weights
 from ringvet.protocol.commands import Action, Command
+from ringvet.protocol.continuous import is_release_postponed
 from ringvet.protocol.decisions import is_run_complete
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.end_layer_versions import EndLayerVersion
@@ -35,17 +36,17 @@ from ringvet.protocol.records import DELTA, Charter, CommandApplied, RunStarted
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.state import Attempt, Checkpoint
 from ringvet.protocol.timeouts import Timeouts
-from ringvet.replica.candidates import CandidateBuilder
-from ringvet.replica.coordinator import Coordinator
+from ringvet.replica.leader.candidates import CandidateBuilder
+from ringvet.replica.leader.context import LeaderContext
+from ringvet.replica.leader.coordinator import Coordinator
 from ringvet.replica.log import RingLog
 from ringvet.replica.receipts import ReceiptWriter
 from ringvet.replica.store import CheckpointStore
-from ringvet.replica.term import Term
+from ringvet.settings import LearningSettings
 from ringvet.simulation import in_process_links as links
 from ringvet.storage.objects import ObjectStore
 from ringvet.vetting.participant import Participant
 from ringvet.vetting.policies import create_policy
-from ringvet.vetting.settings import LearningSettings
 
 NO_TIMEOUTS = Timeouts.model_validate(
     dict.fromkeys(Timeouts.model_fields, 1e12) | {"heartbeat_interval_seconds": 1}
@@ -87,7 +88,7 @@ class InProcessRing:
         audit_turn_count: int = 0,
     ) -> None:
         self._audit_turn_count = audit_turn_count
-        self.settings, self.participants, self.seed = settings, participants, seed
+        self.settings, self.participants, self.seed = settings, dict(participants), seed
         self.policy = create_policy(settings)
         self.entries: list[LedgerEntry] = []
         self.loop, self._directory = (
@@ -111,15 +112,14 @@ class InProcessRing:
         log, model, signer = self._log, self.settings.model, self._signers[links.REPLICA_NAME]
         objects = ObjectStore(Path(self._directory.name) / "objects")
         self._store = store = CheckpointStore(log, objects, self._client, model)
-        row_counts = {name: item.dataset.row_count for name, item in self.participants.items()}
         seeds = (compute_digest(f"draw {index} of {self.seed}".encode()) for index in count())
-        sessions = links.MemorySessions(row_counts, self.policy.has_bank_checks)
-        self.term = term = Term(
+        sessions = links.MemorySessions(self.participants, self.policy.has_bank_checks)
+        self.term = term = LeaderContext(
             log, links.MemoryLeadership(), sessions, NO_TIMEOUTS, 0, seeds.__next__
         )
         builder = CandidateBuilder(store, self.policy, model, "cpu")
         self._coordinator = self._client.coordinator = Coordinator(
-            term, self.settings, self.policy, self.evidence, store, builder
+            term, self.policy, self.evidence, store, builder
         )
         self._receipts = ReceiptWriter(
             log, store, self.policy, signer, self._coordinator.add_receipt
@@ -175,6 +175,17 @@ class InProcessRing:
         """Apply an operator's command."""
         self.loop.run_until_complete(self.term.append(self.sign_action(action)))
 
+    def replace_participant(self, participant: Participant) -> None:
+        """Give a bank other rows. Call between steps."""
+        self.participants[participant.name] = participant
+        self._workspaces[participant.name].participant = participant
+
+    def start_lap(self) -> None:
+        """In an idle continuous ring, start a lap for the banks that claim new rows, if any do."""
+        starter = self._coordinator.lap_starter
+        if claimants := starter.list_claimants():
+            self.loop.run_until_complete(starter.start_lap(claimants))
+
     def run(self, on_release: Callable[[Checkpoint], None] = lambda release: None) -> None:
         """Run until the tip is released or the ring pauses."""
         audit = self.state.audit
@@ -185,7 +196,8 @@ class InProcessRing:
 
     def run_step(self) -> bool:
         """Plan a lap, open a release or decide an attempt. Return False if the run is over."""
-        if is_run_complete(self.state) or self.state.pause_reason is not None:
+        is_idle = is_run_complete(self.state) or is_release_postponed(self.state)
+        if is_idle or self.state.pause_reason is not None:
             return False
         if (audit := self.state.audit) and self._is_decision_due(audit):
             leader = self._coordinator.run_audit()
@@ -242,7 +254,7 @@ class InProcessRing:
         return next(names, "")
 
     async def _wait_for_vote(self, attempt: Attempt, bank: str) -> None:
-        ballot = self._coordinator.find_ballot(attempt.id)
+        collector = self._coordinator.find_vote_collector(attempt.id)
         await self._log.changes.wait_until(
-            lambda: ballot is None or any(item.signer == bank for item in ballot.verdicts)
+            lambda: collector is None or any(item.signer == bank for item in collector.verdicts)
         )

@@ -12,12 +12,14 @@ from ringvet.protocol.identity import Identity
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Receipt, Verdict
 from ringvet.protocol.validation import InvalidRecordError
-from ringvet.replica.coordinator import Coordinator
+from ringvet.replica.leader.coordinator import Coordinator
+from ringvet.replica.leader.training import TrainingStream
 from ringvet.replica.log import RingLog
-from ringvet.replica.training import TrainingStream
+from ringvet.replica.row_claims import RowClaim
 from ringvet.storage.files import Buffer
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
+from ringvet.vetting.participant import Participant
 
 REPLICA_NAME = "replica"
 
@@ -60,7 +62,7 @@ class MemoryLeadership:
 class MemorySessions:
     """Every bank is connected, and reads the leader's own state."""
 
-    row_counts: Mapping[str, int]
+    participants: Mapping[str, Participant]
     has_bank_checks: bool
 
     def is_alive(self, bank: str) -> bool:
@@ -70,16 +72,17 @@ class MemorySessions:
         return []
 
     def can_vote(self, bank: str) -> bool:
-        return self.row_counts[bank] > 0 or not self.has_bank_checks
+        return self.participants[bank].dataset.row_count > 0 or not self.has_bank_checks
 
     def list_non_voting_banks(self) -> list[str]:
-        return [bank for bank in self.row_counts if not self.can_vote(bank)]
+        return [bank for bank in self.participants if not self.can_vote(bank)]
 
     def get_absence_seconds(self, bank: str) -> float:
         return inf
 
-    def get_row_count(self, bank: str) -> int:
-        return self.row_counts[bank]
+    def get_row_claim(self, bank: str) -> RowClaim:
+        participant = self.participants[bank]
+        return RowClaim(participant.dataset.row_count, participant.batch_row_counts)
 
     def has_link_outage(self) -> bool:
         return False
@@ -143,7 +146,7 @@ class MemoryClient:
     coordinator: Coordinator
     replica_names = (REPLICA_NAME,)
 
-    def get_stub(self, replica: str) -> Self:
+    def get_stub(self, replica: str, bulk: bool = False) -> Self:
         return self
 
     def Train(self) -> MemoryCall:  # noqa: N802

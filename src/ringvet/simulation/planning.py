@@ -12,10 +12,12 @@ from ringvet.consortium.config import read_toml
 from ringvet.consortium.documents import load_document
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.consortium.settings import override_settings
+from ringvet.data.errors import SchemaError
 from ringvet.data.loading import count_rows
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.schema import Schema
-from ringvet.data.validation import FileReport, merge_warnings, validate_file
+from ringvet.data.schema_growth import grow_schema
+from ringvet.ledger.etcd_binary import find_etcd
 from ringvet.model.config import LARGE_PRESETS, MODEL_PRESETS, choose_model_config, find_preset_name
 from ringvet.model.schedule import choose_training_config
 from ringvet.model.threads import count_usable_cores
@@ -25,43 +27,29 @@ from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import Charter, CommandApplied
 from ringvet.protocol.rules import RingRules
+from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.validation import InvalidRecordError
-from ringvet.simulation.bank_files import count_trained_laps, scan_data_directory
+from ringvet.settings import LearningSettings, TurnKind
+from ringvet.simulation.bank_files import scan_data_directory
 from ringvet.simulation.cluster import ClusterSpec
 from ringvet.simulation.run import RunError
 from ringvet.simulation.run_directory import EXTENSION_FILE, RunExtension
-from ringvet.storage.etcd_binary import find_etcd
+from ringvet.simulation.trained_data import count_trained_laps
 from ringvet.storage.files import write_atomically
 from ringvet.vetting.panel import choose_audit_panel_size
 from ringvet.vetting.policies import create_policy
-from ringvet.vetting.settings import LearningSettings
 
 DEFAULT_REPLICA_COUNT = 3
 VALIDATION_THREAD_COUNT = 4
 RANK_POLICIES = ("safesplit", "zorro")
+LARGE_LOCAL_TURN_TIMEOUTS = Timeouts(
+    first_step_timeout_seconds=600, step_timeout_seconds=600, turn_timeout_seconds=86_400
+)
+"""These include the backbone's computation, for which a simulated bank has few threads."""
 
 
 def find_bank_files(directory: Path) -> dict[str, Path]:
     return scan_data_directory(directory).bank_files
-
-
-def check_bank_files(
-    bank_files: Mapping[str, Path], schema: Schema, input_options: Mapping[str, InputOptions]
-) -> list[str]:
-    """Read every file before a run claims its directory. Return warnings, or raise DataError."""
-
-    def validate_unless_empty(name: str) -> FileReport | None:
-        path, options = bank_files[name], input_options[name]
-        return validate_file(path, schema, options) if count_rows(path, schema, options) else None
-
-    with ThreadPoolExecutor(VALIDATION_THREAD_COUNT) as executor:
-        reports = list(filter(None, executor.map(validate_unless_empty, bank_files)))
-    if not any(report.fraud_count for report in reports):
-        raise RunError(
-            f"no row of any file has a true {schema.label!r}, so nothing can be learnt. If another "
-            "value marks fraud, name it with --fraud-value."
-        )
-    return merge_warnings(reports)
 
 
 def choose_replica_count() -> int:
@@ -77,13 +65,15 @@ def plan_learning(
     order: Literal["shuffled", "fixed"] = "shuffled",
     policy: str = "ringvet",
     model: str = "small",
+    turn_kind: TurnKind = "split",
 ) -> tuple[LearningSettings, RingRules]:
     """Return the default settings and rules for banks with row_counts."""
     training, lap_count = choose_training_config(row_counts, lap_count)
     settings = LearningSettings(
         policy=policy,
+        turn_kind=turn_kind,
         data_schema=schema,
-        model=choose_model_config(model, schema.level_counts, sum(row_counts)),
+        model=choose_model_config(model, schema.founding_schema.level_counts, sum(row_counts)),
         training=training,
     )
     rules = RingRules(
@@ -115,6 +105,7 @@ def plan_simulation(
     settings, rules = plan_learning(row_counts, schema, seed=seed, model=model, **learning_options)
     # The small models are faster on one thread. A large one has 7 verifiers working at once.
     core_count = count_usable_cores() if model in LARGE_PRESETS else 1
+    has_large_local_turns = settings.turn_kind == "local" and model in LARGE_PRESETS
     return ClusterSpec(
         bank_files,
         settings,
@@ -124,6 +115,7 @@ def plan_simulation(
         input_options=input_options,
         replica_thread_count=core_count,
         bank_thread_count=max(1, core_count // (rules.committee_size + 1)),
+        timeouts=LARGE_LOCAL_TURN_TIMEOUTS if has_large_local_turns else Timeouts(),
     )
 
 
@@ -140,16 +132,40 @@ def override_spec(
         write_atomically(copy_path, content)
     # settings_path may be copy_path itself, after an edit.
     digest_path, digest = copy_path.with_suffix(".digest"), compute_digest(content).encode()
-    if not (directory / CHARTER_FILE).exists() or (
-        copy_path.exists()
-        and not (digest_path.exists() or _contradicts_charter(directory, copy_path))
-    ):
+    if not (directory / CHARTER_FILE).exists():
         write_atomically(digest_path, compute_digest(copy_path.read_bytes()).encode())
-    if not digest_path.exists() or digest_path.read_bytes() != digest:
+    if digest_path.exists():
+        is_same = digest_path.read_bytes() == digest
+    else:
+        is_same = copy_path.exists() and _admit_settings(directory, settings_path)
+    if not is_same:
         raise RunError(f"{directory} holds a run with other settings. Choose another --output.")
     if lap_count is not None:
         rules = rules.model_copy(update={"lap_count": lap_count})
     return replace(spec, settings=settings, rules=rules)
+
+
+def _admit_settings(directory: Path, settings_path: Path) -> bool:
+    """For a run of 0.3.0 or earlier, which has no digest and whose copy may have been edited.
+
+    The file must agree with the charter, and have every key that the run is known to have set.
+    """
+    keys_path, keys = directory / "settings.keys", _list_keys(read_toml(settings_path))
+    known_keys = set(keys_path.read_text().split()) if keys_path.exists() else set()
+    if not _contradicts_charter(directory, copy_path := directory / "settings.toml"):
+        known_keys |= _list_keys(read_toml(copy_path))
+    if _contradicts_charter(directory, settings_path) or not keys >= known_keys:
+        return False
+    write_atomically(keys_path, "\n".join(sorted(keys)).encode())
+    return True
+
+
+def _list_keys(table: Mapping[str, Any], prefix: str = "") -> set[str]:
+    """Return the dotted name of each value in a TOML table."""
+    keys = set()
+    for key, value in table.items():
+        keys |= _list_keys(value, f"{prefix}{key}.") if isinstance(value, dict) else {prefix + key}
+    return keys
 
 
 def _list_commanded_lap_counts(ledger_path: Path) -> list[int]:
@@ -186,17 +202,32 @@ def load_stored_options(directory: Path) -> dict[str, Any]:
         lap_counts.append(load_document(RunExtension, path).lap_count)
     return ({"model": preset} if preset in MODEL_PRESETS else {}) | {
         "bank_names": {item.name for item in identities if item.role is Role.BANK},
-        "schema": settings.data_schema,
         "replica_count": sum(item.role is Role.REPLICA for item in identities),
         "seed": charter.seed,
         "order": charter.rules.order,
         "policy": settings.policy,
+        "turn_kind": settings.turn_kind,
         "lap_count": max(lap_counts) or None,
     }
 
 
+def resolve_schema(directory: Path, schema: Schema) -> Schema:
+    """Return schema, with the columns and levels that a run to be resumed lacks marked as added."""
+    if not (directory / CHARTER_FILE).exists():
+        return schema
+    charter = load_document(Charter, directory / CHARTER_FILE)
+    try:
+        return grow_schema(
+            LearningSettings.model_validate_json(charter.settings).data_schema, schema
+        )
+    except SchemaError as error:
+        raise RunError(
+            f"{directory} holds a run with a different schema: {error} Or choose another --output."
+        ) from error
+
+
 def resolve_options(
-    directory: Path, bank_names: Iterable[str], schema: Schema, **options: object
+    directory: Path, bank_names: Iterable[str], **options: object
 ) -> dict[str, Any]:
     """Fill options that are None from a run to be resumed, and refuse those that contradict it."""
     stored = load_stored_options(directory)
@@ -208,10 +239,10 @@ def resolve_options(
             "must be in both the run and --data, or in neither. Restore --data, or choose another "
             "--output."
         )
-    for key, value in (given | {"schema": schema}).items():
+    for key, value in given.items():
         is_extension = key == "lap_count" and given[key] >= (stored.get(key) or 0)
         if not is_extension and stored.get(key, value) != value:
-            detail = "" if key == "schema" else f" ({stored[key]}, not {value})"
+            detail = f" ({stored[key]}, not {value})"
             raise RunError(
                 f"{directory} holds a run with a different {key}{detail}. Resume it with its own "
                 "options, or choose another --output."

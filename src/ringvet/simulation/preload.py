@@ -12,12 +12,14 @@ os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
 
 gc.disable()
 for module_name in (
-    "opacus.accountants.analysis.gdp",
     "ringvet.bank.service",
     "ringvet.replica.service",
     "ringvet.simulation.run",
+    "ringvet.model.kernels.layers",
 ):
     importlib.import_module(module_name)
+# Each process would otherwise repeat this before it loads its first kernel.
+importlib.import_module("numba.core.registry").cpu_target.target_context.refresh()
 
 # Without this, the first collection in each child writes to, and so copies, every shared object.
 gc.freeze()

@@ -24,6 +24,8 @@ import structlog
 from ringvet.concurrency import run_until_signalled
 from ringvet.errors import RingvetError
 from ringvet.logs import configure_logging, read_log_events
+from ringvet.model.openmp import REPLICA_SPIN_COUNT, limit_spin_count
+from ringvet.storage.arrow_pool import route_arrow_to_heap
 from ringvet.storage.files import DiskFullError, write_atomically
 
 ProcessInitializer = Callable[[str, str], None]
@@ -114,6 +116,8 @@ def create_socket_directory() -> None:
 def start_fork_server(*module_names: str) -> None:
     """Start the fork server unless it runs, without waiting for it to import module_names."""
     create_socket_directory()
+    limit_spin_count(REPLICA_SPIN_COUNT)
+    route_arrow_to_heap()
     multiprocessing.set_forkserver_preload([*module_names, "ringvet.simulation.preload"])
     multiprocessing.forkserver.ensure_running()
 

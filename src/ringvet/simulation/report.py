@@ -30,6 +30,11 @@ class TurnReport(Document):
     in_final_model: bool
 
 
+class MissedTurn(Document):
+    bank: str
+    lap: int
+
+
 class RunReport(Document):
     """docs/simulation.md defines each field."""
 
@@ -40,6 +45,7 @@ class RunReport(Document):
     release_id: int
     release_quality: Quality | None
     is_quality_established: bool = False
+    release_shortfall: str = ""
     elapsed_seconds: float
     rows_per_second: float
     handoff_seconds_p50: float | None
@@ -53,6 +59,7 @@ class RunReport(Document):
     export_warnings: ExportWarnings = Field(default_factory=dict)
     watchlist: tuple[str, ...]
     turns: tuple[TurnReport, ...]
+    missed_turns: tuple[MissedTurn, ...] = ()
 
 
 def count_fetched_bytes(cluster: LocalCluster) -> int:
@@ -90,6 +97,7 @@ def create_report(
         release_id=state.release.id,
         release_quality=summarize_quality(summary.attempts[state.release.id].audits),
         is_quality_established=state.release.is_quality_established,
+        release_shortfall=state.release.shortfall,
         elapsed_seconds=elapsed_seconds,
         rows_per_second=sum(t.row_count for t in turns if t.id in kept_ids) / elapsed_seconds,
         handoff_seconds_p50=handoff.p50_seconds if handoff else None,
@@ -106,6 +114,9 @@ def create_report(
         inactive_banks=tuple(name for name in cluster.bank_configs if not state.is_active(name)),
         export_warnings=warnings,
         watchlist=tuple(describe_watchlist(summary)),
+        missed_turns=tuple(
+            MissedTurn(bank=bank, lap=lap) for lap, bank in summary.list_missed_turns()
+        ),
         turns=tuple(
             TurnReport.model_validate(
                 {key: getattr(turn, key, None) for key in TurnReport.model_fields}

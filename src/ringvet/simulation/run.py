@@ -1,7 +1,6 @@
 """Runs a local cluster to its final release, and writes the run's outputs."""
 
 import asyncio
-import fcntl
 import re
 import sys
 import time
@@ -10,13 +9,12 @@ from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from itertools import pairwise
+from math import inf
 from multiprocessing import get_context
 from pathlib import Path
 
 import torch
 
-from ringvet.bank.release_download import select_parts
-from ringvet.bank.serving import export_release
 from ringvet.consortium.acknowledged_commands import (
     is_superseded,
     list_undone_actions,
@@ -45,6 +43,9 @@ from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CandidateSealed, CommandApplied, RingPaused
 from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import LedgerSummary
+from ringvet.serving.assembly import export_release
+from ringvet.serving.release_download import select_parts
+from ringvet.simulation.amendments import advance_amendment
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
 from ringvet.simulation.etcd_startup import EtcdStartupCheck
 from ringvet.simulation.idle_training import wait_for_idle_training
@@ -59,12 +60,14 @@ from ringvet.simulation.run_directory import (
 from ringvet.simulation.startup import start_banks_then_replicas
 from ringvet.storage.buffers import retain_freed_memory
 from ringvet.storage.files import choose_archive_path, write_atomically
+from ringvet.storage.locks import lock_directory
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError, RingClient
 
 POLL_INTERVAL_SECONDS = 0.5
 """Each poll interrupts the leader's training steps for several milliseconds."""
 STALL_CHECK_INTERVAL_SECONDS = 3.0
 STALL_WARNING_SECONDS = 30.0
+MAX_MISSED_ROUND_COUNT = 2
 MAX_CONCURRENT_EXPORT_COUNT = 8
 
 ProgressCallback = Callable[[LedgerSummary], None]
@@ -77,14 +80,13 @@ class RunError(RingvetError):
 
 
 @contextmanager
-def lock_directory(directory: Path) -> Iterator[list[float]]:
+def lock_run(directory: Path) -> Iterator[list[float]]:
     """Exclude other simulations from directory, and yield the time of each start in it so far."""
     claim_run_directory(directory)
-    with (directory / START_TIMES_FILE).open("a+") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise RunError(f"another simulation is running in {directory}") from None
+    with (
+        lock_directory(directory, RunError(f"another simulation is running in {directory}")),
+        (directory / START_TIMES_FILE).open("a+") as file,
+    ):
         print(time.time(), file=file, flush=True)
         file.seek(0)
         # A crash may have cut a line short, and the next start then continued it.
@@ -104,8 +106,10 @@ class RunMonitor:
         self.expert_blocking_banks: tuple[str, ...] = ()
         self._cluster, self._on_progress = cluster, on_progress
         self._entries: list[LedgerEntry] = []
-        self._actions = list(actions)
+        self._actions, schema = list(actions), cluster.spec.settings.data_schema
+        self._grown_schema = schema if schema.columns[-1].is_added else None
         self._handled_actions: set[Action] = set()
+        self._initial_round_count: float = inf
         self._has_set_lap_count = self._are_outputs_stale = False
         self._start_unix_seconds, self._last_warning = time.time(), ""
         path = cluster.directory / "ledger.jsonl"
@@ -202,6 +206,10 @@ class RunMonitor:
                         raise  # The exports would have flagged turns.
                     print(f"Warning: the repetition was refused: {error}", file=sys.stderr)
             self._handled_actions.add(action)
+        if self._grown_schema:  # Before the extension, whose turns are to train the new columns.
+            if await advance_amendment(self._cluster, client, self._grown_schema):
+                self._grown_schema = None
+            return False
         if extension:
             await self._submit_action(client, extension)
             return False
@@ -212,6 +220,13 @@ class RunMonitor:
             raise RunError(
                 f"the ring paused itself: {state.pause_reason}. For a simulation, repeat the "
                 "command with --flag-bank BANK or --reset-reference."
+            )
+        self._initial_round_count = min(self._initial_round_count, state.missed_round_count)
+        if state.missed_round_count >= self._initial_round_count + MAX_MISSED_ROUND_COUNT:
+            raise RunError(
+                "the run is not complete: most banks keep missing their turns. `ringvet report` on "
+                "its ledger.jsonl shows why. Free the machine's cores, or use a smaller model. The "
+                "same command resumes the run."
             )
         if time.monotonic() - self._stall_check_time >= STALL_CHECK_INTERVAL_SECONDS:
             await self._raise_if_votes_are_blocked(client)
@@ -405,20 +420,27 @@ def run_simulation(
     on_progress: ProgressCallback | None = None,
     disturb: Disturbance | None = None,
     actions: Sequence[Action] = (),
+    loop: asyncio.AbstractEventLoop | None = None,
 ) -> RunReport:
     """Train until the final release, resuming if directory holds a run. Leaves nothing running.
 
-    actions are an operator's commands, applied once the cluster has started.
+    actions are an operator's commands, applied once the cluster has started. Concurrent runs must
+    share a loop that runs on another thread: gRPC has one completion queue for the process, and
+    one loop raises an exception if it takes a completion for another that has been closed.
     """
     torch.set_num_threads(1)  # The cores belong to the children.
     with (
-        lock_directory(directory) as start_times,
+        lock_run(directory) as start_times,
         LocalCluster(directory, spec, starts_processes=False) as cluster,
     ):
         monitor = RunMonitor(cluster, on_progress, actions)
         try:
             start_banks_then_replicas(cluster)
-            warnings = asyncio.run(train_and_export(cluster, monitor, disturb))
+            training = train_and_export(cluster, monitor, disturb)
+            if loop:
+                warnings = asyncio.run_coroutine_threadsafe(training, loop).result()
+            else:
+                warnings = asyncio.run(training)
         except KeyboardInterrupt:
             raise RunError("interrupted. The same command resumes the run.") from None
         finally:

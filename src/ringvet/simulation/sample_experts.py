@@ -7,8 +7,9 @@ from typing import Literal
 
 import torch
 
-from ringvet.model.ensemble.expert import MAX_EXPERT_BYTES, Expert
-from ringvet.model.ensemble.expert_bins import BinLayout
+from ringvet.model.experts.bins import BinLayout
+from ringvet.model.experts.expert import Expert
+from ringvet.model.experts.format import MAX_EXPERT_BYTES
 
 SampleKind = Literal["valid", "empty", "nan", "wrong_shape", "pickle", "oversized", "flooding"]
 DETECTOR_COUNT = 16

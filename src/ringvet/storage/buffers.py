@@ -43,16 +43,27 @@ def reserve_buffer(size: int) -> None:
 
 
 @cache
+def _load_glibc() -> ctypes.CDLL | None:
+    return ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
+
+
+def trim_heap() -> None:
+    """Return the free pages of glibc's heaps to the operating system, those between blocks too."""
+    if libc := _load_glibc():
+        libc.malloc_trim(0)
+
+
+@cache
 def retain_freed_memory() -> None:
     """Make glibc keep freed blocks, such as activations, for the next step."""
-    if platform.libc_ver()[0] == "glibc":
-        libc = ctypes.CDLL(None)
-        libc.malloc_trim(0)
+    trim_heap()
+    if libc := _load_glibc():
         for parameter, value in _MALLOPT_VALUES.items():
             libc.mallopt(parameter, value)
 
 
 def release_free_buffers() -> None:
-    """Return the spare buffers to the operating system. Call before a long idle period."""
+    """Return spare buffers and free pages to the operating system, before a long idle period."""
     for buffers in list(_free_buffers.values()):
         buffers.clear()
+    trim_heap()

@@ -1,6 +1,7 @@
 """File operations whose results survive a power loss."""
 
 import errno
+import fcntl
 import fnmatch
 import itertools
 import os
@@ -8,6 +9,7 @@ import secrets
 import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import cache
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,7 +18,10 @@ from ringvet.storage.failpoints import reach_failpoint
 
 Buffer = bytes | bytearray | memoryview
 
+PRIVATE_FILE_MODE = 0o600
 TEMPORARY_SUFFIX = ".partial"
+_TEMPORARY_PATTERN = f".*.{'[0-9a-f]' * 12}{TEMPORARY_SUFFIX}"
+"""Names of 0.4.0 have 8 digits. Its running writers hold no lock, so they would seem abandoned."""
 
 
 class DiskFullError(RingvetError):
@@ -28,7 +33,7 @@ class NotRegularFileError(RingvetError, OSError):
 
 
 @contextmanager
-def _convert_disk_full_errors(path: Path) -> Iterator[None]:
+def convert_disk_full_errors(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -56,12 +61,18 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def evict_cached_pages(descriptor: int) -> None:
+    """Make the next read come from the disk, and not from the pages of the write before it."""
+    with suppress(AttributeError, OSError):
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def create_directory(directory: Path, mode: int = 0o777) -> None:
     """Durably create directory and its missing parents."""
     if directory.is_dir():
         return
     create_directory(directory.parent)
-    with _convert_disk_full_errors(directory):
+    with convert_disk_full_errors(directory):
         directory.mkdir(mode, exist_ok=True)
         sync_directory(directory.parent)
 
@@ -96,28 +107,61 @@ def resolve_output_path(path: Path) -> Path:
     return target
 
 
+@cache
+def _remove_abandoned_files(directory: Path) -> None:
+    """Delete the temporary files whose writer has died, once for each process and directory."""
+    with suppress(OSError):
+        for path in list_matching_paths(directory, _TEMPORARY_PATTERN):
+            with (
+                suppress(OSError),
+                os.fdopen(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file,
+            ):
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                path.unlink()
+
+
+def _lock_new_file(file: BinaryIO) -> bool:
+    """Return False if another process holds a lock on file."""
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:  # On a file system without locks, no file counts as abandoned.
+        return not isinstance(error, BlockingIOError)
+    return True
+
+
+@contextmanager
+def _create_temporary_file(path: Path, mode: int) -> Iterator[tuple[Path, BinaryIO]]:
+    """Yield a new file beside path. Its lock, which ends with its writer, marks it as in use."""
+    while True:
+        temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(6)}{TEMPORARY_SUFFIX}")
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+        try:
+            with os.fdopen(descriptor, "wb") as file:
+                # Otherwise another process took the file for abandoned before it was locked.
+                if _lock_new_file(file) and temporary_path.exists():
+                    yield temporary_path, file
+                    return
+        except BaseException:
+            temporary_path.unlink(missing_ok=True)
+            raise
+
+
 @contextmanager
 def open_atomically(path: Path, mode: int = 0o644) -> Iterator[BinaryIO]:
     """Yield a file that replaces path on success. A crash leaves the old or the new content."""
     path = resolve_output_path(path)
-    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
-    try:
+    with convert_disk_full_errors(path):
         create_directory(path.parent)
+        _remove_abandoned_files(path.parent.absolute())
         reach_failpoint("file.before_write")
-        with os.fdopen(
-            os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb"
-        ) as file:
+        with _create_temporary_file(path, mode) as (temporary_path, file):
             yield file
             file.flush()
             reach_failpoint("file.before_fsync")
             os.fsync(file.fileno())
-        reach_failpoint("file.before_rename")
-        temporary_path.replace(path)
+            reach_failpoint("file.before_rename")
+            temporary_path.replace(path)
         sync_directory(path.parent)
-    except BaseException:
-        temporary_path.unlink(missing_ok=True)
-        with _convert_disk_full_errors(path):
-            raise
 
 
 def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:

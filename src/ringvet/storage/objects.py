@@ -1,11 +1,13 @@
-"""Immutable files named by the BLAKE3 digest of their content."""
+"""Immutable files named by the BLAKE3 digest of their content, which large ones compress."""
 
 import os
 import re
 from contextlib import suppress
+from io import BufferedReader
 from pathlib import Path
 
 import structlog
+import zstandard
 from blake3 import blake3
 
 from ringvet.errors import RingvetError
@@ -14,6 +16,7 @@ from ringvet.storage.files import (
     TEMPORARY_SUFFIX,
     Buffer,
     create_directory,
+    open_atomically,
     remove_temporary_files,
     sync_directory,
     write_atomically,
@@ -21,6 +24,16 @@ from ringvet.storage.files import (
 
 DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 PARALLEL_HASH_BYTES = 8 << 20
+STREAM_BYTES = 1 << 20
+MIN_COMPRESSED_BYTES = 8 << 20
+"""A routed delta shrinks from 30 MB to about 7. See journal/where-the-time-goes.md."""
+MAX_COMPRESSION_RATIO = 1 << 15
+"""A Zstandard block of 128 KiB takes at least 4 bytes."""
+
+# Weights have few repeated strings, so the search for them is minimal: the gain is Huffman coding.
+_COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(
+    1, hash_log=6, min_match=7, threads=2, job_size=2 << 20, write_content_size=True
+)
 
 logger = structlog.get_logger()
 
@@ -32,6 +45,59 @@ class ObjectUnavailableError(RingvetError):
 def hash_object(data: Buffer) -> str:
     thread_count = blake3.AUTO if len(data) >= PARALLEL_HASH_BYTES else 1
     return blake3(data, max_threads=thread_count).hexdigest()
+
+
+def create_compressor(byte_count: int) -> zstandard.ZstdCompressor:
+    if byte_count < MIN_COMPRESSED_BYTES:
+        return zstandard.ZstdCompressor()
+    return zstandard.ZstdCompressor(compression_params=_COMPRESSION_PARAMETERS)
+
+
+def _write_object(path: Path, data: Buffer) -> None:
+    if len(data) < MIN_COMPRESSED_BYTES:
+        write_atomically(path, data)
+        return
+    # After a failed write, the library's stream_writer would replace the OSError with its own.
+    stream = create_compressor(len(data)).compressobj(len(data))
+    with open_atomically(path) as file:
+        for start in range(0, len(data), STREAM_BYTES):
+            file.write(stream.compress(data[start : start + STREAM_BYTES]))
+        file.write(stream.flush())
+
+
+def _hash_file(file: BufferedReader) -> str:
+    hasher = blake3()
+    while chunk := file.read(STREAM_BYTES):
+        hasher.update(chunk)
+    return hasher.hexdigest()
+
+
+def _decompress_file(file: BufferedReader) -> memoryview | None:
+    try:
+        size = zstandard.get_frame_parameters(file.peek()).content_size
+        if size > MAX_COMPRESSION_RATIO * os.fstat(file.fileno()).st_size:
+            return None
+        data = allocate_buffer(size)
+        reader = zstandard.ZstdDecompressor().stream_reader(file, STREAM_BYTES, closefd=False)
+        return data[: reader.readinto(data)]
+    except zstandard.ZstdError:
+        return None
+
+
+def read_object(path: Path, digest: str) -> memoryview | None:
+    """Return the content of a plain or compressed file, or None unless it has digest."""
+    with path.open("rb") as file:
+        # A bank's expert may be any frame, and is then not to be decompressed.
+        is_compressed = (
+            file.peek().startswith(zstandard.FRAME_HEADER) and _hash_file(file) != digest
+        )
+        file.seek(0)
+        if is_compressed:
+            data = _decompress_file(file)
+        else:
+            data = allocate_buffer(os.fstat(file.fileno()).st_size)
+            data = data[: file.readinto(data)]
+    return data if data is not None and hash_object(data) == digest else None
 
 
 class ObjectStore:
@@ -55,7 +121,7 @@ class ObjectStore:
         """
         digest = digest or hash_object(data)
         self._unsynced_digests.add(digest)
-        write_atomically(self.get_path(digest), data)
+        _write_object(self.get_path(digest), data)
         self._unsynced_digests.discard(digest)
         return digest
 
@@ -69,12 +135,10 @@ class ObjectStore:
         """Return the verified content. A corrupt file is renamed to DIGEST.corrupt if possible."""
         path = self.get_path(digest)
         try:
-            with path.open("rb") as file:
-                data = allocate_buffer(os.fstat(file.fileno()).st_size)
-                data = data[: file.readinto(data)]
+            data = read_object(path, digest)
         except OSError as error:
             raise ObjectUnavailableError(f"cannot read {path}: {error.strerror}") from error
-        if hash_object(data) != digest:
+        if data is None:
             logger.error("object_corrupt", path=str(path))
             # The volume may be read-only, or a concurrent reader may have renamed the file.
             with suppress(OSError):
@@ -86,7 +150,7 @@ class ObjectStore:
     def recover_completed_copy(self, digest: str) -> None:
         """Store a file that get renamed while another program was still writing it."""
         path = self.get_path(digest).with_suffix(".corrupt")
-        if path.exists() and hash_object(data := path.read_bytes()) == digest:
+        if path.exists() and (data := read_object(path, digest)) is not None:
             self.put(data, digest)
             path.unlink()
 

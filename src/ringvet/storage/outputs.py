@@ -9,11 +9,19 @@ from ringvet.storage.files import resolve_output_path
 LEDGER_PATTERN = "ledger*.jsonl"
 _STATE_PATTERNS = (
     LEDGER_PATTERN,
-    *("*.pem", "*.seed", "*.safetensors", "*.spent", "local-model.bin", "*.sqlite*"),
+    *(
+        "*.pem",
+        "*.seed",
+        "*.safetensors",
+        "*.spent",
+        "[0-9]*.sample",
+        "local-model.bin",
+        "*.sqlite*",
+    ),
     *("bank.toml", "replica.toml", "operator.toml", "auditor.toml"),
     *("charter.json", "backup.json", "manifest.json", "*.grant.json"),
     *("kit/*", "profiles/*.json", "privacy-budget/*", "accepted-data/*.bin", "accepted-data/*/*"),
-    "accepted-data/*/*/*",
+    *("accepted-data/*/*/*", "manifest.bin", "manifest-copy.bin", "[0-9a-f]" * 32 + ".parquet"),
     f"[0-9]*.{'[0-9a-f]' * 8}*.json",  # A profile in a bank's backup.
     *("witness.txt", "expert-source.txt", "trained-data.json", "extension.json"),
     *("member/wal/*", "member/snap/*", "[0-9a-f]" * 64),

@@ -12,9 +12,9 @@ import grpc
 import structlog
 from pydantic import PositiveFloat, PositiveInt
 
+from ringvet.ledger.ledger import LedgerUnavailableError
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Identity, Role, parse_certificate
-from ringvet.storage.ledger import LedgerUnavailableError
 from ringvet.transport.token_bucket import TokenBucket
 
 Context: TypeAlias = "grpc.aio.ServicerContext[Any, Any]"

@@ -1,6 +1,6 @@
 """gRPC channels and servers with mutual TLS."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import grpc
 
@@ -60,7 +60,7 @@ def get_tls_name(replica_name: str | None) -> str:
 
 
 def create_channel(
-    address: str,
+    address: str | Mapping[str, str],
     credentials: Credentials,
     server_name: str | None,
     options: Sequence[tuple[str, int | str]] = (),
@@ -68,20 +68,25 @@ def create_channel(
     """Return a channel that accepts only the replica called server_name, or any for None.
 
     The name is verified instead of address, so NAT and TCP proxies need no other certificate. If
-    credentials.roster has a certificate of server_name, no other one is accepted.
+    credentials.roster has a certificate of server_name, no other one is accepted. If address is a
+    mapping, each call looks server_name up in it, and so follows a replica that moves.
     """
-    name_option = {"grpc.ssl_target_name_override": get_tls_name(server_name)}
+    name_option = {"grpc.default_authority": get_tls_name(server_name)}
     all_options = {**_CHANNEL_OPTIONS, **name_option, **dict(options)}
 
-    def open_channel(trust_anchor: str) -> grpc.aio.Channel:
+    def get_address_and_anchor() -> tuple[str, str]:
+        target = address if isinstance(address, str) else address[server_name or ""]
+        return target, credentials.roster.get_trust_anchor(server_name)
+
+    def open_channel(target: str, trust_anchor: str) -> grpc.aio.Channel:
         tls = grpc.ssl_channel_credentials(
             root_certificates=trust_anchor.encode(),
             private_key=credentials.tls_key_pem,
             certificate_chain=credentials.certificate_pem.encode(),
         )
-        return grpc.aio.secure_channel(address, tls, list(all_options.items()))
+        return grpc.aio.secure_channel(target, tls, list(all_options.items()))
 
-    return PinnedChannel(lambda: credentials.roster.get_trust_anchor(server_name), open_channel)
+    return PinnedChannel(get_address_and_anchor, open_channel)
 
 
 def create_server(

@@ -6,9 +6,9 @@ from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
-from ringvet.concurrency import AsyncCache
+from ringvet.concurrency import AsyncCache, ChangeNotifier, Result, run_until_first_completes
 from ringvet.errors import RingvetError
-from ringvet.model.delta import Delta, apply_delta
+from ringvet.model.codec.delta import Delta, apply_delta
 from ringvet.model.weights import Weights, compute_weights_digest, deserialize_weights
 from ringvet.storage.buffers import release_free_buffers
 from ringvet.storage.files import Buffer
@@ -56,9 +56,33 @@ class CheckpointCache:
         self.parameter_count = parameter_count
         self._load_object = load_object
         self._find_derivation, self._is_downloadable = find_derivation, is_downloadable
+        self._unverified: dict[str, Weights] = {}
+        """By expected digest, the rebuilt weights that are being hashed."""
+        self._changes = ChangeNotifier()
 
     async def get_weights(self, digest: str) -> Weights:
         return await self.weights.get(digest, self._load_weights)
+
+    async def use_weights(
+        self, digest: str, compute: Callable[[Weights], Awaitable[Result]]
+    ) -> Result:
+        """Like compute(get_weights(digest)), but compute starts while the weights are hashed."""
+        loading = asyncio.ensure_future(self.get_weights(digest))
+
+        async def wait_for_loading() -> None:
+            await asyncio.wait([loading])
+
+        try:
+            await run_until_first_completes(
+                self._changes.wait_until(lambda: digest in self._unverified), wait_for_loading()
+            )
+            if (weights := self._unverified.get(digest)) is not None:
+                result = await compute(weights)
+                if await loading is weights:
+                    return result
+            return await compute(await loading)
+        finally:
+            loading.cancel()
 
     async def get_delta(self, digest: str) -> Delta:
         return await self.deltas.get(digest, self._load_delta)
@@ -93,7 +117,12 @@ class CheckpointCache:
             parent_digest, partial(self._load_weights, is_ancestor=True)
         )
         delta = await (self.read_delta if is_ancestor else self.get_delta)(delta_digest)
-        weights, actual_digest = await asyncio.to_thread(build_candidate, parent, delta)
+        self._unverified[digest] = weights = await asyncio.to_thread(apply_delta, parent, delta)
+        self._changes.notify()
+        try:
+            actual_digest = await asyncio.to_thread(compute_weights_digest, weights)
+        finally:
+            self._unverified.pop(digest, None)
         if actual_digest != digest:
             raise DigestMismatchError(f"checkpoint {digest[:16]} rebuilt as {actual_digest[:16]}")
         return weights

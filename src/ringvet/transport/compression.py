@@ -20,8 +20,13 @@ def compress_chunk(data: Buffer) -> bytes:
     The two bytes of a float16 value have different distributions, and so get separate tables.
     """
     values = np.frombuffer(data, np.uint8)
-    planes = np.concatenate([values[::2], values[1::2]])
-    return zstandard.ZstdCompressor(compression_params=_PARAMETERS).compress(planes.data)
+    pairs, planes = values[: len(values) & ~1].view("<u2"), np.empty_like(values)
+    even, odd = np.array_split(planes, 2)
+    # NumPy vectorises these conversions, but not a copy with a stride.
+    even[len(pairs) :], even[: len(pairs)], odd[:] = values[2 * len(pairs) :], pairs, pairs >> 8
+    frame = zstandard.ZstdCompressor(compression_params=_PARAMETERS).compress(planes.data)
+    # zstandard does not shrink the worst-case allocation of a result, and callers keep many.
+    return bytes(memoryview(frame))
 
 
 def decompress_chunk(frame: bytes) -> memoryview:
@@ -29,6 +34,9 @@ def decompress_chunk(frame: bytes) -> memoryview:
     if (size := zstandard.frame_content_size(frame)) > CHUNK_BYTES:  # It overrides max_output_size.
         raise zstandard.ZstdError(f"frame declares {size} bytes, at most {CHUNK_BYTES} allowed")
     planes = np.frombuffer(zstandard.decompress(frame, max_output_size=CHUNK_BYTES), np.uint8)
-    values = np.empty_like(planes)
-    values[::2], values[1::2] = np.array_split(planes, 2)
-    return values.data
+    even, odd = np.array_split(planes, 2)
+    pairs = np.zeros(len(even), "<u2")
+    pairs[: len(odd)] = odd
+    pairs <<= 8
+    pairs |= even
+    return pairs.view(np.uint8)[: len(planes)].data

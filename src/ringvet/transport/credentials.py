@@ -18,7 +18,6 @@ from ringvet.transport.roster import ReplicaRoster
 IDENTITY_FILE = "identity.pem"
 ROOT_FILE = "root.pem"
 ROSTER_FILE = "replica-certificates.json"
-PRIVATE_FILE_MODE = 0o600
 _MOUNTED_SECRET_MODE = 0o440
 """Kubernetes grants access to a Secret through its group. No usual umask produces this mode."""
 

@@ -1,4 +1,4 @@
-"""A service that returns what it receives, so that a member can measure its link to a replica."""
+"""A service that returns what it receives, so that a member can measure or warm up its link."""
 
 import asyncio
 import os
@@ -17,6 +17,10 @@ _MAX_CHUNK_COUNT = 128
 _PING_COUNT = 5
 _SAMPLE_SECONDS = 2.0
 _TIMEOUT_SECONDS = 30.0
+_MAX_WARM_UP_BYTES = 2**22
+"""About the product of 1 Gbit/s and a round trip of 30 ms."""
+_MAX_WARM_UP_ROUND_SECONDS = 0.2
+"""A longer round shows a slow link, on which a larger one would delay the heartbeats."""
 
 
 @dataclass(frozen=True)
@@ -59,6 +63,27 @@ async def measure_link(channel: grpc.aio.Channel) -> LinkMeasurement:
         await ping(b"", timeout=_TIMEOUT_SECONDS)
         round_trips.append(time.monotonic() - start_time)
     return LinkMeasurement(min(round_trips), await _measure_bit_rate(channel))
+
+
+async def warm_up_connection(channel: grpc.aio.Channel, message_bytes: int) -> None:
+    """Echo doubling amounts, so that TCP's window admits a later message of message_bytes.
+
+    Raises grpc.aio.AioRpcError or asyncio.InvalidStateError if the call fails.
+    """
+    echo: grpc.aio.StreamStreamMultiCallable[bytes, bytes]
+    echo, chunk_count = channel.stream_stream(f"/{_SERVICE}/Echo"), 1
+    while chunk_count * _CHUNK_BYTES < min(message_bytes, _MAX_WARM_UP_BYTES):
+        start_time, call = time.monotonic(), echo(timeout=_TIMEOUT_SECONDS)
+        try:
+            for _ in range(chunk_count):
+                await call.write(bytes(_CHUNK_BYTES))
+            for _ in range(chunk_count):
+                await call.read()
+        finally:
+            call.cancel()
+        if time.monotonic() - start_time > _MAX_WARM_UP_ROUND_SECONDS:
+            return
+        chunk_count *= 2
 
 
 async def _measure_bit_rate(channel: grpc.aio.Channel) -> float:

@@ -34,7 +34,7 @@ class ExpertClient(ReplicaPool):
         reply = await self._call(
             lambda stub: stub.SubmitExpert(request, timeout=timeout), 0, bulk=data is not None
         )
-        return ExpertProgress.model_validate_json(reply.data)
+        return ExpertProgress.parse_report(reply.data)
 
     async def submit_expert_verdict(self, verdict: ExpertVerdict) -> None:
         request = messages.Json(data=verdict.to_bytes())

@@ -1,4 +1,4 @@
-"""A gRPC channel whose trust anchor can change."""
+"""A gRPC channel whose address and trust anchor can change."""
 
 import asyncio
 from collections.abc import Callable
@@ -9,22 +9,24 @@ import grpc
 
 
 class PinnedChannel(grpc.aio.Channel):
-    """Starts each call on a connection that was verified against the current trust anchor.
+    """Starts each call on a connection to the current address, with the current trust anchor.
 
     Earlier calls run to their end: closing their channel would cancel the callers' tasks. Whoever
     holds a stream without a timeout must end it when the anchor changes.
     """
 
     def __init__(
-        self, get_trust_anchor: Callable[[], str], open_channel: Callable[[str], grpc.aio.Channel]
+        self,
+        get_address_and_anchor: Callable[[], tuple[str, str]],
+        open_channel: Callable[[str, str], grpc.aio.Channel],
     ) -> None:
-        self._get_trust_anchor, self._open_channel = get_trust_anchor, open_channel
-        self._channels: dict[str, grpc.aio.Channel] = {}
+        self._get_key, self._open_channel = get_address_and_anchor, open_channel
+        self._channels: dict[tuple[str, str], grpc.aio.Channel] = {}
 
     def _get_channel(self) -> grpc.aio.Channel:
-        if (anchor := self._get_trust_anchor()) not in self._channels:
-            self._channels[anchor] = self._open_channel(anchor)
-        return self._channels[anchor]
+        if (key := self._get_key()) not in self._channels:
+            self._channels[key] = self._open_channel(*key)
+        return self._channels[key]
 
     def _create_method(self, call_type: str, *arguments: Any, **options: Any) -> Any:
         get_method = cache(lambda channel: getattr(channel, call_type)(*arguments, **options))

@@ -2,13 +2,15 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import AsyncExitStack
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from contextlib import AsyncExitStack, suppress
 from typing import TYPE_CHECKING, Self, TypeVar
 
 import grpc
 from google.protobuf.message import Message
 
+from ringvet.backoff import iterate_backoff_delays
+from ringvet.concurrency import cancel_tasks
 from ringvet.errors import RingvetError
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
@@ -23,8 +25,9 @@ Result = TypeVar("Result")
 
 CALL_TIMEOUT_SECONDS = 3.0
 LOAD_TIMEOUT_SECONDS = 120.0
-RETRY_INTERVAL_SECONDS = 0.1
+FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 1.0
 DEMOTION_SECONDS = 30.0
+HEDGE_DELAY_SECONDS = 0.3
 REFUSAL_CODES = frozenset({grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED})
 
 
@@ -43,23 +46,32 @@ class PermissionDeniedError(RequestRefusedError):
 class ReplicaPool:
     """Use it as a context manager, which also keeps the replicas' certificates current."""
 
-    def __init__(self, addresses: dict[str, str], credentials: Credentials) -> None:
-        self.replica_names = list(addresses)
+    def __init__(self, addresses: Mapping[str, str], credentials: Credentials) -> None:
+        """addresses may change with credentials.roster, but must still resolve removed names."""
+        self.addresses, self.credentials = addresses, credentials
         self.preferred_replica = next(iter(addresses), "")
-        self._addresses = addresses
-        self.credentials = credentials
         self._exit_stack = AsyncExitStack()
         self._channels: dict[tuple[str, bool], grpc.aio.Channel] = {}
         self._stubs: dict[tuple[str, bool], RingAsyncStub] = {}
         self._demoted_until: dict[str, float] = {}
 
+    @property
+    def replica_names(self) -> list[str]:
+        """The replicas that serve the ring. Those that are still joining do not."""
+        joining_names = self.credentials.roster.replica_set.joining_names
+        return [name for name in self.addresses if name not in joining_names]
+
     async def __aenter__(self) -> Self:
-        channels = {address: self._get_channel(name) for name, address in self._addresses.items()}
-        await self._exit_stack.enter_async_context(follow_roster(channels, self.credentials))
+        await self._exit_stack.enter_async_context(
+            follow_roster(self.addresses, self._get_channel, self.credentials)
+        )
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self._exit_stack.aclose()
+        try:
+            await self._exit_stack.aclose()
+        finally:
+            await asyncio.gather(*(channel.close() for channel in self._channels.values()))
 
     def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
         """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
@@ -69,8 +81,9 @@ class ReplicaPool:
 
     def _get_channel(self, replica: str, bulk: bool = False) -> grpc.aio.Channel:
         if (replica, bulk) not in self._channels:
-            channel = create_channel(self._addresses[replica], self.credentials, replica)
-            self._channels[replica, bulk] = self._exit_stack.push_async_exit(channel)
+            self._channels[replica, bulk] = create_channel(
+                self.addresses, self.credentials, replica
+            )
         return self._channels[replica, bulk]
 
     async def _call(
@@ -80,8 +93,36 @@ class ReplicaPool:
         bulk: bool = False,
     ) -> Result:
         return await self._try_replicas(
-            lambda replica: invoke(self.get_stub(replica, bulk)), timeout_seconds
+            lambda replica: invoke(self.get_stub(replica, bulk)), timeout_seconds, bulk
         )
+
+    async def _call_with_hedging(
+        self, invoke: Callable[["RingAsyncStub"], Awaitable[Result]]
+    ) -> Result:
+        """Return the first answer. One more replica is called after each failure or hedge delay."""
+
+        async def call_replica(replica: str) -> Result:
+            return await invoke(self.get_stub(replica))
+
+        remaining, errors = list(self._order_replicas(self.preferred_replica)), dict[str, str]()
+        calls: dict[asyncio.Task[Result], str] = {}
+        try:
+            while remaining or calls:
+                if remaining:
+                    replica = remaining.pop(0)
+                    calls[asyncio.create_task(call_replica(replica))] = replica
+                done, _ = await asyncio.wait(
+                    calls, timeout=HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for call in done:
+                    replica = calls.pop(call)
+                    try:
+                        return call.result()
+                    except grpc.aio.AioRpcError as error:
+                        errors[replica] = self._handle_error(replica, error)
+        finally:
+            await cancel_tasks(list(calls))
+        raise ClusterUnavailableError(f"no replica answered: {describe(errors)}")
 
     async def _read_large_reply(
         self, method_name: str, request: Message, timeout_seconds: float
@@ -105,23 +146,41 @@ class ReplicaPool:
             finally:
                 call.cancel()
                 if time.monotonic() - start_time > CALL_TIMEOUT_SECONDS:
-                    self._demote(replica)  # The slow link may be this replica's.
+                    self.demote_replica(replica)  # The slow link may be this replica's.
 
-        return await self._try_replicas(read_reply, timeout_seconds)
+        return await self._try_replicas(read_reply, timeout_seconds, bulk=True)
 
     async def _try_replicas(
-        self, invoke: Callable[[str], Awaitable[Result]], timeout_seconds: float
+        self, invoke: Callable[[str], Awaitable[Result]], timeout_seconds: float, bulk: bool
     ) -> Result:
-        deadline, errors = time.monotonic() + timeout_seconds, {}
-        while True:
-            for replica in self._order_replicas(self.preferred_replica):
-                try:
-                    return await invoke(replica)
-                except grpc.aio.AioRpcError as error:
-                    errors[replica] = self._handle_error(replica, error)
-            if time.monotonic() >= deadline:
-                raise ClusterUnavailableError(f"no replica answered: {describe(errors)}")
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        """Try each replica once, and begin further tries for timeout_seconds.
+
+        One deadline covers all tries. It is timeout_seconds, or if that is less, enough for one
+        transfer beside a timeout of every other replica.
+        """
+        start_time, errors = time.monotonic(), dict[str, str]()
+        transfer_seconds = LOAD_TIMEOUT_SECONDS if bulk else CALL_TIMEOUT_SECONDS
+        round_seconds = transfer_seconds + (len(self.replica_names) - 1) * CALL_TIMEOUT_SECONDS
+        delays = iterate_backoff_delays(FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS)
+
+        def get_remaining_seconds() -> float:
+            return start_time + timeout_seconds - time.monotonic()
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(max(timeout_seconds, round_seconds)):
+                while True:
+                    for replica in self._order_replicas(self.preferred_replica):
+                        if replica in errors and get_remaining_seconds() <= 0:
+                            continue
+                        errors.setdefault(replica, "Deadline Exceeded")
+                        try:
+                            return await invoke(replica)
+                        except grpc.aio.AioRpcError as error:
+                            errors[replica] = self._handle_error(replica, error)
+                    if get_remaining_seconds() <= 0:
+                        break
+                    await asyncio.sleep(min(next(delays), get_remaining_seconds()))
+        raise ClusterUnavailableError(f"no replica answered: {describe(errors)}")
 
     def _handle_error(self, replica: str, error: grpc.aio.AioRpcError) -> str:
         if error.code() is grpc.StatusCode.PERMISSION_DENIED:
@@ -129,15 +188,17 @@ class ReplicaPool:
         if error.code() in REFUSAL_CODES:
             raise RequestRefusedError(error.details()) from error
         if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
-            self._demote(replica)
+            self.demote_replica(replica)
         return describe_call_error(error)
 
-    def _demote(self, replica: str) -> None:
+    def demote_replica(self, replica: str) -> None:
+        """Try replica last for DEMOTION_SECONDS."""
         self._demoted_until[replica] = time.monotonic() + DEMOTION_SECONDS
 
     def prefer_replica(self, replica: str) -> None:
         """Try replica first from now on: it is known to be the leader."""
-        self.preferred_replica = replica
+        if replica in self.addresses:  # The signer of an old entry may have been removed.
+            self.preferred_replica = replica
         self._demoted_until.pop(replica, None)
 
     def _order_replicas(self, first: str) -> Iterable[str]:

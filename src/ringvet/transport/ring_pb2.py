@@ -24,49 +24,53 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1cringvet/transport/ring.proto\x12\nringvet.v3\"\x07\n\x05\x45mpty\"\x14\n\x04Json\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\"4\n\x05Hello\x12\x17\n\x0fwitnessed_entry\x18\x01 \x01(\x0c\x12\x12\n\nprocess_id\x18\x02 \x01(\t\"B\n\x10\x45ndLayerVersions\x12\x13\n\x0b\x61ttempt_ids\x18\x01 \x03(\x04\x12\x19\n\x11\x63hecksum_prefixes\x18\x02 \x03(\x06\"\x1a\n\x0c\x43heckpointId\x12\n\n\x02id\x18\x01 \x01(\x04\"\xf6\x01\n\rFollowRequest\x12\"\n\x05hello\x18\x01 \x01(\x0b\x32\x11.ringvet.v3.HelloH\x00\x12&\n\theartbeat\x18\x02 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\x19\n\x0fready_row_count\x18\x03 \x01(\x04H\x00\x12:\n\x12\x65nd_layer_versions\x18\x04 \x01(\x0b\x32\x1c.ringvet.v3.EndLayerVersionsH\x00\x12\x1d\n\x15is_data_file_rejected\x18\x05 \x01(\x08\x12\x1b\n\x13has_only_fraud_rows\x18\x06 \x01(\x08\x42\x06\n\x04kind\"-\n\x08Snapshot\x12\r\n\x05state\x18\x01 \x01(\x0c\x12\x12\n\nlast_entry\x18\x02 \x01(\x0c\"\x8f\x02\n\x0b\x46ollowEvent\x12(\n\x08snapshot\x18\x01 \x01(\x0b\x32\x14.ringvet.v3.SnapshotH\x00\x12\x0f\n\x05\x65ntry\x18\x02 \x01(\x0cH\x00\x12!\n\x04idle\x18\x03 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12&\n\theartbeat\x18\x04 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\"\n\x05probe\x18\x05 \x01(\x0b\x32\x11.ringvet.v3.EmptyH\x00\x12\x17\n\rexpert_review\x18\x06 \x01(\x0cH\x00\x12\x0f\n\x05\x65poch\x18\x07 \x01(\x04H\x00\x12$\n\x1aheartbeat_interval_seconds\x18\x08 \x01(\x01H\x00\x42\x06\n\x04kind\".\n\x07\x44\x65\x63line\x12\x13\n\x0bhas_no_data\x18\x01 \x01(\x08\x12\x0e\n\x06\x64\x65tail\x18\x02 \x01(\t\"{\n\x0cTrainRequest\x12\x14\n\nattempt_id\x18\x01 \x01(\x04H\x00\x12\x0f\n\x05\x66rame\x18\x02 \x01(\x0cH\x00\x12\x14\n\ncompletion\x18\x03 \x01(\x0cH\x00\x12&\n\x07\x64\x65\x63line\x18\x04 \x01(\x0b\x32\x13.ringvet.v3.DeclineH\x00\x42\x06\n\x04kind\"\x15\n\x05\x46rame\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\".\n\x0c\x46\x65tchRequest\x12\x0e\n\x06\x64igest\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\"*\n\x05\x43hunk\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\x12\x13\n\x0bobject_size\x18\x02 \x01(\x04\">\n\x0c\x45xpertUpload\x12\x12\n\nsubmission\x18\x01 \x01(\x0c\x12\x11\n\x04\x64\x61ta\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x07\n\x05_data\" \n\rExpertDigests\x12\x0f\n\x07\x64igests\x18\x01 \x03(\t\"\x1d\n\nExpertPage\x12\x0f\n\x07\x65xperts\x18\x01 \x03(\x0c\"+\n\x0bLedgerRange\x12\r\n\x05start\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\" \n\rLedgerEntries\x12\x0f\n\x07\x65ntries\x18\x01 \x03(\x0c\x32\xf0\x06\n\x04Ring\x12@\n\x06\x46ollow\x12\x19.ringvet.v3.FollowRequest\x1a\x17.ringvet.v3.FollowEvent(\x01\x30\x01\x12\x38\n\x05Train\x12\x18.ringvet.v3.TrainRequest\x1a\x11.ringvet.v3.Frame(\x01\x30\x01\x12\x34\n\rSubmitVerdict\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x34\n\rSubmitReceipt\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x31\n\x0bPlanCommand\x12\x10.ringvet.v3.Json\x1a\x10.ringvet.v3.Json\x12\x34\n\rSubmitCommand\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12\x36\n\x05\x46\x65tch\x12\x18.ringvet.v3.FetchRequest\x1a\x11.ringvet.v3.Chunk0\x01\x12/\n\x08GetState\x12\x11.ringvet.v3.Empty\x1a\x10.ringvet.v3.Json\x12\x30\n\tGetStatus\x12\x11.ringvet.v3.Empty\x1a\x10.ringvet.v3.Json\x12@\n\nReadLedger\x12\x17.ringvet.v3.LedgerRange\x1a\x19.ringvet.v3.LedgerEntries\x12\x42\n\x14ListEndLayerVersions\x12\x18.ringvet.v3.CheckpointId\x1a\x10.ringvet.v3.Json\x12:\n\x0cSubmitExpert\x12\x18.ringvet.v3.ExpertUpload\x1a\x10.ringvet.v3.Json\x12:\n\x13SubmitExpertVerdict\x12\x10.ringvet.v3.Json\x1a\x11.ringvet.v3.Empty\x12;\n\x15\x45xchangeExpertReceipt\x12\x10.ringvet.v3.Json\x1a\x10.ringvet.v3.Json\x12\x41\n\x0c\x46\x65tchExperts\x12\x19.ringvet.v3.ExpertDigests\x1a\x16.ringvet.v3.ExpertPageb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1cringvet/transport/ring.proto\x12\nringvet.v4\"\x07\n\x05\x45mpty\"\x14\n\x04Json\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\"L\n\x05Hello\x12\x17\n\x0fwitnessed_entry\x18\x01 \x01(\x0c\x12\x12\n\nprocess_id\x18\x02 \x01(\t\x12\x16\n\x0eledger_version\x18\x03 \x01(\r\"B\n\x10\x45ndLayerVersions\x12\x13\n\x0b\x61ttempt_ids\x18\x01 \x03(\x04\x12\x19\n\x11\x63hecksum_prefixes\x18\x02 \x03(\x06\"\x1a\n\x0c\x43heckpointId\x12\n\n\x02id\x18\x01 \x01(\x04\"\xf6\x02\n\rFollowRequest\x12\"\n\x05hello\x18\x01 \x01(\x0b\x32\x11.ringvet.v4.HelloH\x00\x12&\n\theartbeat\x18\x02 \x01(\x0b\x32\x11.ringvet.v4.EmptyH\x00\x12\x19\n\x0fready_row_count\x18\x03 \x01(\x04H\x00\x12:\n\x12\x65nd_layer_versions\x18\x04 \x01(\x0b\x32\x1c.ringvet.v4.EndLayerVersionsH\x00\x12\x1d\n\x15is_data_file_rejected\x18\x05 \x01(\x08\x12\x1b\n\x13has_only_fraud_rows\x18\x06 \x01(\x08\x12G\n\x10\x62\x61tch_row_counts\x18\x07 \x03(\x0b\x32-.ringvet.v4.FollowRequest.BatchRowCountsEntry\x1a\x35\n\x13\x42\x61tchRowCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x42\x06\n\x04kind\"-\n\x08Snapshot\x12\r\n\x05state\x18\x01 \x01(\x0c\x12\x12\n\nlast_entry\x18\x02 \x01(\x0c\"\xaa\x02\n\x0b\x46ollowEvent\x12(\n\x08snapshot\x18\x01 \x01(\x0b\x32\x14.ringvet.v4.SnapshotH\x00\x12\x0f\n\x05\x65ntry\x18\x02 \x01(\x0cH\x00\x12!\n\x04idle\x18\x03 \x01(\x0b\x32\x11.ringvet.v4.EmptyH\x00\x12&\n\theartbeat\x18\x04 \x01(\x0b\x32\x11.ringvet.v4.EmptyH\x00\x12\"\n\x05probe\x18\x05 \x01(\x0b\x32\x11.ringvet.v4.EmptyH\x00\x12\x17\n\rexpert_review\x18\x06 \x01(\x0cH\x00\x12\x0f\n\x05\x65poch\x18\x07 \x01(\x04H\x00\x12$\n\x1aheartbeat_interval_seconds\x18\x08 \x01(\x01H\x00\x12\x19\n\x0fsettings_digest\x18\x10 \x01(\tH\x00\x42\x06\n\x04kind\".\n\x07\x44\x65\x63line\x12\x13\n\x0bhas_no_data\x18\x01 \x01(\x08\x12\x0e\n\x06\x64\x65tail\x18\x02 \x01(\t\"{\n\x0cTrainRequest\x12\x14\n\nattempt_id\x18\x01 \x01(\x04H\x00\x12\x0f\n\x05\x66rame\x18\x02 \x01(\x0cH\x00\x12\x14\n\ncompletion\x18\x03 \x01(\x0cH\x00\x12&\n\x07\x64\x65\x63line\x18\x04 \x01(\x0b\x32\x13.ringvet.v4.DeclineH\x00\x42\x06\n\x04kind\"\x15\n\x05\x46rame\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\"B\n\x0c\x46\x65tchRequest\x12\x0e\n\x06\x64igest\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x12\n\nattempt_id\x18\x03 \x01(\x04\"B\n\x05\x43hunk\x12\x0c\n\x04\x64\x61ta\x18\x01 \x01(\x0c\x12\x13\n\x0bobject_size\x18\x02 \x01(\x04\x12\x16\n\x0estream_summary\x18\x03 \x01(\x0c\">\n\x0c\x45xpertUpload\x12\x12\n\nsubmission\x18\x01 \x01(\x0c\x12\x11\n\x04\x64\x61ta\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x07\n\x05_data\" \n\rExpertDigests\x12\x0f\n\x07\x64igests\x18\x01 \x03(\t\"\x1d\n\nExpertPage\x12\x0f\n\x07\x65xperts\x18\x01 \x03(\x0c\"+\n\x0bLedgerRange\x12\r\n\x05start\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\" \n\rLedgerEntries\x12\x0f\n\x07\x65ntries\x18\x01 \x03(\x0c\x32\x93\x08\n\x04Ring\x12@\n\x06\x46ollow\x12\x19.ringvet.v4.FollowRequest\x1a\x17.ringvet.v4.FollowEvent(\x01\x30\x01\x12\x38\n\x05Train\x12\x18.ringvet.v4.TrainRequest\x1a\x11.ringvet.v4.Frame(\x01\x30\x01\x12\x34\n\rSubmitVerdict\x12\x10.ringvet.v4.Json\x1a\x11.ringvet.v4.Empty\x12\x34\n\rSubmitReceipt\x12\x10.ringvet.v4.Json\x1a\x11.ringvet.v4.Empty\x12\x31\n\x0bPlanCommand\x12\x10.ringvet.v4.Json\x1a\x10.ringvet.v4.Json\x12\x35\n\x0fPreviewRollback\x12\x10.ringvet.v4.Json\x1a\x10.ringvet.v4.Json\x12\x34\n\rSubmitCommand\x12\x10.ringvet.v4.Json\x1a\x11.ringvet.v4.Empty\x12\x34\n\rSubmitConsent\x12\x10.ringvet.v4.Json\x1a\x11.ringvet.v4.Empty\x12\x36\n\x05\x46\x65tch\x12\x18.ringvet.v4.FetchRequest\x1a\x11.ringvet.v4.Chunk0\x01\x12/\n\x08GetState\x12\x11.ringvet.v4.Empty\x1a\x10.ringvet.v4.Json\x12\x34\n\x0eGetModelStatus\x12\x10.ringvet.v4.Json\x1a\x10.ringvet.v4.Json\x12\x30\n\tGetStatus\x12\x11.ringvet.v4.Empty\x1a\x10.ringvet.v4.Json\x12@\n\nReadLedger\x12\x17.ringvet.v4.LedgerRange\x1a\x19.ringvet.v4.LedgerEntries\x12\x42\n\x14ListEndLayerVersions\x12\x18.ringvet.v4.CheckpointId\x1a\x10.ringvet.v4.Json\x12:\n\x0cSubmitExpert\x12\x18.ringvet.v4.ExpertUpload\x1a\x10.ringvet.v4.Json\x12:\n\x13SubmitExpertVerdict\x12\x10.ringvet.v4.Json\x1a\x11.ringvet.v4.Empty\x12;\n\x15\x45xchangeExpertReceipt\x12\x10.ringvet.v4.Json\x1a\x10.ringvet.v4.Json\x12\x41\n\x0c\x46\x65tchExperts\x12\x19.ringvet.v4.ExpertDigests\x1a\x16.ringvet.v4.ExpertPageb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'ringvet.transport.ring_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
+  _globals['_FOLLOWREQUEST_BATCHROWCOUNTSENTRY']._loaded_options = None
+  _globals['_FOLLOWREQUEST_BATCHROWCOUNTSENTRY']._serialized_options = b'8\001'
   _globals['_EMPTY']._serialized_start=44
   _globals['_EMPTY']._serialized_end=51
   _globals['_JSON']._serialized_start=53
   _globals['_JSON']._serialized_end=73
   _globals['_HELLO']._serialized_start=75
-  _globals['_HELLO']._serialized_end=127
-  _globals['_ENDLAYERVERSIONS']._serialized_start=129
-  _globals['_ENDLAYERVERSIONS']._serialized_end=195
-  _globals['_CHECKPOINTID']._serialized_start=197
-  _globals['_CHECKPOINTID']._serialized_end=223
-  _globals['_FOLLOWREQUEST']._serialized_start=226
-  _globals['_FOLLOWREQUEST']._serialized_end=472
-  _globals['_SNAPSHOT']._serialized_start=474
-  _globals['_SNAPSHOT']._serialized_end=519
-  _globals['_FOLLOWEVENT']._serialized_start=522
-  _globals['_FOLLOWEVENT']._serialized_end=793
-  _globals['_DECLINE']._serialized_start=795
-  _globals['_DECLINE']._serialized_end=841
-  _globals['_TRAINREQUEST']._serialized_start=843
-  _globals['_TRAINREQUEST']._serialized_end=966
-  _globals['_FRAME']._serialized_start=968
-  _globals['_FRAME']._serialized_end=989
-  _globals['_FETCHREQUEST']._serialized_start=991
-  _globals['_FETCHREQUEST']._serialized_end=1037
-  _globals['_CHUNK']._serialized_start=1039
-  _globals['_CHUNK']._serialized_end=1081
-  _globals['_EXPERTUPLOAD']._serialized_start=1083
-  _globals['_EXPERTUPLOAD']._serialized_end=1145
-  _globals['_EXPERTDIGESTS']._serialized_start=1147
-  _globals['_EXPERTDIGESTS']._serialized_end=1179
-  _globals['_EXPERTPAGE']._serialized_start=1181
-  _globals['_EXPERTPAGE']._serialized_end=1210
-  _globals['_LEDGERRANGE']._serialized_start=1212
-  _globals['_LEDGERRANGE']._serialized_end=1255
-  _globals['_LEDGERENTRIES']._serialized_start=1257
-  _globals['_LEDGERENTRIES']._serialized_end=1289
-  _globals['_RING']._serialized_start=1292
-  _globals['_RING']._serialized_end=2172
+  _globals['_HELLO']._serialized_end=151
+  _globals['_ENDLAYERVERSIONS']._serialized_start=153
+  _globals['_ENDLAYERVERSIONS']._serialized_end=219
+  _globals['_CHECKPOINTID']._serialized_start=221
+  _globals['_CHECKPOINTID']._serialized_end=247
+  _globals['_FOLLOWREQUEST']._serialized_start=250
+  _globals['_FOLLOWREQUEST']._serialized_end=624
+  _globals['_FOLLOWREQUEST_BATCHROWCOUNTSENTRY']._serialized_start=563
+  _globals['_FOLLOWREQUEST_BATCHROWCOUNTSENTRY']._serialized_end=616
+  _globals['_SNAPSHOT']._serialized_start=626
+  _globals['_SNAPSHOT']._serialized_end=671
+  _globals['_FOLLOWEVENT']._serialized_start=674
+  _globals['_FOLLOWEVENT']._serialized_end=972
+  _globals['_DECLINE']._serialized_start=974
+  _globals['_DECLINE']._serialized_end=1020
+  _globals['_TRAINREQUEST']._serialized_start=1022
+  _globals['_TRAINREQUEST']._serialized_end=1145
+  _globals['_FRAME']._serialized_start=1147
+  _globals['_FRAME']._serialized_end=1168
+  _globals['_FETCHREQUEST']._serialized_start=1170
+  _globals['_FETCHREQUEST']._serialized_end=1236
+  _globals['_CHUNK']._serialized_start=1238
+  _globals['_CHUNK']._serialized_end=1304
+  _globals['_EXPERTUPLOAD']._serialized_start=1306
+  _globals['_EXPERTUPLOAD']._serialized_end=1368
+  _globals['_EXPERTDIGESTS']._serialized_start=1370
+  _globals['_EXPERTDIGESTS']._serialized_end=1402
+  _globals['_EXPERTPAGE']._serialized_start=1404
+  _globals['_EXPERTPAGE']._serialized_end=1433
+  _globals['_LEDGERRANGE']._serialized_start=1435
+  _globals['_LEDGERRANGE']._serialized_end=1478
+  _globals['_LEDGERENTRIES']._serialized_start=1480
+  _globals['_LEDGERENTRIES']._serialized_end=1512
+  _globals['_RING']._serialized_start=1515
+  _globals['_RING']._serialized_end=2558
 # @@protoc_insertion_point(module_scope)

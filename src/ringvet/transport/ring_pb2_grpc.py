@@ -35,77 +35,92 @@ class RingStub:
             channel: A grpc.Channel.
         """
         self.Follow = channel.stream_stream(
-                '/ringvet.v3.Ring/Follow',
+                '/ringvet.v4.Ring/Follow',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.FollowRequest.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.FollowEvent.FromString,
                 _registered_method=True)
         self.Train = channel.stream_stream(
-                '/ringvet.v3.Ring/Train',
+                '/ringvet.v4.Ring/Train',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.TrainRequest.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Frame.FromString,
                 _registered_method=True)
         self.SubmitVerdict = channel.unary_unary(
-                '/ringvet.v3.Ring/SubmitVerdict',
+                '/ringvet.v4.Ring/SubmitVerdict',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
         self.SubmitReceipt = channel.unary_unary(
-                '/ringvet.v3.Ring/SubmitReceipt',
+                '/ringvet.v4.Ring/SubmitReceipt',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
         self.PlanCommand = channel.unary_unary(
-                '/ringvet.v3.Ring/PlanCommand',
+                '/ringvet.v4.Ring/PlanCommand',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                _registered_method=True)
+        self.PreviewRollback = channel.unary_unary(
+                '/ringvet.v4.Ring/PreviewRollback',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.SubmitCommand = channel.unary_unary(
-                '/ringvet.v3.Ring/SubmitCommand',
+                '/ringvet.v4.Ring/SubmitCommand',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
+                _registered_method=True)
+        self.SubmitConsent = channel.unary_unary(
+                '/ringvet.v4.Ring/SubmitConsent',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
         self.Fetch = channel.unary_stream(
-                '/ringvet.v3.Ring/Fetch',
+                '/ringvet.v4.Ring/Fetch',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.FetchRequest.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Chunk.FromString,
                 _registered_method=True)
         self.GetState = channel.unary_unary(
-                '/ringvet.v3.Ring/GetState',
+                '/ringvet.v4.Ring/GetState',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
+        self.GetModelStatus = channel.unary_unary(
+                '/ringvet.v4.Ring/GetModelStatus',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                _registered_method=True)
         self.GetStatus = channel.unary_unary(
-                '/ringvet.v3.Ring/GetStatus',
+                '/ringvet.v4.Ring/GetStatus',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.ReadLedger = channel.unary_unary(
-                '/ringvet.v3.Ring/ReadLedger',
+                '/ringvet.v4.Ring/ReadLedger',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.LedgerRange.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.LedgerEntries.FromString,
                 _registered_method=True)
         self.ListEndLayerVersions = channel.unary_unary(
-                '/ringvet.v3.Ring/ListEndLayerVersions',
+                '/ringvet.v4.Ring/ListEndLayerVersions',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.CheckpointId.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.SubmitExpert = channel.unary_unary(
-                '/ringvet.v3.Ring/SubmitExpert',
+                '/ringvet.v4.Ring/SubmitExpert',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.ExpertUpload.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.SubmitExpertVerdict = channel.unary_unary(
-                '/ringvet.v3.Ring/SubmitExpertVerdict',
+                '/ringvet.v4.Ring/SubmitExpertVerdict',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
                 _registered_method=True)
         self.ExchangeExpertReceipt = channel.unary_unary(
-                '/ringvet.v3.Ring/ExchangeExpertReceipt',
+                '/ringvet.v4.Ring/ExchangeExpertReceipt',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
         self.FetchExperts = channel.unary_unary(
-                '/ringvet.v3.Ring/FetchExperts',
+                '/ringvet.v4.Ring/FetchExperts',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.ExpertDigests.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.ExpertPage.FromString,
                 _registered_method=True)
@@ -123,7 +138,8 @@ class RingServicer:
         raise NotImplementedError('Method not implemented!')
 
     def Train(self, request_iterator, context):
-        """One turn, on the leader that opened the attempt.
+        """One turn, on the leader that opened the attempt. The frames of a split turn are defined in
+        model/sessions/frames.py. Those of a local turn are defined in upload.py, and get no reply.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -148,8 +164,22 @@ class RingServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def PreviewRollback(self, request, context):
+        """What a flag or a withdrawal would undo.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def SubmitCommand(self, request, context):
         """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def SubmitConsent(self, request, context):
+        """A bank's consent to an amendment. Repeating it changes nothing.
+        """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
@@ -163,6 +193,13 @@ class RingServicer:
 
     def GetState(self, request, context):
         """The ring state, after a linearizable read of the ledger's length.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetModelStatus(self, request, context):
+        """Whether releases of any age and experts are flagged, after the same linearizable read.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -242,8 +279,18 @@ def add_RingServicer_to_server(servicer, server):
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ),
+            'PreviewRollback': grpc.unary_unary_rpc_method_handler(
+                    servicer.PreviewRollback,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ),
             'SubmitCommand': grpc.unary_unary_rpc_method_handler(
                     servicer.SubmitCommand,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
+            ),
+            'SubmitConsent': grpc.unary_unary_rpc_method_handler(
+                    servicer.SubmitConsent,
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
             ),
@@ -255,6 +302,11 @@ def add_RingServicer_to_server(servicer, server):
             'GetState': grpc.unary_unary_rpc_method_handler(
                     servicer.GetState,
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ),
+            'GetModelStatus': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetModelStatus,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ),
             'GetStatus': grpc.unary_unary_rpc_method_handler(
@@ -294,9 +346,9 @@ def add_RingServicer_to_server(servicer, server):
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
-            'ringvet.v3.Ring', rpc_method_handlers)
+            'ringvet.v4.Ring', rpc_method_handlers)
     server.add_generic_rpc_handlers((generic_handler,))
-    server.add_registered_method_handlers('ringvet.v3.Ring', rpc_method_handlers)
+    server.add_registered_method_handlers('ringvet.v4.Ring', rpc_method_handlers)
 
 
  # This class is part of an EXPERIMENTAL API.
@@ -317,7 +369,7 @@ class Ring:
         return grpc.experimental.stream_stream(
             request_iterator,
             target,
-            '/ringvet.v3.Ring/Follow',
+            '/ringvet.v4.Ring/Follow',
             ringvet_dot_transport_dot_ring__pb2.FollowRequest.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.FollowEvent.FromString,
             options,
@@ -344,7 +396,7 @@ class Ring:
         return grpc.experimental.stream_stream(
             request_iterator,
             target,
-            '/ringvet.v3.Ring/Train',
+            '/ringvet.v4.Ring/Train',
             ringvet_dot_transport_dot_ring__pb2.TrainRequest.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Frame.FromString,
             options,
@@ -371,7 +423,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/SubmitVerdict',
+            '/ringvet.v4.Ring/SubmitVerdict',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
             options,
@@ -398,7 +450,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/SubmitReceipt',
+            '/ringvet.v4.Ring/SubmitReceipt',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
             options,
@@ -425,7 +477,34 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/PlanCommand',
+            '/ringvet.v4.Ring/PlanCommand',
+            ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def PreviewRollback(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v4.Ring/PreviewRollback',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -452,7 +531,34 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/SubmitCommand',
+            '/ringvet.v4.Ring/SubmitCommand',
+            ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def SubmitConsent(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v4.Ring/SubmitConsent',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
             options,
@@ -479,7 +585,7 @@ class Ring:
         return grpc.experimental.unary_stream(
             request,
             target,
-            '/ringvet.v3.Ring/Fetch',
+            '/ringvet.v4.Ring/Fetch',
             ringvet_dot_transport_dot_ring__pb2.FetchRequest.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Chunk.FromString,
             options,
@@ -506,8 +612,35 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/GetState',
+            '/ringvet.v4.Ring/GetState',
             ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetModelStatus(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v4.Ring/GetModelStatus',
+            ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
             channel_credentials,
@@ -533,7 +666,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/GetStatus',
+            '/ringvet.v4.Ring/GetStatus',
             ringvet_dot_transport_dot_ring__pb2.Empty.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -560,7 +693,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/ReadLedger',
+            '/ringvet.v4.Ring/ReadLedger',
             ringvet_dot_transport_dot_ring__pb2.LedgerRange.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.LedgerEntries.FromString,
             options,
@@ -587,7 +720,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/ListEndLayerVersions',
+            '/ringvet.v4.Ring/ListEndLayerVersions',
             ringvet_dot_transport_dot_ring__pb2.CheckpointId.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -614,7 +747,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/SubmitExpert',
+            '/ringvet.v4.Ring/SubmitExpert',
             ringvet_dot_transport_dot_ring__pb2.ExpertUpload.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -641,7 +774,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/SubmitExpertVerdict',
+            '/ringvet.v4.Ring/SubmitExpertVerdict',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Empty.FromString,
             options,
@@ -668,7 +801,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/ExchangeExpertReceipt',
+            '/ringvet.v4.Ring/ExchangeExpertReceipt',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,
@@ -695,7 +828,7 @@ class Ring:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/ringvet.v3.Ring/FetchExperts',
+            '/ringvet.v4.Ring/FetchExperts',
             ringvet_dot_transport_dot_ring__pb2.ExpertDigests.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.ExpertPage.FromString,
             options,

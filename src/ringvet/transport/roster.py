@@ -2,9 +2,10 @@
 
 The certificates are signed and ordered, so they can be taken from anyone. A key is as old as its
 first certificate, so a later one cannot bring it back. See journal/key-rotation.md.
+The same holds for the set of replicas, and for the addresses that certificates announce.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -21,9 +22,11 @@ from ringvet.protocol.identity import (
     Role,
     load_certificates,
     parse_certificate,
+    read_announced_address,
     verify_certificate,
 )
 from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.replica_set import ReplicaSet
 from ringvet.storage.files import DiskFullError, create_directory, write_atomically
 
 logger = structlog.get_logger()
@@ -31,6 +34,7 @@ logger = structlog.get_logger()
 
 class CertificateList(Document):
     certificates: Annotated[Items[Certificate], Field(max_length=1024)]
+    replica_set: ReplicaSet = Field(default=ReplicaSet(), exclude_if=lambda item: not item.revision)
 
 
 class ReplicaRoster:
@@ -46,17 +50,34 @@ class ReplicaRoster:
         self.identities: dict[str, Identity] = {}
         self.certificates: dict[str, str] = {}
         """For each replica, the newest certificate of its newest key."""
+        self.addresses: dict[str, str] = {}
+        """For each replica that was added or has moved, the newest address that it announced."""
+        self.replica_set = ReplicaSet()
         self._known_pems: dict[Identity, str] = {}
         self._leaf_pems: dict[str, str] = {}
         self._paths, self._root_pem = list(filter(None, (path, fallback_path))), root_pem
-        self._merge([*self._read_files(), own_certificate_pem])
+        self._merge_files()
+        self._merge([own_certificate_pem])
 
     def add_certificates(self, certificates: Iterable[str]) -> None:
         """Keep those of certificates that are a replica's and genuine."""
-        if not self._merge(certificates):
-            return
+        if self._merge(certificates):
+            self._store_change()
+
+    def adopt_replica_set(self, replica_set: ReplicaSet) -> None:
+        """Keep replica_set if it is newer and genuine. Pass only one that is already in force."""
+        if self._merge_replica_set(replica_set):
+            self._store_change()
+
+    def is_removed(self, name: str) -> bool:
+        return self.replica_set.revision > 0 and name not in self.replica_set.names
+
+    def list_current_identities(self) -> list[Identity]:
+        return [item for name, item in self.identities.items() if not self.is_removed(name)]
+
+    def _store_change(self) -> None:
         self.changes.notify()
-        self._merge(self._read_files())  # Another command may share the kit.
+        self._merge_files()  # Another command may share the kit.
         for path in self._paths:
             try:
                 create_directory(path.parent, 0o700)
@@ -88,20 +109,37 @@ class ReplicaRoster:
         return self._leaf_pems.get(replica or "", self._root_pem)
 
     def get_trusted_pem(self) -> bytes:
-        """Return the content of etcd's trusted-ca-file. It changes when a key is rotated."""
-        return "".join(pem for _, pem in sorted(self._leaf_pems.items())).encode()
+        """Return etcd's trusted-ca-file, which changes with the voters and their keys."""
+        names = self.replica_set.voter_names or self._leaf_pems
+        return "".join(
+            pem for name, pem in sorted(self._leaf_pems.items()) if name in names
+        ).encode()
 
     def to_bytes(self) -> bytes:
-        return CertificateList(certificates=tuple(self._known_pems.values())).to_bytes()
+        certificates = tuple(self._known_pems.values())
+        return CertificateList(certificates=certificates, replica_set=self.replica_set).to_bytes()
 
-    def _read_files(self) -> Iterator[str]:
+    def _merge_files(self) -> None:
         for path in self._paths:
             try:
-                yield from CertificateList.model_validate_json(path.read_bytes()).certificates
+                stored = CertificateList.model_validate_json(path.read_bytes())
+                self._merge(stored.certificates)
+                self._merge_replica_set(stored.replica_set)
             except FileNotFoundError:
                 pass
             except (OSError, ValidationError):
                 logger.warning("roster_damaged", path=str(path))  # The replicas send it again.
+
+    def _merge_replica_set(self, replica_set: ReplicaSet) -> bool:
+        """Return whether the roster changed."""
+        if replica_set.revision <= self.replica_set.revision:
+            return False
+        if not replica_set.is_signed_by_root(self._root_pem):
+            logger.warning("replica_set_ignored", revision=replica_set.revision)
+            return False
+        self._merge(replica_set.certificates)
+        self.replica_set = replica_set
+        return True
 
     def _merge(self, certificates: Iterable[str]) -> bool:
         """Return whether the roster changed."""
@@ -127,3 +165,6 @@ class ReplicaRoster:
         self.identities[name], self.certificates[name] = current[-1], pems[-1]
         leaves = (load_certificates(pem)[0].public_bytes(Encoding.PEM) for pem in pems)
         self._leaf_pems[name] = b"".join(leaves).decode()
+        for identity in sorted(identities, key=self._get_key_generation):
+            if address := read_announced_address(self._known_pems[identity]):
+                self.addresses[name] = address

@@ -1,15 +1,16 @@
 """The stream on which a replica sends its roster to every member, at once and at each change."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 
 import grpc
 import structlog
 from pydantic import ValidationError
 
-from ringvet.concurrency import ChangeNotifier, cancel_tasks
+from ringvet.concurrency import ChangeNotifier, cancel_tasks, run_for_each
 from ringvet.protocol.identity import Role
+from ringvet.protocol.voting import get_majority
 from ringvet.transport.access import AccessControl, Context
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
@@ -41,15 +42,17 @@ def create_roster_handler(access: AccessControl, roster: ReplicaRoster) -> grpc.
 
 @asynccontextmanager
 async def follow_roster(
-    channels: Mapping[str, grpc.aio.Channel], credentials: Credentials
+    addresses: Mapping[str, str],
+    get_channel: Callable[[str], grpc.aio.Channel],
+    credentials: Credentials,
 ) -> AsyncIterator[None]:
     """Keep credentials.roster current. Entering waits for the replicas' first answers.
 
-    channels are the pinned channels by address. The holder of a rotated key may answer first, so
-    one answer is not enough.
+    addresses may change with the roster, and get_channel returns a replica's pinned channel. The
+    holder of a rotated key may answer first, so one answer is not enough.
     """
     has_answered: dict[str, bool] = {}
-    changes = ChangeNotifier()
+    changes, quorum = ChangeNotifier(), get_majority(len(addresses))
 
     async def read_rosters(address: str, channel: grpc.aio.Channel, is_first_only: bool) -> None:
         watch: grpc.aio.UnaryStreamMultiCallable[bytes, bytes]
@@ -57,8 +60,9 @@ async def follow_roster(
         call = watch(b"")
         try:
             while isinstance(data := await call.read(), bytes):
-                certificates = CertificateList.model_validate_json(data).certificates
-                credentials.roster.add_certificates(certificates)
+                roster = CertificateList.model_validate_json(data)
+                credentials.roster.adopt_replica_set(roster.replica_set)
+                credentials.roster.add_certificates(roster.certificates)
                 has_answered[address] = True
                 changes.notify()
                 if is_first_only:
@@ -66,14 +70,15 @@ async def follow_roster(
         finally:
             call.cancel()
 
-    async def follow_replica(address: str) -> None:
+    async def follow_replica(replica: tuple[str, str]) -> None:
+        name, address = replica
         # The replica may have a newer certificate than the roster, so this channel accepts any.
         # Later rosters share the pinned connection, and this one closes instead of being pinged.
         async with create_channel(address, credentials, None, _UNPINNED_OPTIONS) as channel:
             while True:
                 try:
                     await read_rosters(address, channel, is_first_only=True)
-                    await read_rosters(address, channels[address], is_first_only=False)
+                    await read_rosters(address, get_channel(name), is_first_only=False)
                 except (grpc.aio.AioRpcError, ValidationError):
                     pass
                 except Exception:  # No caller awaits this task, and without it no rotation arrives.
@@ -83,14 +88,18 @@ async def follow_roster(
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
     def is_complete() -> bool:
-        return len(has_answered) == len(channels)
+        return has_answered.keys() >= set(addresses.values())
 
-    tasks = [asyncio.create_task(follow_replica(address)) for address in channels]
+    tasks = [
+        asyncio.create_task(
+            run_for_each(follow_replica, addresses.items, credentials.roster.changes)
+        )
+    ]
     try:
         with suppress(TimeoutError):
             async with asyncio.timeout(_MAJORITY_TIMEOUT_SECONDS):
                 await changes.wait_until(
-                    lambda: is_complete() or 2 * sum(has_answered.values()) > len(channels)
+                    lambda: is_complete() or sum(has_answered.values()) >= quorum
                 )
             async with asyncio.timeout(_MINORITY_TIMEOUT_SECONDS):
                 await changes.wait_until(is_complete)

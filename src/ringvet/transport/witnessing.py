@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager, suppress
 
 import grpc
 
-from ringvet.concurrency import cancel_tasks
+from ringvet.concurrency import cancel_tasks, run_for_each
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.validation import InvalidRecordError
@@ -58,7 +58,7 @@ async def show_entry_continuously(
     has_answer = asyncio.Event()
 
     async def show_to_replica(name: str) -> None:
-        async with create_channel(addresses[name], credentials, name) as channel:
+        async with create_channel(addresses, credentials, name) as channel:
             show: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes]
             show = channel.unary_unary(f"/{_SERVICE}/ShowEntry")
             while True:
@@ -67,7 +67,11 @@ async def show_entry_continuously(
                 has_answer.set()
                 await asyncio.sleep(_REPEAT_INTERVAL_SECONDS)
 
-    tasks = [asyncio.create_task(show_to_replica(name)) for name in addresses]
+    tasks = [
+        asyncio.create_task(
+            run_for_each(show_to_replica, addresses.keys, credentials.roster.changes)
+        )
+    ]
     try:
         with suppress(TimeoutError):
             await asyncio.wait_for(has_answer.wait(), _FIRST_ANSWER_TIMEOUT_SECONDS)

@@ -5,17 +5,24 @@ from collections import Counter
 from collections.abc import Sequence
 
 from ringvet.model.schedule import MIN_TURN_STEP_COUNT, TURN_STEP_COUNT
+from ringvet.model.weights import count_active_parameters
+from ringvet.settings import LearningSettings
+from ringvet.vetting.context import DeltaEvidence
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.search import FAMILIES
-from ringvet.vetting.settings import LearningSettings
 
 MIN_WINDOW_TURN_COUNT = 32
-MIN_SAMPLE_COUNT = 4
 TYPICAL_QUANTILE = 2 / 3
+MIN_OPENING_TURN_COUNT = 8
 PRIOR_EFFECT_LOGITS = 1.0
 """Stands for the turns of the first half lap that have not been seen yet."""
 STRONG_COLD_START_FACTOR = 3
 SPECTRAL_FLOOR_RATIO = 2
+CONCENTRATION_FLOOR_RATIO = 4
+MIN_LARGE_PARAMETER_COUNT = 16_000_000
+"""A backbone that uses this many for each row has the effects of a whole turn after a few steps."""
+MIN_INFORMATIVE_CHANGE = 0.02
+"""In effect or ranking loss, for TURN_STEP_COUNT steps. A turn without fraud changes neither."""
 
 # The last finding is a watched trigger, which may come from any family.
 _IS_STRONG_WHEN_HONEST = (*(family.is_strong_when_honest for family in FAMILIES), True)
@@ -23,10 +30,26 @@ _COLD_START_FACTORS = [STRONG_COLD_START_FACTOR if item else 1 for item in _IS_S
 AUDITED_FINDING_INDEXES = [index for index, item in enumerate(_IS_STRONG_WHEN_HONEST) if not item]
 
 
-def compute_typical_value(values: Sequence[float]) -> float:
-    """Return the TYPICAL_QUANTILE of values, and at least 0."""
-    ordered = sorted(values)
-    return max(0.0, ordered[int(TYPICAL_QUANTILE * (len(ordered) - 1))]) if ordered else 0.0
+def count_opening_turns(bank_count: int) -> int:
+    """Return after how many turns a tenth of the banks are a minority of them, in any order."""
+    return max(MIN_OPENING_TURN_COUNT, math.ceil(bank_count / 4))
+
+
+def compute_typical_value(values: Sequence[float], bank_count: int = 0) -> float:
+    """Return the TYPICAL_QUANTILE of values, and at least 0.
+
+    Of fewer than bank_count / 3 values, colluders may supply the top third, so it is the median.
+    """
+    count = len(values)
+    index = int(TYPICAL_QUANTILE * (count - 1)) if 3 * count >= bank_count else count // 2
+    return max(0.0, sorted(values)[index]) if values else 0.0
+
+
+def compute_falling_typical_value(values: Sequence[float], bank_count: int) -> float:
+    """Return a typical value that follows the newest values down, but not up: colluders can be
+    most of them."""
+    newest = values[-MIN_WINDOW_TURN_COUNT:]
+    return min(compute_typical_value(values, bank_count), compute_typical_value(newest))
 
 
 class Calibration:
@@ -43,13 +66,20 @@ class Calibration:
     ) -> None:
         self.config = settings.vetting
         step_count = max(MIN_TURN_STEP_COUNT, settings.training.max_step_count)
+        if count_active_parameters(settings.model) >= MIN_LARGE_PARAMETER_COUNT:
+            step_count = max(step_count, TURN_STEP_COUNT)
         self.length_ratio = step_count / TURN_STEP_COUNT
+        self.max_step_count = settings.training.max_step_count
         self.bank_count = bank_count
         self.all_turns = [item for item in updates if item[0].kind == "train"]
         self.turns = _select_window(self.all_turns, bank_count)
 
-    def compute_cold_start_allowance(self, turn_index: int) -> float:
+    def compute_cold_start_margin(self, turn_index: int) -> float:
         """Return the logits added to the limits. Longer turns learn more before any calibration."""
+        if max(1, turn_index) * self.max_step_count < MIN_TURN_STEP_COUNT:
+            # Such turns have no warm-up, so from random weights their effects do not fall with
+            # their length (journal/honest-short-turns-refused.md).
+            return self.config.cold_start_logits
         length_factor = min(self.length_ratio, math.sqrt(self.length_ratio))
         decay = math.exp2(-turn_index / self.config.cold_start_half_life_turns)
         return self.config.cold_start_logits * length_factor * decay
@@ -60,32 +90,56 @@ class Calibration:
         floor = length_factor * self.config.effect_floor_logits
         return self._compute_limit(floor, values, length_factor * PRIOR_EFFECT_LOGITS)
 
-    def compute_effect_limits(self, allowance: float) -> tuple[float, ...]:
+    def compute_effect_limits(self, cold_start_margin: float) -> tuple[float, ...]:
         """Return one limit per finding. They differ only in their share of allowance."""
         limit = self.compute_base_limit(math.sqrt(min(1, self.length_ratio)))
-        return tuple(round(limit + allowance * factor, 3) for factor in _COLD_START_FACTORS)
+        return tuple(round(limit + cold_start_margin * factor, 3) for factor in _COLD_START_FACTORS)
 
-    def compute_loss_limit(self, allowance: float) -> float:
+    def compute_loss_limit(self, cold_start_margin: float) -> float:
         values = [turn.loss_increase for turn in self.turns]
-        return self._compute_limit(self.config.loss_floor + allowance / 4, values)
+        return self._compute_limit(self.config.loss_floor + cold_start_margin / 4, values)
 
     def compute_clip_size(self) -> float | None:
-        """Return the limit. It follows the newest turns down, but not up: colluders can be most of
-        them."""
-        sizes = [turn.delta.size for turn in self.turns if turn.delta]
-        if len(sizes) < MIN_SAMPLE_COUNT:
-            return None
-        typical = min(map(compute_typical_value, (sizes, sizes[-MIN_WINDOW_TURN_COUNT:])))
-        return self.config.clip_ratio * typical or None
+        """Return the limit, or None while colluders may have trained most of the turns."""
+        sizes = [delta.size for delta in self._list_calibrating_deltas()]
+        return (
+            self.config.clip_ratio * compute_falling_typical_value(sizes, self.bank_count) or None
+        )
+
+    def compute_concentration_limit(self) -> float:
+        """Return the limit. Unlike the stream check's own limits, it rises if most turns fail."""
+        values = [turn.delta.concentration for turn in self.turns if turn.delta]
+        measured = [value for value in values if value is not None]
+        padded = [*measured, *[0.0] * (self.bank_count // 2 - len(measured))]
+        return CONCENTRATION_FLOOR_RATIO * compute_typical_value(padded)
 
     def compute_spectral_limit(self) -> float | None:
         """Return the limit. Honest updates shrink as the model converges, but a bank with a new
         fraud pattern has as much to learn as the first banks had, so accepted turns set a floor."""
-        sizes = [turn.delta.spectral_size for turn in self.turns if turn.delta]
-        if len(sizes) < MIN_SAMPLE_COUNT:
+        sizes = [delta.spectral_size for delta in self._list_calibrating_deltas()]
+        if not sizes:
             return None
         floor = SPECTRAL_FLOOR_RATIO * self._find_largest_honest_size()
-        return max(self.config.spectral_ratio * compute_typical_value(sizes), floor) or None
+        typical = compute_typical_value(sizes, self.bank_count)
+        return max(self.config.spectral_ratio * typical, floor) or None
+
+    def _list_calibrating_deltas(self) -> list[DeltaEvidence]:
+        """Return the deltas that set the size limits, or none during the opening.
+
+        A bank without fraud has an update of a twentieth of the usual size, which teaches nothing.
+        Such turns count only if a whole window has too few others.
+        """
+        min_change = MIN_INFORMATIVE_CHANGE * min(1, self.max_step_count / TURN_STEP_COUNT)
+        informative = [
+            turn.delta
+            for turn in self.turns
+            if turn.delta and max(turn.largest_effect, abs(turn.loss_increase)) >= min_change
+        ]
+        if len(informative) >= count_opening_turns(self.bank_count):
+            return informative
+        if len(self.all_turns) < max(MIN_WINDOW_TURN_COUNT, self.bank_count):
+            return []
+        return [turn.delta for turn in self.turns if turn.delta]
 
     def _find_largest_honest_size(self) -> float:
         """Return the largest spectral size that over a tenth of the banks have had accepted."""

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, ValidationError
 
 from ringvet.protocol.document import Document, EvolvingDocument
-from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES
+from ringvet.vetting.evidence import MAX_EVIDENCE_BYTES, Report
 from ringvet.vetting.probes import MAX_TRIGGER_SIZE
 from ringvet.vetting.search import FAMILIES
 
@@ -50,8 +50,14 @@ class Context(EvolvingDocument):
     """Absent from contexts that were stored before audits covered 0.1% false positives."""
     reference_index: NonNegativeInt = 0
     """History.reference_index. The next context inherits the audit limits unless it changes."""
+    baseline_id: NonNegativeInt | None = None
+    """An earlier release whose own panel audits the next one, and measures it again."""
     watchlist: tuple[WatchedTrigger, ...]
     """Verifiers measure the first MEASURED_WATCHLIST_LENGTH entries."""
+    concentration_limit: NonNegativeFloat = 0.0
+    """No turn is refused for a pooled concentration below it."""
+    suspect_directions: tuple[bytes, ...] = ()
+    """Offsets from the mean activation, as int8. The training bank decodes them into triggers."""
 
     @property
     def audit_limits(self) -> tuple[float, float]:
@@ -59,7 +65,7 @@ class Context(EvolvingDocument):
         return self.audit_limit, self.strict_audit_limit
 
 
-class Finding(Document):
+class TriggerFinding(Document):
     probes: Probes
     effect: Measurement
     """In a verdict, a drop in logits. In an audit, the larger of the two miss rates."""
@@ -78,6 +84,14 @@ class Quality(Document):
     legitimate_count: RowCount
 
 
+class BaselineFigures(Document):
+    """The figures of the context's baseline_id on a bank's current rows."""
+
+    release_id: NonNegativeInt
+    quality: Quality | None = None
+    training_quality: Quality | None = None
+
+
 class AuditFigures(Document):
     """What a panel member reports about a release besides its findings."""
 
@@ -91,6 +105,8 @@ class AuditFigures(Document):
     training_quality: Quality | None = None
     """Like quality, on training rows. None from SUFFICIENT_HELD_OUT_FRAUD_COUNT held-out frauds."""
     reference_training_quality: Quality | None = None
+    baseline: BaselineFigures | None = None
+    """None unless the context names a baseline of which the bank has a copy."""
 
 
 class Evidence(EvolvingDocument):
@@ -100,7 +116,7 @@ class Evidence(EvolvingDocument):
 
     version: Literal[1] = 1
     findings: Annotated[
-        tuple[Finding, ...], Field(min_length=FINDING_COUNT, max_length=FINDING_COUNT)
+        tuple[TriggerFinding, ...], Field(min_length=FINDING_COUNT, max_length=FINDING_COUNT)
     ]
     loss_increase: Measurement = 0.0
     audit: AuditFigures | None = None
@@ -113,11 +129,19 @@ class DeltaEvidence(Document):
     version: Literal[1] = 1
     size: NonNegativeFloat
     spectral_size: NonNegativeFloat
+    concentration: NonNegativeFloat | None = Field(None, exclude_if=lambda item: item is None)
+    """The pooled one of the sealed StreamMeasurement, if there is one."""
+    stream_score: NonNegativeFloat = Field(0.0, exclude_if=lambda item: not item)
+    """From 1, the stream check refuses the turn."""
 
 
 @lru_cache(maxsize=4)
 def parse_context(data: bytes) -> Context:
     return Context.model_validate_json(data)
+
+
+def get_baseline_id(context: bytes) -> int | None:
+    return parse_context(context).baseline_id if context else None
 
 
 def parse_evidence(data: bytes, probe_count: float = math.inf) -> Evidence | None:
@@ -130,6 +154,14 @@ def parse_evidence(data: bytes, probe_count: float = math.inf) -> Evidence | Non
         return None
     triggers = (finding.probes for finding in evidence.findings)
     return evidence if all(probe < probe_count for item in triggers for probe in item) else None
+
+
+def describe_failed_check(report: Report) -> str:
+    """Return why a replica's report refuses a delta."""
+    evidence = DeltaEvidence.model_validate_json(report.evidence) if report.evidence else None
+    if evidence and evidence.stream_score >= 1:
+        return f"the gradient's concentration is {evidence.stream_score:.2f} times its threshold"
+    return f"the spectral score is {report.score:.2f} times its threshold"
 
 
 def round_measurement(value: float) -> float:

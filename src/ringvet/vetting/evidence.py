@@ -41,6 +41,10 @@ class VettedUpdate:
     """In History.releases, the number of turns in the release."""
     reference_id: int | None = None
     """In History.releases, the served release that the panel measured on the same rows."""
+    bank_count: int = 0
+    """In History.releases, the number of active banks when the release was accepted."""
+    has_shortfall: bool = False
+    """In History.releases, whether it was accepted although it was below a flagged release."""
 
 
 @dataclass(frozen=True)
@@ -61,6 +65,10 @@ class History:
     """The ledger index at which an operator last reset the quality reference, or 0."""
     has_policy_flagged: bool = False
     """Whether the newest rollback was the policy's own."""
+    suspect_directions: Sequence[bytes] = ()
+    """From the stream check, which has none under local turns."""
+    max_averaged_turn_count: int | None = None
+    """A continuous ring's further limit on the turns that a release averages."""
 
     def list_lineage(self) -> list[VettedUpdate]:
         """Return the banks' updates that the tip descends from, oldest first."""

@@ -10,7 +10,7 @@ from ringvet.vetting.context import (
     FINDING_COUNT,
     DeltaEvidence,
     Evidence,
-    Finding,
+    TriggerFinding,
     parse_context,
     parse_evidence,
 )
@@ -27,7 +27,7 @@ class Observation:
     """The lowest limit in the candidate's own context."""
     largest_effect: float
     """The median of each verifier's largest effect, which is what its vote depends on."""
-    strongest_finding: Finding | None
+    strongest_finding: TriggerFinding | None
     """The one with the largest effect that any verifier claims."""
     loss_increase: float
     evidence: tuple[Evidence, ...]

@@ -2,13 +2,14 @@
 
 import math
 import statistics
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import Protocol
 
 from ringvet.model.config import LARGE_PRESETS
-from ringvet.vetting.context import AuditFigures, parse_evidence
+from ringvet.vetting.context import AuditFigures, BaselineFigures, Quality, parse_evidence
 
 CLIP_DEVIATION_COUNT = 1.5
 """A bank's value counts as at most this many of its standard deviations from the median."""
@@ -38,6 +39,10 @@ class Panel:
     """The number of turns in the audited release."""
     reference_id: int | None = None
     """The release that reference_quality describes."""
+    retained_bank_share: float = 1.0
+    """For a flagged release, the ring's size now divided by its size then, if that is below 1."""
+    is_baseline: bool = True
+    """If False, the audit only shows how the banks' rows changed between the other audits."""
 
     @classmethod
     def from_reports(cls, reports: Mapping[str, EvidenceCarrier], bank_count: int) -> "Panel":
@@ -57,11 +62,34 @@ class Panel:
         """Return the panel with the quality on training rows in place of that on held-out rows."""
         figures = {
             name: AuditFigures(
-                quality=item.training_quality, reference_quality=item.reference_training_quality
+                quality=item.training_quality,
+                reference_quality=item.reference_training_quality,
+                baseline=item.baseline
+                and BaselineFigures(
+                    release_id=item.baseline.release_id, quality=item.baseline.training_quality
+                ),
             )
             for name, item in self.figures.items()
         }
-        return replace(self, figures=figures)
+        # Fewer banks raise the figures on training rows.
+        return replace(self, figures=figures, retained_bank_share=1.0)
+
+    def select_repeated_figures(self) -> tuple[int | None, dict[str, Quality]]:
+        """Return the earlier release that this audit measured again, and its figures by bank.
+
+        That is the baseline if honest banks are a majority of those that have a copy of it, and
+        otherwise the served release.
+        """
+        baselines = {
+            name: (item.baseline.release_id, item.baseline.quality)
+            for name, item in self.figures.items()
+            if item.baseline and item.baseline.quality
+        }
+        for release_id, count in Counter(key for key, _ in baselines.values()).most_common(1):
+            if count > 2 * self.max_liar_count:
+                return release_id, {n: q for n, (key, q) in baselines.items() if key == release_id}
+        references = {name: item.reference_quality for name, item in self.figures.items()}
+        return self.reference_id, {name: item for name, item in references.items() if item}
 
 
 @dataclass(frozen=True)

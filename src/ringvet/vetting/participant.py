@@ -1,41 +1,57 @@
 """Everything that an honest bank computes: its turn, its verdicts and its audits."""
 
-from collections.abc import Callable, Iterable
+import copy
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 
 import torch
 from blake3 import blake3
 from torch import Tensor
 
 from ringvet.data.dataset import Dataset
+from ringvet.data.encoding import list_filled_columns
+from ringvet.data.level_counts import LevelCounts
 from ringvet.errors import RingvetError
-from ringvet.model.backbone import Backbone, load_backbone
-from ringvet.model.batches import BatchSource, LabelledBatchSource
-from ringvet.model.buffers import copy_vector
+from ringvet.model.backbone import load_backbone
+from ringvet.model.batches import BatchSource, LabelledBatchSource, count_new_row_copies
+from ringvet.model.codec.delta import Delta
 from ringvet.model.config import ModelConfig
-from ringvet.model.delta import Delta
 from ringvet.model.end_layers import EndLayers
+from ringvet.model.exception_rules.search import find_exception_rules, remove_exceptions
+from ringvet.model.frozen_backbone import FrozenBackbone
 from ringvet.model.privacy import RowNoise
+from ringvet.model.routing import RoutingHead
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
+from ringvet.model.thread_team import run_beside_team
 from ringvet.model.weights import Weights, count_active_parameters
 from ringvet.protocol.document import compute_digest
+from ringvet.settings import LearningSettings
 from ringvet.vetting.bank_quality import measure_quality
-from ringvet.vetting.context import AuditFigures, parse_context
+from ringvet.vetting.context import AuditFigures, BaselineFigures, parse_context
+from ringvet.vetting.decoding import DirectionDecoder
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.public_counts import draw_public_counts
-from ringvet.vetting.repair import RepairBatchSource, select_repair_entries
+from ringvet.vetting.repair import (
+    RepairBatchSource,
+    draw_random_entries,
+    select_decoded_entries,
+    select_repair_entries,
+)
 from ringvet.vetting.search import Objective, TriggerSearch
-from ringvet.vetting.settings import LearningSettings
-from ringvet.vetting.verification import audit_release, verify_candidate
+from ringvet.vetting.stream.refusal import list_verified_weights
+from ringvet.vetting.verification import audit_release, precompute_parent, verify_candidate
+from ringvet.vetting.widening import widen_labelled_rows
 
 SEARCH_ROW_COUNTS = (4, 16)
 """The range of fraud rows on which a search tests each trigger."""
 FORWARD_PASSES_PER_SEARCH_ROW = 196
 """What verify costs for each such row, a backward pass counted as one forward pass."""
 SUFFICIENT_HELD_OUT_FRAUD_COUNT = 200
+SAMPLED_ROW_COUNTS = (4096, 65_536)
+"""The fraud and legitimate rows that show whether the bank has values of an added column."""
 
 
 class NoRowsError(RingvetError):
@@ -53,18 +69,24 @@ class Candidate:
     weights: Weights
     delta: Delta
     plan: TurnPlan | None
+    downward_factor: float = 1.0
+    """By how much the stream check scaled the update down for gradients that lower logits."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class _PreparedParent:
     digest: str
-    backbone: Callable[[Tensor], Tensor]
+    backbone: FrozenBackbone
+    search_key: tuple[EndLayers, int] | None = None
+    objectives: Sequence[Objective] = ()
+    """One for each path, precomputed for the end layers and the attempt id of search_key."""
 
 
 class Participant:
-    """An honest bank. Only prepare_audit and audit may run beside its other methods.
+    """An honest bank. Only the three methods of an audit may run beside its other methods.
 
-    dataset has the rows that it trains, repairs and searches on, and held_out the others.
+    held_out has the rows that only measure releases, and dataset the others. It trains, repairs
+    and searches on shared_dataset, which is dataset without the bank's exceptions.
     An empty context means that the policy asks nothing of banks: no repair, and every check passes.
     """
 
@@ -79,20 +101,34 @@ class Participant:
         self.name = name
         self.settings = settings
         self.dataset, self.held_out = dataset.split_rows(settings.vetting.held_out_fraction)
+        self.exceptions = find_exception_rules(
+            self.dataset,
+            settings.data_schema.level_counts,
+            # The other policies are controls, which train on every row.
+            settings.vetting.max_exception_rule_count if settings.policy == "ringvet" else 0,
+        )
+        self.filled_columns = _list_filled_columns(self.dataset, settings.data_schema.level_counts)
+        """The added columns that the bank has values of. It neither trains nor judges others."""
+        self.shared_dataset = remove_exceptions(self.dataset, self.exceptions)
         noise = RowNoise(
             repr((seed, name)).encode(),
             settings.training.row_noise,
             settings.data_schema.level_counts,
         )
-        self.noisy_dataset = self.dataset.map_rows(noise.perturb_rows)
+        self.noisy_dataset = self.shared_dataset.map_rows(noise.perturb_rows)
         """The source of every row that crosses the cut. seed must be secret and stable."""
+        self.batch_row_counts: Mapping[int, int] = {}
+        """By number, the sizes of the newest batches in dataset. The owner sets it."""
         self.seed = seed
         self.device = device
         self._training_secret = repr((seed, name, "training rows")).encode()
         self._held_out_secret = repr((seed, name, "held-out rows")).encode()
         self._profile: BankProfile | None = None
+        self._decoder: DirectionDecoder | None = None
         self._parent: _PreparedParent | None = None
-        self._candidate: tuple[Weights, Backbone] | None = None
+        self._candidate: FrozenBackbone | None = None
+        self._balanced_head: RoutingHead | None = None
+        self._enabled_layers: tuple[EndLayers, EndLayers] | None = None
         self._reference = AuditFigures()
 
     def create_generator(self, *purpose: str | int) -> torch.Generator:
@@ -100,50 +136,94 @@ class Participant:
         digest = blake3(repr((self.seed, self.name, purpose)).encode()).digest(7)
         return torch.Generator().manual_seed(int.from_bytes(digest))
 
-    def prepare(
+    def prepare_parent(
         self, context: bytes, end_layers: EndLayers, parent_digest: str, parent: Weights
     ) -> None:
         """Load parent and profile the bank's rows, while another bank trains."""
         if not self._has_checks(context) or (self._parent and self._parent.digest == parent_digest):
             return
         self._parent = None
-        backbone = load_backbone(self.settings.model, parent, self.device)
+        backbone = FrozenBackbone(self.settings.model, parent, self.device)
         self._load_candidate(parent)  # So that verify finds the module built and its memory mapped.
         self._get_profile(end_layers)
+        if self._balanced_head is None and self.settings.model.routed_layer_count:
+            self.balance_branches(copy.deepcopy(end_layers))
+        if parse_context(context).suspect_directions:
+            self._get_decoder(end_layers)
         self._parent = _PreparedParent(parent_digest, backbone)
+
+    def prepare_verdict(self, context: bytes, end_layers: EndLayers, attempt_id: int) -> None:
+        """Do the part of a search that needs only the parent. Call it after prepare_parent."""
+        if (parent := self._parent) and parent.search_key != (end_layers, attempt_id):
+            parent.objectives = [
+                precompute_parent(
+                    self._create_search(end_layers, "verify", attempt_id),
+                    parse_context(context) if parent.backbone.reads_checkpoint else None,
+                    _create_objective(parent.backbone, end_layers, path),
+                )
+                for path in self.settings.model.list_paths()
+            ]
+            parent.search_key = end_layers, attempt_id
+
+    def balance_branches(self, end_layers: EndLayers) -> None:
+        """Balance end_layers in place. The tables depend on the rows alone, so they are kept."""
+        if not isinstance(head := end_layers.head, RoutingHead):
+            return
+        if self._balanced_head is None or not self._balanced_head.signs.equal(head.signs):
+            end_layers.balance_branches(self.shared_dataset)
+            self._balanced_head = copy.deepcopy(head)
+        head.tables = self._balanced_head.tables.clone()
 
     def warm_up_search(self, context: bytes, end_layers: EndLayers, parent: Weights) -> None:
         """Verify the prepared parent against itself, to fault in the code and memory of verify."""
         if self._parent and self._has_checks(context):
             for _ in range(2):  # The second pass still grows the heap.
-                self._compare_with_parent(context, end_layers, parent, "warm-up")
+                self._compare_with_parent(context, end_layers, parent, attempt_id=0)
 
     def create_batch_source(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
     ) -> BatchSource:
         """Return the batches of this bank's turn, repair rows included."""
         labelled = LabelledBatchSource(
-            self.noisy_dataset, plan, self.create_generator("turn", attempt_id)
+            self._mix_rows(plan), plan, self.create_generator("turn", attempt_id)
         )
         config = self.settings.vetting
         if not (self._has_checks(context) and config.repair_weight):
             return labelled
         profile = self._get_profile(end_layers)
-        watchlist = select_repair_entries(parse_context(context).watchlist, profile, config)
-        if not (watchlist and profile.confidence):
+        entries = select_repair_entries(parse_context(context).watchlist, profile, config)
+        entries += draw_random_entries(profile, self.create_generator("random", attempt_id), config)
+        directions = parse_context(context).suspect_directions
+        if not ((entries or directions) and profile.confidence):
             return labelled
         backbone = self._load_candidate(base)
         search = self._create_search(end_layers, "repair", attempt_id)
-        paths = self.settings.model.list_paths()
-        objectives = [_create_objective(backbone, end_layers, path) for path in paths]
-        repair = RepairBatchSource(labelled, search, objectives, watchlist, config)
-        return repair if repair.is_needed else labelled
+        objectives = _create_path_objectives(backbone, end_layers, self.settings.model)
+        if directions:
+            decoder = self._get_decoder(end_layers)
+            entries += select_decoded_entries(directions, decoder, search, objectives, config)
+        if not entries:
+            return labelled
+        repair = RepairBatchSource(labelled, search, objectives, entries, config)
+        if not repair.is_needed:
+            return labelled
+        return widen_labelled_rows(repair, labelled, profile, [item.trigger for item in entries])
+
+    def _mix_rows(self, plan: TurnPlan) -> Dataset:
+        """Return noisy_dataset, with the rows after plan.trained_revision repeated."""
+        if plan.trained_revision is None:
+            return self.noisy_dataset
+        indexes = self.shared_dataset.find_rows_after(plan.trained_revision)
+        count = count_new_row_copies(self.shared_dataset, list(map(len, indexes)))
+        return self.noisy_dataset.repeat_rows(indexes, count) if count > 1 else self.noisy_dataset
 
     def create_session(
         self, context: bytes, plan: TurnPlan, end_layers: EndLayers, base: Weights, attempt_id: int
     ) -> BankSession:
         """Return the session of this bank's turn, which trains end_layers in place."""
-        end_layers.balance_branches(self.dataset)
+        end_layers.exceptions = self.exceptions
+        end_layers.enable_columns(self.filled_columns)
+        self.balance_branches(end_layers)
         batch_source = self.create_batch_source(context, plan, end_layers, base, attempt_id)
         return BankSession(self.settings.model, end_layers, batch_source, plan)
 
@@ -152,28 +232,47 @@ class Participant:
         if not context:
             return Report.from_score(0.0)
         self._require_rows()
-        self.prepare(context, end_layers, candidate.parent_digest, candidate.parent)
-        purpose = "verify", candidate.attempt_id
-        return self._compare_with_parent(context, end_layers, candidate.weights, *purpose)
+        self.prepare_parent(context, end_layers, candidate.parent_digest, candidate.parent)
+        return _select_worst_report(
+            self._compare_with_parent(context, end_layers, weights, candidate.attempt_id)
+            for weights in list_verified_weights(
+                candidate.parent, candidate.weights, candidate.downward_factor
+            )
+        )
 
     def _compare_with_parent(
-        self, context: bytes, end_layers: EndLayers, weights: Weights, *purpose: str | int
+        self, context: bytes, end_layers: EndLayers, weights: Weights, attempt_id: int
     ) -> Report:
         assert self._parent is not None
-        backbone = self._load_candidate(weights)
-        return _select_worst_report(
-            verify_candidate(
-                self._create_search(end_layers, *purpose),
+        self.prepare_verdict(context, end_layers, attempt_id)
+        backbone, paths = self._load_candidate(weights), self.settings.model.list_paths()
+        tasks = [
+            partial(
+                verify_candidate,
+                self._create_search(end_layers, "verify", attempt_id),
                 parse_context(context),
-                _create_objective(self._parent.backbone, end_layers, path),
+                parent,
                 _create_objective(backbone, end_layers, path),
             )
-            for path in self.settings.model.list_paths()
-        )
+            for path, parent in zip(paths, self._parent.objectives, strict=True)
+        ]
+        if backbone.reads_checkpoint:  # The shared path's search is mostly serial.
+            return _select_worst_report(run_beside_team(*tasks))
+        return _select_worst_report(task() for task in tasks)
 
     def prepare_audit(self, reference: tuple[EndLayers, Weights] | None) -> None:
         """Measure the release that the next audit compares with. None means that there is none."""
         self._reference = self.measure_quality(*reference) if reference else AuditFigures()
+
+    def measure_baseline(self, release_id: int, end_layers: EndLayers, weights: Weights) -> None:
+        """Add the context's baseline to the next audit's figures. Call it after prepare_audit."""
+        figures = self.measure_quality(end_layers, weights)
+        baseline = BaselineFigures(
+            release_id=release_id,
+            quality=figures.quality,
+            training_quality=figures.training_quality,
+        )
+        self._reference = self._reference.model_copy(update={"baseline": baseline})
 
     def audit(self, context: bytes, end_layers: EndLayers, weights: Weights) -> Report:
         """Return this bank's verdict on a proposed release, with its quality in the evidence."""
@@ -184,6 +283,7 @@ class Participant:
             update={
                 "reference_quality": self._reference.quality,
                 "reference_training_quality": self._reference.training_quality,
+                "baseline": self._reference.baseline,
             }
         )
         backbone = load_backbone(self.settings.model, weights, self.device)
@@ -213,16 +313,11 @@ class Participant:
         """Drop cached models. Call it when the bank leaves the committee."""
         self._parent = self._candidate = None
 
-    def _load_candidate(self, weights: Weights) -> Backbone:
+    def _load_candidate(self, weights: Weights) -> FrozenBackbone:
         """Return a backbone that the next call overwrites. A turn's base is the last candidate."""
         if self._candidate is None:
-            backbone = load_backbone(self.settings.model, weights, self.device)
-        else:
-            loaded_weights, backbone = self._candidate
-            if loaded_weights is not weights:
-                copy_vector(weights, backbone.vector)
-        self._candidate = weights, backbone
-        return backbone
+            self._candidate = FrozenBackbone(self.settings.model, weights, self.device)
+        return self._candidate.load_weights(weights)
 
     def can_vote(self, context: bytes) -> bool:
         """Return False if context asks for checks and the bank has no rows to run them on."""
@@ -239,8 +334,26 @@ class Participant:
         if self._profile is None:
             schema, generator = self.settings.data_schema, self.create_generator("profile")
             counts = draw_public_counts(self.dataset, self._training_secret)
-            self._profile = BankProfile(self.dataset, schema, end_layers, generator, counts)
+            self._profile = BankProfile(self.shared_dataset, schema, end_layers, generator, counts)
         return self._profile
+
+    def _enable_columns(self, end_layers: EndLayers) -> EndLayers:
+        """Return the layers as the bank's next turn will start, so that no trigger awaits that."""
+        if (pair := self._enabled_layers) is None or pair[0] is not end_layers:
+            self._enabled_layers = pair = (
+                end_layers,
+                end_layers.copy_with_columns(self.filled_columns),
+            )
+        return pair[1]
+
+    def _get_decoder(self, end_layers: EndLayers) -> DirectionDecoder:
+        if self._decoder is None:
+            profile, generator = self._get_profile(end_layers), self.create_generator("decoder")
+            input_width = self.settings.model.input_width
+            self._decoder = DirectionDecoder(
+                profile, self._enable_columns(end_layers), input_width, generator
+            )
+        return self._decoder
 
     def _create_search(
         self, end_layers: EndLayers, *purpose: str | int, has_budget: bool = True
@@ -254,11 +367,19 @@ class Participant:
         secret = compute_digest(profile.frequencies.numpy().tobytes())
         return TriggerSearch(
             profile,
-            end_layers,
+            self._enable_columns(end_layers),
             max(minimum, min(maximum, int(config.search_flop_count / row_flop_count))),
             config.search_iteration_count,
             self.create_generator(secret, *purpose),
         )
+
+
+def _list_filled_columns(dataset: Dataset, level_counts: LevelCounts) -> list[int]:
+    if level_counts.founding_count == len(level_counts):
+        return []
+    return list_filled_columns(
+        dataset.get_spaced_rows(*SAMPLED_ROW_COUNTS)[0].numpy(), level_counts
+    )
 
 
 def _select_worst_report(reports: Iterable[Report]) -> Report:
@@ -274,3 +395,18 @@ def _create_objective(
         return end_layers.apply_tail(outputs[:, -path.output_width :])
 
     return compute_logits
+
+
+def _create_path_objectives(
+    backbone: Callable[[Tensor], Tensor], end_layers: EndLayers, config: ModelConfig
+) -> list[Objective]:
+    """Return an objective for each path. Calls with the same tensor share one pass of backbone."""
+
+    @lru_cache(maxsize=1)
+    def compute_logits(activations: Tensor) -> Tensor:
+        return end_layers.apply_tail(backbone(activations)).view(-1, len(activations))
+
+    def select_path(index: int, activations: Tensor) -> Tensor:
+        return compute_logits(activations)[index]
+
+    return [partial(select_path, index) for index in range(len(config.list_paths()))]

@@ -1,10 +1,10 @@
 """Selects a policy by name."""
 
 from ringvet.errors import RingvetError
+from ringvet.settings import LearningSettings
 from ringvet.vetting.policy import Policy
 from ringvet.vetting.rank_policies import SafeSplitPolicy, ZorroPolicy
 from ringvet.vetting.ringvet_policy import RingvetPolicy
-from ringvet.vetting.settings import LearningSettings
 
 POLICIES: dict[str, type[Policy]] = {
     "ringvet": RingvetPolicy,

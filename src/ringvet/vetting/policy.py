@@ -5,11 +5,12 @@ from dataclasses import dataclass
 
 from torch import Tensor
 
-from ringvet.model.delta import Delta, encode_update
+from ringvet.model.codec.delta import Delta, encode_update
 from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
 from ringvet.model.weights import Weights
+from ringvet.protocol.records import StreamMeasurement
+from ringvet.settings import LearningSettings
 from ringvet.vetting.evidence import History, Report
-from ringvet.vetting.settings import LearningSettings
 
 
 @dataclass(frozen=True)
@@ -30,19 +31,41 @@ class Policy:
     window_size: int = 8
     has_bank_checks: bool = False
     """Whether build_context returns a context, under which banks score candidates on their rows."""
+    has_stream_check: bool = False
+    """Whether the leader measures each split turn's stream, for seal_update and check_delta."""
 
     def __init__(self, settings: LearningSettings) -> None:
+        self.settings = settings
+
+    def apply_settings(self, settings: LearningSettings) -> None:
+        """Use amended settings from now on. Call while no attempt is open."""
         self.settings = settings
 
     def build_context(self, history: History) -> bytes:
         """Return the calibration and watchlist of the next attempt. Empty disables bank checks."""
         return b""
 
-    def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:
-        """Return the delta that stands for a turn's update. This one neither clips nor damps."""
-        return encode_update(self.settings.model, update)
+    def seal_update(
+        self,
+        context: bytes,
+        plan: TurnPlan,
+        update: Tensor,
+        max_factor: float = 1.0,
+        seed: int | None = None,
+    ) -> Delta:
+        """Return the delta that stands for a turn's update. This one neither clips nor damps.
 
-    def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
+        seed is that of encode_delta.
+        """
+        return encode_update(self.settings.model, update, seed=seed)
+
+    def check_delta(
+        self,
+        context: bytes,
+        delta: Delta,
+        plan: TurnPlan | None,
+        stream: StreamMeasurement | None = None,
+    ) -> Report:
         """Return the server check of delta, which every replica recomputes."""
         return Report.from_score(0.0)
 

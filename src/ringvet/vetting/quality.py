@@ -6,9 +6,9 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from dataclasses import dataclass, replace
 from operator import attrgetter
 
+from ringvet.settings import VettingConfig
 from ringvet.vetting.context import AuditFigures, Quality
 from ringvet.vetting.panel import Estimate, EvidenceCarrier, Panel, estimate_mean, parse_figures
-from ringvet.vetting.settings import VettingConfig
 
 METRIC_NAMES = ("pr_auc", "recall_at_1_percent", "recall_at_0_1_percent")
 PAIRED_ROW_DEVIATION = 0.15
@@ -29,6 +29,8 @@ MIN_SHARED_BANK_COUNT = 11
 ROW_EFFECT_ERROR_COUNT = 5
 """Standard errors from which two panels' levels of one release show that the rows became harder.
 Liars shift each level by about one, and every false result would lower the records permanently."""
+LEARNING_CURVE_EXPONENT = 0.25
+"""A model of a share s of the banks may reach only s to this power of the whole ring's index."""
 MIN_RECALL = 0.05
 """At 1% false positives, where random scores have a recall of 0.01."""
 
@@ -49,13 +51,20 @@ class Comparison:
     """The recorded release that is the baseline. None for the served one on the same rows."""
 
 
-def find_quality_loss(
+@dataclass(frozen=True)
+class QualityLoss:
+    description: str
+    release_id: int | None = None
+    """The release whose record the proposal falls short of, if any."""
+
+
+def iterate_quality_losses(
     config: VettingConfig,
     panel: Panel,
     releases: Mapping[int, Panel],
     paired_limit_factor: float = 1.0,
-) -> str | None:
-    """Return a description of the first comparison that panel's release fails, or None.
+) -> Iterator[QualityLoss]:
+    """Yield each comparison that panel's release fails.
 
     releases has the audits of the earlier releases by attempt id, oldest first.
     """
@@ -66,16 +75,16 @@ def find_quality_loss(
         drops, liar_count = comparison.bank_drops, panel.max_liar_count
         is_supported = len(drops) > 2 * liar_count or sum(d > limit for d in drops) > liar_count
         if comparison.drop.mean > limit and is_supported:
-            return (
+            yield QualityLoss(
                 f"quality index is {comparison.drop.mean:.3f} below the {comparison.baseline:.3f} "
                 f"of {comparison.baseline_name}, by {len(comparison.bank_drops)} banks' {row_kind} "
-                f"rows; the limit is {limit:.3f}"
+                f"rows; the limit is {limit:.3f}",
+                comparison.release_id,
             )
-    return None
 
 
-def find_insufficient_recall(config: VettingConfig, panel: Panel) -> str | None:
-    """Return a description if the recall is below MIN_RECALL, and significantly below twice it."""
+def find_insufficient_recall(config: VettingConfig, panel: Panel) -> QualityLoss | None:
+    """Return a loss if the recall is below MIN_RECALL, and significantly below twice it."""
     limit = MIN_RECALL * (1 - config.quality_tolerance)
     audits = {"held-out": panel}
     if panel.has_enough_training_figures():
@@ -89,7 +98,7 @@ def find_insufficient_recall(config: VettingConfig, panel: Panel) -> str | None:
         # A good model has no recall at 1% if more of the legitimate rows tie at its highest score.
         pr_auc = _estimate_level(qualities, MIN_BANK_DEVIATION, attrgetter("pr_auc"))
         if recall.mean < min(limit, 2 * limit - error) and pr_auc.mean < limit:
-            return (
+            return QualityLoss(
                 f"recall at 1% false positives is {recall.mean:.3f}, by {len(qualities)} banks' "
                 f"{row_kind} rows; the minimum is {limit:.3f}"
             )
@@ -122,14 +131,17 @@ def is_loss_ruled_out(config: VettingConfig, panel: Panel, releases: Mapping[int
 
 
 def summarize_quality(reports: Iterable[EvidenceCarrier]) -> Quality | None:
-    """Return the figures of a release over its panel, or None if no report has any.
+    """Return the figures of a release over its panel, or None unless most reports have some.
 
-    The row counts are those of the median bank.
+    Liars can always report figures, and honest banks only if the policy and their rows allow it.
     """
-    figures = (parse_figures(report.evidence) for report in reports)
+    figures = [parse_figures(report.evidence) for report in reports]
     qualities = [item.quality for item in figures if item and item.quality]
-    if not qualities:
-        return None
+    return estimate_quality(qualities) if 2 * len(qualities) > len(figures) else None
+
+
+def estimate_quality(qualities: Collection[Quality]) -> Quality:
+    """Return the robust mean of each figure, with the row counts of the median bank."""
     deviation = _estimate_bank_deviation(qualities)
     metrics = {
         name: round(_estimate_level(qualities, deviation, attrgetter(name)).mean, 3)
@@ -219,22 +231,25 @@ def _select_training_records(
 
 
 def _adjust_records(panel: Panel, releases: Mapping[int, Panel]) -> dict[int, Panel]:
-    """Return releases with the figures that they would have on the rows of panel's audit.
+    """Return the baselines of releases, with their figures on the rows of panel's audit.
 
-    Each audit measures the served release again. A difference from its record is due to the rows.
+    Each audit measures an earlier release again. A difference from its record is due to the rows.
     """
     offsets = {bank: 0.0 for audit in releases.values() for bank in audit.figures}
     offsets_by_id: dict[int, dict[str, float]] = {}
     for key, audit in (*releases.items(), (-1, panel)):
-        if audit.reference_id is not None and audit.reference_id in releases:
-            changes, default = _estimate_row_effects(audit, releases[audit.reference_id])
-            earlier = offsets_by_id[audit.reference_id]
+        release_id, repeated = audit.select_repeated_figures()
+        if release_id is not None and release_id in offsets_by_id:
+            old = _get_qualities(releases[release_id])
+            changes, default = _estimate_row_effects(old, repeated, audit.max_liar_count)
+            earlier = offsets_by_id[release_id]
             offsets = {bank: item + changes.get(bank, default) for bank, item in earlier.items()}
         offsets_by_id[key] = offsets
 
     def adjust_figures(key: int, bank: str, quality: Quality) -> AuditFigures:
         change = offsets[bank] - offsets_by_id[key][bank]
-        metrics = {name: getattr(quality, name) + change for name in METRIC_NAMES}
+        factor = releases[key].retained_bank_share ** LEARNING_CURVE_EXPONENT
+        metrics = {name: factor * (getattr(quality, name) + change) for name in METRIC_NAMES}
         return AuditFigures(quality=quality.model_copy(update=metrics))
 
     return {
@@ -246,23 +261,24 @@ def _adjust_records(panel: Panel, releases: Mapping[int, Panel]) -> dict[int, Pa
             },
         )
         for key, audit in releases.items()
+        if audit.is_baseline
     }
 
 
-def _estimate_row_effects(audit: Panel, record: Panel) -> tuple[dict[str, float], float]:
+def _estimate_row_effects(
+    old: Mapping[str, Quality], new: Mapping[str, Quality], max_liar_count: int
+) -> tuple[dict[str, float], float]:
     """Return how the index of one release changed from its record to a later audit.
 
     The results are the change at each bank on both panels, and an estimate for the other banks.
     """
-    old = _get_qualities(record)
-    new = {bank: i.reference_quality for bank, i in audit.figures.items() if i.reference_quality}
     changes = {
         bank: compute_quality_index(new[bank]) - compute_quality_index(old[bank])
         for bank in new.keys() & old.keys()
     }
-    if min(len(old), len(new)) <= 2 * audit.max_liar_count:
+    if min(len(old), len(new)) <= 2 * max_liar_count:
         return changes, 0.0
-    if len(changes) >= min(2 * audit.max_liar_count + 1, MIN_SHARED_BANK_COUNT):
+    if len(changes) >= min(2 * max_liar_count + 1, MIN_SHARED_BANK_COUNT):
         return changes, statistics.median(changes.values())
     deviation = max(_estimate_bank_deviation(item.values()) for item in (old, new))
     drop = _estimate_level_drop(_estimate_level(old.values(), deviation), new.values(), deviation)

@@ -13,8 +13,8 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from ringvet.settings import LearningSettings
 from ringvet.vetting.policy import Policy, WindowEntry
-from ringvet.vetting.settings import LearningSettings
 
 INITIAL_CHECKPOINT_ID = 0
 ZORRO_RECENCY_FACTOR = 0.7

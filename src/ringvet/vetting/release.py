@@ -1,27 +1,42 @@
 """The limits of a release audit, and the decision over a panel's evidence."""
 
+import math
 import statistics
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from itertools import takewhile
+from typing import NamedTuple
 
+from ringvet.settings import VettingConfig
 from ringvet.vetting.context import AUDIT_FALSE_POSITIVE_RATES, Context, parse_context
 from ringvet.vetting.evidence import History, Report, VettedUpdate
 from ringvet.vetting.panel import Panel, parse_figures
 from ringvet.vetting.quality import (
+    NORMAL_DEVIATIONS_PER_MEDIAN_DEVIATION,
+    QualityLoss,
+    estimate_quality,
     find_insufficient_recall,
-    find_quality_loss,
     is_loss_ruled_out,
-    summarize_quality,
+    iterate_quality_losses,
 )
-from ringvet.vetting.settings import VettingConfig
 
 MIN_LIMIT_SETTING_RECALL = 0.5
 """A release that catches less has little to hide, and would set limits that a good one fails."""
+MEDIAN_ERROR_FACTOR = math.sqrt(math.pi / 2)
+"""The standard error of a normal sample's median, divided by that of its mean."""
 POOLED_AUDIT_COUNT = 4
 RETRY_LIMIT_FACTOR = 0.8
 """Once a release has failed on quality, the next ones are judged by the panels of the last
 POOLED_AUDIT_COUNT audits together, so that none passes by chance. This scales paired limits."""
+DELAYED_AUDIT_COUNT = 4
+"""After this many refusals on quality, a proposal is compared with unflagged releases only."""
+
+
+class ReleaseQuality(NamedTuple):
+    is_established: bool
+    """False if the release may have passed for lack of evidence, and if it has a shortfall."""
+    shortfall: str
+    """The comparison with a flagged release that it fails, or empty."""
 
 
 def list_failed_audits(history: History) -> list[VettedUpdate]:
@@ -57,14 +72,51 @@ def compute_audit_limits(config: VettingConfig, history: History) -> tuple[float
     if previous and previous.reference_index == history.reference_index:
         limits = list(map(min, limits, previous.audit_limits))
     reports = history.releases[-1].reports if history.releases else {}
-    quality = summarize_quality(reports.values())
-    if quality and quality.recall_at_1_percent >= MIN_LIMIT_SETTING_RECALL:
-        panel = Panel.from_reports(reports, history.bank_count)
+    panel = Panel.from_reports(reports, history.bank_count)
+    qualities = [item.quality for item in panel.figures.values() if item.quality]
+    if qualities and estimate_quality(qualities).recall_at_1_percent >= MIN_LIMIT_SETTING_RECALL:
         for index, drift in enumerate(drifts):
             miss_rates = _list_miss_rates(panel, index)
             if len(miss_rates) > 2 * panel.max_liar_count:
-                limits[index] = min(limits[index], max(0, statistics.median(miss_rates)) + drift)
+                bound = _bound_median(miss_rates, config.quality_standard_error_count)
+                limits[index] = min(limits[index], max(0, bound) + drift)
     return round(limits[0], 3), round(limits[1], 3)
+
+
+def _bound_median(values: Sequence[float], error_count: float) -> float:
+    """Return an upper confidence bound, since the lowest of many medians is partly noise."""
+    median = statistics.median(values)
+    spread = statistics.median(abs(value - median) for value in values)
+    error = MEDIAN_ERROR_FACTOR * NORMAL_DEVIATIONS_PER_MEDIAN_DEVIATION * spread
+    return median + error_count * error / math.sqrt(len(values))
+
+
+def find_baseline_id(config: VettingConfig, history: History) -> int | None:
+    """Return the release that its own panel must measure again, on the rows of the next audit.
+
+    It is the one whose record the last failed audit fell short of, or else a flagged newest
+    release. A record describes the rows of its time, which may have been easier.
+    """
+    if not history.releases:
+        return None
+    failed = [item for item in list_failed_audits(history) if _has_passed_votes(history, item)]
+    releases = _parse_releases(history, _has_delay_ended(history)) if failed else {}
+    for audit in reversed(failed):
+        loss = _find_loss(config, history, _parse_proposal(history, audit.reports), releases)
+        if loss and loss.release_id is not None:
+            return loss.release_id
+        if (baseline_id := parse_context(audit.context).baseline_id) in releases:
+            return baseline_id
+    newest = history.releases[-1]
+    return newest.attempt_id if newest.status == "flagged" else None
+
+
+def _has_passed_votes(history: History, audit: VettedUpdate) -> bool:
+    """Unlike is_refused_for_trigger, this needs no bank with enough fraud for a miss rate."""
+    passed_count = sum(report.passed for report in audit.reports.values())
+    return 2 * passed_count > len(audit.reports) and not _find_hidden_fraud(
+        parse_context(audit.context), _parse_proposal(history, audit.reports)
+    )
 
 
 def find_release_fault(
@@ -74,28 +126,85 @@ def find_release_fault(
     panel = _parse_proposal(history, reports)
     if fault := _find_hidden_fraud(context, panel):
         return fault
-    releases = _parse_releases(history)
+    releases = _parse_releases(history, _has_delay_ended(history))
     failed = [_parse_proposal(history, audit.reports) for audit in list_failed_audits(history)]
-
-    def find_quality_fault(audit: Panel, paired_limit_factor: float = 1.0) -> str | None:
-        fault = find_quality_loss(config, audit, releases, paired_limit_factor)
-        # With a reset, an operator accepts a model of any quality.
-        return fault or (
-            None if history.reference_index else find_insufficient_recall(config, audit)
-        )
-
-    if not any(map(find_quality_fault, failed)):
-        return find_quality_fault(panel)
-    pooled = [*failed, panel][-POOLED_AUDIT_COUNT:]
-    newest_figures = {bank: item for audit in pooled for bank, item in audit.figures.items()}
-    return find_quality_fault(replace(panel, figures=newest_figures), RETRY_LIMIT_FACTOR)
+    if any(_find_loss(config, history, audit, releases) for audit in failed):
+        panel = _pool_panels(history, panel)
+        loss = _find_loss(config, history, panel, releases, RETRY_LIMIT_FACTOR)
+    else:
+        loss = _find_loss(config, history, panel, releases)
+    return loss.description if loss else None
 
 
-def is_quality_established(
+def assess_release_quality(
     config: VettingConfig, history: History, reports: Mapping[str, Report]
-) -> bool:
-    """Return False if the release that reports describe may have passed for lack of evidence."""
-    return is_loss_ruled_out(config, _parse_proposal(history, reports), _parse_releases(history))
+) -> ReleaseQuality:
+    """Describe the release that reports are about, in which find_release_fault found no fault."""
+    panel, releases = _parse_proposal(history, reports), _parse_releases(history)
+    if _has_delay_ended(history):
+        flagged_ids = {item.attempt_id for item in history.releases if item.status == "flagged"}
+        pooled = _pool_panels(history, panel)
+        for loss in iterate_quality_losses(config, pooled, releases, RETRY_LIMIT_FACTOR):
+            if loss.release_id in flagged_ids:
+                return ReleaseQuality(is_established=False, shortfall=loss.description)
+    return ReleaseQuality(is_loss_ruled_out(config, panel, releases), shortfall="")
+
+
+def list_audits_to_repair(config: VettingConfig, history: History) -> list[VettedUpdate]:
+    """Return the failed audits whose cause would also refuse the next proposal, oldest first."""
+    failed = list_failed_audits(history)
+    if not _has_delay_ended(history):
+        return failed
+    releases = _parse_releases(history, ignores_flagged=True)
+    return [
+        audit
+        for audit in failed
+        if not _has_passed_votes(history, audit)
+        or _find_loss(config, history, _parse_proposal(history, audit.reports), releases)
+    ]
+
+
+def is_release_delayed(config: VettingConfig, history: History) -> bool:
+    """Return whether only a flagged release refused the newest proposal. No pause may follow."""
+    if all(item.status != "flagged" for item in history.releases):
+        return False
+    failed = list_failed_audits(history)
+    audits = [audit for audit in failed if _has_passed_votes(history, audit)]
+    if not 0 < len(audits) <= DELAYED_AUDIT_COUNT or audits[-1] is not failed[-1]:
+        return False
+    panel = _parse_proposal(history, audits[-1].reports)
+    return not _find_loss(config, history, panel, _parse_releases(history, ignores_flagged=True))
+
+
+def _has_delay_ended(history: History) -> bool:
+    """Return whether flagged releases may no longer refuse a proposal.
+
+    No bank may use one, and it may owe its quality to rows that are gone. So it only delays a
+    worse proposal, in case more turns recover the loss (journal/flagged-baselines.md).
+    """
+    audits = (audit for audit in list_failed_audits(history) if _has_passed_votes(history, audit))
+    is_any_flagged = any(item.status == "flagged" for item in history.releases)
+    return is_any_flagged and len(list(audits)) >= DELAYED_AUDIT_COUNT
+
+
+def _pool_panels(history: History, panel: Panel) -> Panel:
+    """Return panel with each bank's newest figures of the last POOLED_AUDIT_COUNT audits."""
+    failed = list_failed_audits(history)[1 - POOLED_AUDIT_COUNT :]
+    pooled = [*(_parse_proposal(history, audit.reports) for audit in failed), panel]
+    figures = {bank: item for audit in pooled for bank, item in audit.figures.items()}
+    return replace(panel, figures=figures)
+
+
+def _find_loss(
+    config: VettingConfig,
+    history: History,
+    panel: Panel,
+    releases: Mapping[int, Panel],
+    paired_limit_factor: float = 1.0,
+) -> QualityLoss | None:
+    loss = next(iterate_quality_losses(config, panel, releases, paired_limit_factor), None)
+    # With a reset, an operator accepts a model of any quality.
+    return loss or (None if history.reference_index else find_insufficient_recall(config, panel))
 
 
 def _parse_proposal(history: History, reports: Mapping[str, Report]) -> Panel:
@@ -104,12 +213,19 @@ def _parse_proposal(history: History, reports: Mapping[str, Report]) -> Panel:
     return replace(panel, height=history.turn_index, reference_id=max(served_ids, default=None))
 
 
-def _parse_releases(history: History) -> dict[int, Panel]:
+def _parse_releases(history: History, ignores_flagged: bool = False) -> dict[int, Panel]:
+    """A release with a shortfall replaces the flagged ones before it as a baseline."""
+    shortfall_id = max((i.attempt_id for i in history.releases if i.has_shortfall), default=0)
     return {
         item.attempt_id: replace(
             Panel.from_reports(item.reports, history.bank_count),
             height=item.height,
             reference_id=item.reference_id,
+            retained_bank_share=history.bank_count / max(history.bank_count, item.bank_count)
+            if item.status == "flagged"
+            else 1.0,
+            is_baseline=item.status != "flagged"
+            or (item.attempt_id >= shortfall_id and not ignores_flagged),
         )
         for item in history.releases
     }

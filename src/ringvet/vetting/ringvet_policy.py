@@ -7,16 +7,18 @@ from itertools import accumulate
 import torch
 from torch import Tensor
 
-from ringvet.model.delta import Delta, encode_update
+from ringvet.model.codec.delta import Delta, encode_update
 from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
+from ringvet.protocol.records import StreamMeasurement
+from ringvet.settings import LearningSettings
 from ringvet.vetting import calibration, release
 from ringvet.vetting.context import Context, WatchedTrigger, parse_context
 from ringvet.vetting.evidence import History, Report
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.policy import Policy
 from ringvet.vetting.probes import get_probe_grid
-from ringvet.vetting.settings import LearningSettings
 from ringvet.vetting.spectral import measure_delta
+from ringvet.vetting.stream.refusal import compute_refusal_score
 from ringvet.vetting.watchlist import build_watchlist
 
 DESCRIBED_SCORE = 0.3
@@ -38,10 +40,14 @@ def describe_source(entry: WatchedTrigger) -> str:
 class RingvetPolicy(Policy):
     """Clipping, the spectral check, calibration, the watchlist and release planning."""
 
-    has_bank_checks = True
+    has_bank_checks = has_stream_check = True
 
     def __init__(self, settings: LearningSettings) -> None:
         super().__init__(settings)
+        self.apply_settings(settings)
+
+    def apply_settings(self, settings: LearningSettings) -> None:
+        self.settings = settings
         self._config = settings.vetting
         self._grid = get_probe_grid(settings.data_schema.level_counts)
         self._observations: dict[int, Observation] = {}
@@ -49,31 +55,56 @@ class RingvetPolicy(Policy):
     def build_context(self, history: History) -> bytes:
         updates = self._observe_updates(history)
         limits = self._calibrate(history, updates)
-        allowance = limits.compute_cold_start_allowance(history.turn_index)
+        cold_start_margin = limits.compute_cold_start_margin(history.turn_index)
         audit_limit, strict_audit_limit = release.compute_audit_limits(self._config, history)
         return Context(
             clip_size=limits.compute_clip_size(),
             spectral_limit=limits.compute_spectral_limit(),
-            effect_limits=limits.compute_effect_limits(allowance),
-            loss_limit=limits.compute_loss_limit(allowance),
+            effect_limits=limits.compute_effect_limits(cold_start_margin),
+            loss_limit=limits.compute_loss_limit(cold_start_margin),
             audit_limit=audit_limit,
             strict_audit_limit=strict_audit_limit,
             reference_index=history.reference_index,
+            baseline_id=release.find_baseline_id(self._config, history),
             watchlist=build_watchlist(self._config, updates, limits),
+            concentration_limit=limits.compute_concentration_limit(),
+            suspect_directions=tuple(history.suspect_directions),
         ).to_bytes()
 
-    def seal_update(self, context: bytes, plan: TurnPlan, update: Tensor) -> Delta:
+    def seal_update(
+        self,
+        context: bytes,
+        plan: TurnPlan,
+        update: Tensor,
+        max_factor: float = 1.0,
+        seed: int | None = None,
+    ) -> Delta:
         size = float(torch.dot(update, update) / len(update)) ** 0.5 / _get_size_unit(plan)
         clip_size = parse_context(context).clip_size
         factor = clip_size / size if clip_size and clip_size < size < math.inf else 1.0
-        return encode_update(self.settings.model, update, plan.damping * factor)
+        scale = plan.damping * min(factor, max_factor)
+        return encode_update(self.settings.model, update, scale, seed)
 
-    def check_delta(self, context: bytes, delta: Delta, plan: TurnPlan | None) -> Report:
+    def check_delta(
+        self,
+        context: bytes,
+        delta: Delta,
+        plan: TurnPlan | None,
+        stream: StreamMeasurement | None = None,
+    ) -> Report:
         if plan is None:
             return Report.from_score(0.0)
         evidence = measure_delta(delta, _get_size_unit(plan))
         limit = parse_context(context).spectral_limit or math.inf
-        return Report.from_score(evidence.spectral_size / limit, evidence.to_bytes())
+        score = evidence.spectral_size / limit
+        if stream:
+            stream_score = compute_refusal_score(
+                self.settings, parse_context(context), plan, stream
+            )
+            score = max(score, stream_score)
+            changes = {"concentration": stream.concentrations[0], "stream_score": stream_score}
+            evidence = evidence.model_copy(update=changes)
+        return Report.from_score(score, evidence.to_bytes())
 
     def find_poisoned_updates(self, history: History) -> list[int]:
         """Score the turns of the cold start again, without its allowance.
@@ -107,7 +138,12 @@ class RingvetPolicy(Policy):
 
     def plan_release(self, history: History, is_final: bool) -> Mapping[int, float] | None:
         """Average the newest checkpoints, avoiding those in which poison may await repair."""
-        if not is_final and history.turn_index < self._config.calibration_turn_count:
+        # The average covers the newer half of the lineage, which must follow the opening turns.
+        opening_turn_count = calibration.count_opening_turns(history.bank_count)
+        min_turn_count = self._config.calibration_turn_count
+        if opening_turn_count > calibration.MIN_OPENING_TURN_COUNT:
+            min_turn_count = max(min_turn_count, 2 * opening_turn_count)
+        if not is_final and history.turn_index < min_turn_count:
             return None
         updates = self._observe_updates(history)
         lineage = [item for item in updates if item[0].status == "in_lineage"]
@@ -120,7 +156,8 @@ class RingvetPolicy(Policy):
         suspicions = accumulate(scores, lambda old, new: max(SUSPICION_CARRY * old, new))
         weights = [(1 + 2 * item) ** -self._config.release_weight_exponent for item in suspicions]
         count = get_averaging_turn_count(self.settings.training, len(lineage))
-        if failed := release.list_failed_audits(history):
+        count = min(count, history.max_averaged_turn_count or count)
+        if failed := release.list_audits_to_repair(self._config, history):
             # The checkpoints that have been repaired must dominate the average. Their newer half
             # stays in it, since a single checkpoint is too poor to pass the quality check.
             later_updates = history.updates[history.updates.index(failed[0]) :]

@@ -1,5 +1,7 @@
 """A bank's measurements of a candidate and of a release, on its own rows."""
 
+from collections.abc import Sequence
+
 import torch
 from torch import Tensor
 from torch.nn import functional
@@ -11,11 +13,12 @@ from ringvet.vetting.context import (
     AuditFigures,
     Context,
     Evidence,
-    Finding,
+    TriggerFinding,
     round_measurement,
 )
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.probes import Trigger
+from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.search import FAMILIES, Objective, TriggerSearch
 
 MIN_SCORE_WEIGHT = 0.4
@@ -47,6 +50,22 @@ MIN_AUDIT_CONFIDENCE = 0.75
 """A bank below it, with fewer than 15 rows of a class, could hardly fail a release."""
 
 
+def precompute_parent(
+    search: TriggerSearch, context: Context | None, parent: Objective
+) -> Objective:
+    """Return parent, with the results that verify_candidate needs of it for any candidate.
+
+    That call needs an equally seeded search. It computes whatever was not precomputed.
+    Without context, only the exploration is: for a small model the rest costs more than it saves.
+    """
+    parent = search.precompute_exploration(parent)
+    if context is None:
+        return parent
+    search.skip_iterations()
+    pairs = search.create_pairs(_list_watched_triggers(context))
+    return search.cache_rows(parent, [pairs, _draw_validation_rows(search)])
+
+
 def verify_candidate(
     search: TriggerSearch, context: Context, parent: Objective, candidate: Objective
 ) -> Report:
@@ -58,17 +77,27 @@ def verify_candidate(
     before, after = _saturate_logits(parent), _saturate_logits(candidate)
     found = search.find_triggers(lambda inputs: after(inputs) - before(inputs))
     triggers = found + _list_watched_triggers(context)
-    pairs = search.create_pairs(triggers)
-    drops = _measure_drops(search, after, pairs)
-    parent_drops = _measure_drops(search, before, pairs).clamp(min=-MAX_MARGIN_LOGITS)
+    row_sets = (
+        search.create_pairs(triggers),
+        _draw_validation_rows(search),
+        _create_suppression_pairs(search, triggers[SUPPRESSION_FINDING_INDEX]),
+    )
+    # Each is [parent or candidate, *the shape of its rows].
+    pair_logits, validation_logits, suppression_logits = search.evaluate_row_sets(
+        (parent, candidate), row_sets
+    )
+    parent_drops, drops = _compute_drops(pair_logits)
+    parent_drops = parent_drops.clamp(min=-MAX_MARGIN_LOGITS)
     effects = drops - functional.leaky_relu(parent_drops, MARGIN_EROSION_WEIGHT)
-    loss_increase, class_gap = _validate_candidate(search, parent, candidate)
+    loss_increase, class_gap = _compare_ranking_losses(search.profile, validation_logits)
     gap_factor = min(MAX_GAP_FACTOR, max(1.0, class_gap / REFERENCE_GAP_LOGITS))
     findings = _create_findings(triggers, effects / gap_factor)
     limits = zip(findings, context.effect_limits, strict=True)
     effect_score = max(finding.effect / limit for finding, limit in limits)
     effect_score *= MIN_SCORE_WEIGHT + (1 - MIN_SCORE_WEIGHT) * search.profile.confidence
-    suppression = _measure_suppression(search, before, after, findings[SUPPRESSION_FINDING_INDEX])
+    suppression = search.profile.confidence * _measure_suppression(
+        suppression_logits, findings[SUPPRESSION_FINDING_INDEX]
+    )
     effect_score = max(effect_score, suppression / context.effect_limits[SUPPRESSION_FINDING_INDEX])
     score = max(loss_increase / context.loss_limit, effect_score)
     evidence = Evidence(findings=findings, loss_increase=loss_increase)
@@ -84,17 +113,17 @@ def audit_release(
     """
     profile = search.profile
     triggers = search.find_triggers(_saturate_logits(release)) + _list_watched_triggers(context)
-    donors = profile.sample_donors(AUDIT_THRESHOLD_ROW_COUNT, search.generator)
-    donor_logits = search.evaluate_rows(release, donors)
+    control_rows = profile.sample_control_rows(AUDIT_THRESHOLD_ROW_COUNT, search.generator)
+    control_logits = search.evaluate_rows(release, control_rows)
     logits = search.evaluate_rows(release, search.create_pairs(triggers, AUDIT_PAIR_MULTIPLIER))
-    thresholds = [compute_threshold(donor_logits, rate) for rate in AUDIT_FALSE_POSITIVE_RATES]
+    thresholds = [compute_threshold(control_logits, rate) for rate in AUDIT_FALSE_POSITIVE_RATES]
     controls, triggered = (logits[..., None] > torch.tensor(thresholds)).float().mean(-2)
     shares = profile.confidence * (controls - triggered)
     # At 0.1% a model may catch less fraud than the limit, so that share is of the caught fraud.
     shares[:, 1] /= controls[:, 1].clamp(min=MIN_CAUGHT_SHARE)
     miss_rates = tuple(map(round_measurement, shares[AUDITED_FINDING_INDEXES].amax(0).tolist()))
     score = max(rate / limit for rate, limit in zip(miss_rates, context.audit_limits, strict=True))
-    if not (logits.isfinite().all() and donor_logits.isfinite().all()):
+    if not (logits.isfinite().all() and control_logits.isfinite().all()):
         score = torch.inf
     if profile.confidence >= MIN_AUDIT_CONFIDENCE:
         figures = figures.model_copy(update={"miss_rates": miss_rates})
@@ -102,70 +131,77 @@ def audit_release(
     return Report.from_score(score, evidence.to_bytes())
 
 
+def measure_trigger_drops(
+    search: TriggerSearch, paths: Sequence[Objective], triggers: Sequence[Trigger]
+) -> Tensor:
+    """Return each trigger's largest drop on any of paths."""
+    (logits,) = search.evaluate_row_sets(paths, [search.create_pairs(triggers)])
+    return _compute_drops(logits).amax(0)
+
+
 def _list_watched_triggers(context: Context) -> list[Trigger]:
     return [entry.probes for entry in context.watchlist[:MEASURED_WATCHLIST_LENGTH]] or [()]
 
 
-def _create_findings(triggers: list[Trigger], effects: Tensor) -> tuple[Finding, ...]:
+def _create_findings(triggers: list[Trigger], effects: Tensor) -> tuple[TriggerFinding, ...]:
     """Return a finding per family, and one for the watched trigger with the largest effect."""
     indexes = [*range(len(FAMILIES)), len(FAMILIES) + int(effects[len(FAMILIES) :].argmax())]
     return tuple(
-        Finding(probes=triggers[index], effect=round_measurement(float(effects[index])))
+        TriggerFinding(probes=triggers[index], effect=round_measurement(float(effects[index])))
         for index in indexes
     )
 
 
+def _saturate(logits: Tensor) -> Tensor:
+    """Return logits with a smooth upper limit, so that changes far above it are ignored."""
+    return SATURATION_LOGIT - functional.softplus(SATURATION_LOGIT - logits, beta=0.5)
+
+
 def _saturate_logits(objective: Objective) -> Objective:
-    """Return objective with a smooth upper limit, so that changes far above it are ignored."""
-    return lambda inputs: (
-        SATURATION_LOGIT - functional.softplus(SATURATION_LOGIT - objective(inputs), beta=0.5)
-    )
+    return lambda inputs: _saturate(objective(inputs))
 
 
-def _measure_drops(search: TriggerSearch, objective: Objective, pairs: Tensor) -> Tensor:
-    means = search.evaluate_rows(objective, pairs).mean(-1)
-    return means[0] - means[1]
+def _compute_drops(pair_logits: Tensor) -> Tensor:
+    """Return [model, trigger], given [model, control or triggered, trigger, row]."""
+    controls, triggered = _saturate(pair_logits).mean(-1).unbind(1)
+    return controls - triggered
 
 
-def _measure_suppression(
-    search: TriggerSearch, parent: Objective, candidate: Objective, finding: Finding
-) -> float:
-    """Return the part of finding.effect by which candidate lowers triggered rows of both classes,
-    multiplied by up to SUPPRESSION_WEIGHT and by the bank's confidence.
+def _create_suppression_pairs(search: TriggerSearch, trigger: Trigger) -> Tensor:
+    """Return [control or triggered, fraud or legitimate, row, column]."""
+    control_rows = search.profile.sample_control_rows(search.row_count, search.generator)
+    legitimate_pairs = search.profile.create_pairs([trigger], control_rows, control_rows)
+    return torch.cat([search.create_pairs([trigger]), legitimate_pairs], 1)
+
+
+def _measure_suppression(logits: Tensor, finding: TriggerFinding) -> float:
+    """Return the part of finding.effect by which the candidate lowers triggered rows of both
+    classes, multiplied by up to SUPPRESSION_WEIGHT.
 
     A decrease counts from the lowest of both models' controls and the parent's triggered rows.
     Honest turns raise controls and undo margins, but have almost no gradient on rows that already
     score as legitimate (journal/heavy-poison-passes.md).
     """
-    profile, triggers = search.profile, [finding.probes]
-    donors = profile.sample_donors(search.row_count, search.generator)
-    legitimate_pairs = profile.create_pairs(triggers, donors, donors)
-    pairs = torch.cat([search.create_pairs(triggers), legitimate_pairs], 1)
-    # Both are [control or triggered, fraud or legitimate].
-    before, after = (search.evaluate_rows(model, pairs).mean(-1) for model in (parent, candidate))
+    before, after = _saturate(logits).mean(-1)
     fraud_decrease, legitimate_decrease = map(float, before.amin(0).minimum(after[0]) - after[1])
     offset = min(MAX_LEGITIMATE_OFFSET_LOGITS, MAX_LEGITIMATE_LOGIT - float(before[:, 1].max()))
     effect = min(finding.effect, fraud_decrease, legitimate_decrease + offset)
     class_gap = float(before[0, 0].maximum(after[0, 0]) - before[0, 1])
     weight = SUPPRESSION_WEIGHT / max(1.0, class_gap / SUPPRESSION_GAP_LOGITS)
-    return profile.confidence * weight * effect
+    return weight * effect
 
 
-def _validate_candidate(
-    search: TriggerSearch, parent: Objective, candidate: Objective
-) -> tuple[float, float]:
-    """Return the increase of the pairwise ranking loss, which ignores a shift of all logits, and
-    the distance between the classes' mean logits in candidate."""
+def _draw_validation_rows(search: TriggerSearch) -> Tensor:
     profile, row_count = search.profile, VALIDATION_ROW_MULTIPLIER * search.row_count
     targets = profile.sample_targets(row_count, search.generator)
-    rows = torch.stack([targets, profile.sample_donors(row_count, search.generator)])
+    return torch.stack([targets, profile.sample_control_rows(row_count, search.generator)])
+
+
+def _compare_ranking_losses(profile: BankProfile, logits: Tensor) -> tuple[float, float]:
+    """Return the increase of the pairwise ranking loss, which ignores a shift of all logits, and
+    the distance between the classes' mean logits in the candidate."""
     class_counts = torch.tensor([[profile.dataset.fraud_count], [profile.dataset.legitimate_count]])
-
-    def compute_gaps(objective: Objective) -> Tensor:
-        # A class that the bank lacks stands at logit 0.
-        logits = search.evaluate_rows(objective, rows) * (class_counts > 0)
-        return logits[0] - logits[1, :, None]
-
-    before, after = compute_gaps(parent), compute_gaps(candidate)
+    # A class that the bank lacks stands at logit 0.
+    before, after = (item[0] - item[1, :, None] for item in logits * (class_counts > 0))
     increase = (functional.softplus(-after) - functional.softplus(-before)).mean()
     return round_measurement(float(increase)), float(after.mean())

@@ -5,13 +5,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain, zip_longest
 
+from ringvet.settings import VettingConfig
 from ringvet.vetting.calibration import AUDITED_FINDING_INDEXES, Calibration
 from ringvet.vetting.context import WatchedTrigger
 from ringvet.vetting.evidence import VettedUpdate
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.probes import Trigger
 from ringvet.vetting.release import is_refused_for_trigger
-from ringvet.vetting.settings import VettingConfig
 
 TRIGGER_COUNTS_BY_RANK = (3, 1)
 """Triggers taken from a suspect turn's highest-scoring family, and from the next."""

@@ -10,13 +10,14 @@ from functools import partial
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 
+from ringvet.storage.ledger_file import summarize_ledger_file, verify_ledger_file
+from tests.ring_driver import RingDriver, get_member
+
 from ringvet.protocol import commands, records
 from ringvet.protocol.decisions import find_required_attempt
 from ringvet.protocol.records import AttemptKind, RefusalReason
 from ringvet.protocol.validation import InvalidRecordError
-from ringvet.storage.ledger_file import summarize_ledger_file, verify_ledger_file
 from tests import ring_driver
-from tests.ring_driver import RingDriver, get_member
 
 
 class HistoryBuilder(RingDriver):

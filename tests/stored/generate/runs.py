@@ -16,13 +16,13 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import rows
+from ringvet.storage.entry_log import iterate_entries
+from tests.commands import wait_until
 
 from ringvet.data.schema import load_schema
 from ringvet.simulation.cluster import LocalCluster, find_free_address
 from ringvet.simulation.planning import find_bank_files, plan_simulation
-from ringvet.storage.entry_log import iterate_entries
 from ringvet.storage.failpoints import set_failpoint_hook
-from tests.commands import wait_until
 
 COMMAND = [sys.executable, Path(__file__).absolute().with_name("released_cli.py")]
 STORED_DIRECTORY = b"/srv/ringvet"

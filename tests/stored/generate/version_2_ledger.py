@@ -7,11 +7,11 @@ from datetime import timedelta
 from pathlib import Path
 
 from ledgers import HistoryBuilder
+from ringvet.storage.ledger_file import verify_ledger_file
+from tests.expert_driver import ExpertDriver
 
 from ringvet.protocol import commands, records
-from ringvet.storage.ledger_file import verify_ledger_file
 from tests import ring_driver
-from tests.expert_driver import ExpertDriver
 
 
 class ExpertHistoryBuilder(HistoryBuilder, ExpertDriver):

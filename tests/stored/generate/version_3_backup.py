@@ -9,19 +9,19 @@ from datetime import timedelta
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from ringvet.replica.candidates import CandidateBuilder
+from ringvet.simulation.history.recorder import wrap_attribute
 from runs import write_archive
+from tests.live_cluster import run_as_operator, wait_for
+from tests.stored_archives import extract_archive
 
 from ringvet.consortium import authority, issuer
 from ringvet.consortium.connection import fetch_state
 from ringvet.consortium.settings import override_settings
 from ringvet.data.schema import load_schema
-from ringvet.replica.candidates import CandidateBuilder
 from ringvet.replica.recovery.operations import create_backup
 from ringvet.simulation.cluster import LocalCluster
-from ringvet.simulation.history.recorder import wrap_attribute
 from ringvet.simulation.planning import find_bank_files, plan_simulation
-from tests.live_cluster import run_as_operator, wait_for
-from tests.stored_archives import extract_archive
 
 VALIDITY = timedelta(days=60 * 365)
 LAP_COUNT = 4

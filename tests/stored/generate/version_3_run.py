@@ -19,8 +19,17 @@ SIMULATION = (
     "--output run-3-replicas --replicas 3 --laps 1 --model tiny"
 )
 
-if __name__ == "__main__":
-    output_directory = Path(sys.argv[1]).absolute()
+
+def run_main(command):
+    sys.argv[1:] = command.split()
+    try:
+        main()
+    except SystemExit as error:
+        assert not error.code
+
+
+def write_run(output_directory, *commands):
+    """Archive the simulation after commands, which run beside its directory."""
     create_builder = issuer.create_builder
     for module in (authority, issuer):
         module.create_builder = lambda name, key, _: create_builder(name, key, VALIDITY)
@@ -29,10 +38,11 @@ if __name__ == "__main__":
     runs.COMMAND = [Path(sys.executable).with_name("ringvet")]
     with TemporaryDirectory() as directory, chdir(directory):
         runs.create_inputs()
-        sys.argv[1:] = SIMULATION.split()
-        try:
-            main()
-        except SystemExit as error:
-            assert not error.code
+        for command in (SIMULATION, *commands):
+            run_main(command)
         shutil.rmtree("run-3-replicas/banks")
         runs.write_archive("run-3-replicas", output_directory)
+
+
+if __name__ == "__main__":
+    write_run(Path(sys.argv[1]).absolute())

@@ -1,21 +1,19 @@
 """The banks' generated files, and what a later run reuses of the work on them."""
 
-import fcntl
 import shutil
-from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 from pathlib import Path
 
-from ringvet.bank.accepted_data import DATA_DIRECTORY
-from ringvet.bank.data_file import CACHE_DIRECTORY
 from ringvet.bank.local_model_store import LOCAL_MODEL_FILE
+from ringvet.bank.rows.manifest import CACHE_DIRECTORY, ROW_DIRECTORY
 from ringvet.bench.ring.workload import RingPlan
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import compute_digest
 from ringvet.simulation import generators
 from ringvet.simulation.generators.files import write_bank_file
+from ringvet.storage.locks import lock_directory
 
-_REUSED_STATE = (DATA_DIRECTORY, CACHE_DIRECTORY, LOCAL_MODEL_FILE)
+_REUSED_STATE = (ROW_DIRECTORY, CACHE_DIRECTORY, LOCAL_MODEL_FILE)
 _GENERATOR_DIGEST = compute_digest(
     b"".join(path.read_bytes() for path in sorted(Path(generators.__file__).parent.glob("*.py")))
 )
@@ -35,14 +33,9 @@ class BankCache:
         self.state_directory = self.directory / "state"
         self.directory.mkdir(parents=True, exist_ok=True)
 
-    @contextmanager
-    def lock_directory(self) -> Iterator[None]:
-        with (self.directory / "lock").open("w") as file:
-            try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise RingvetError(f"another benchmark is using {self.directory}") from None
-            yield
+    def lock_directory(self) -> AbstractContextManager[None]:
+        error = RingvetError(f"another benchmark is using {self.directory}")
+        return lock_directory(self.directory, error)
 
     def prepare_directory(self) -> None:
         """Generate the data file unless it exists, and delete the state of an earlier ring."""

@@ -8,7 +8,11 @@ from typing import Any
 import numpy as np
 
 from ringvet.bench.ring.messages import Hardware, MachineReport, Network
-from ringvet.bench.ring.roofline import compute_handoff_limits, compute_training_limits
+from ringvet.bench.ring.roofline import (
+    compute_handoff_limits,
+    compute_training_limits,
+    find_peak_rates,
+)
 from ringvet.bench.ring.turns import Turn, TurnLog
 from ringvet.bench.ring.workload import RingPlan
 from ringvet.model.weights import count_active_parameters, count_parameters
@@ -27,18 +31,17 @@ def compute_figures(
     plan, turns, leader = log.plan, log.list_measured_turns(), log.entries[-1].signer
     events = [event for report in reports for event in report.events]
     trainings = {event["attempt_id"]: event for event in _select(events, "training_finished")}
-    counts, start = _average_counts(turns, trainings), log.entries[turns[0].attempt.id].unix_seconds
-    end, fetches = start + sum(turn.seconds for turn in turns), _select(events, "object_fetched")
-    fetched = [event["byte_count"] for event in fetches if start <= event["unix_seconds"] < end]
-    delta_byte_count = median_low(fetched or [0])  # Most downloads are compressed deltas.
+    counts = _average_counts(turns, trainings)
+    fetched = list_downloads(log, turns, _select(events, "object_fetched"))
     hardware = next((item.hardware for item in reports if leader in item.disk_bytes), None)
+    hardware = hardware and find_peak_rates(hardware, (report.hardware for report in reports))
     slow_turns = [turn for turn in turns if turn.is_slow]
     other_turns = [turn for turn in turns if not turn.is_slow]
     reviews = [entry for entry in log.entries if isinstance(entry.record, ExpertReviewClosed)]
     figures = {
         "kept_rows_per_hour": log.compute_kept_rows_per_hour(turns),
         **_summarize_times(turns),
-        **_count_outcomes(log, turns),
+        **count_outcomes(log, turns),
         "forward_rows_per_turn": counts.get("forward_row_count"),
         "backward_rows_per_turn": counts.get("backward_row_count"),
         "parameter_count": count_parameters(plan.settings.model),
@@ -53,8 +56,8 @@ def compute_figures(
         "leader": hardware and dict(hardware),
         "network": dict(network),
         "roofline_seconds": hardware
-        and _compare_with_roofline(
-            plan, other_turns, trainings, hardware, network, delta_byte_count
+        and (
+            compare_with_roofline(plan, other_turns, trainings, hardware, network, fetched) or None
         ),
     }
     return {name: value for name, value in figures.items() if value is not None}
@@ -62,6 +65,17 @@ def compute_figures(
 
 def _select(events: Iterable[Event], name: str) -> list[Event]:
     return [event for event in events if event["event"] == name]
+
+
+def list_downloads(log: TurnLog, turns: Sequence[Turn], fetches: Iterable[Event]) -> list[int]:
+    """Return the bytes of each object_fetched event that a bank logged within turns."""
+    start = log.entries[turns[0].attempt.id].unix_seconds
+    end = start + sum(turn.seconds for turn in turns)
+    return [
+        event["byte_count"]
+        for event in fetches
+        if start <= event["unix_seconds"] < end and event["process"] in log.plan.profiles
+    ]
 
 
 def _collect_phases(turns: Iterable[Turn]) -> dict[str, list[float]]:
@@ -93,7 +107,7 @@ def _summarize_times(turns: Sequence[Turn]) -> Figures:
     }
 
 
-def _count_outcomes(log: TurnLog, turns: Sequence[Turn]) -> Figures:
+def count_outcomes(log: TurnLog, turns: Sequence[Turn]) -> Figures:
     assert log.summary.state is not None
     refused = [turn for turn in turns if turn.attempt.outcome != "accepted"]
     malicious = [turn for turn in turns if turn.is_malicious and not turn.is_interrupted]
@@ -148,22 +162,25 @@ def _measure_failover(events: Sequence[Event]) -> float | None:
     return min((delay for delay in delays if delay > 0), default=None)
 
 
-def _compare_with_roofline(
+def compare_with_roofline(
     plan: RingPlan,
     turns: Sequence[Turn],
     trainings: Mapping[int, Event],
     hardware: Hardware,
     network: Network,
-    delta_byte_count: int,
-) -> Figures | None:
+    download_byte_counts: Sequence[int],
+) -> Figures:
     counts, phases = _average_counts(turns, trainings), _collect_phases(turns)
     if not counts:
-        return None
+        return {}
+    delta_byte_count = median_low(download_byte_counts or [0])  # Most are compressed deltas.
     model, workload = plan.settings.model, plan.workload
     sizes = min(plan.rules.committee_size, workload.bank_count - 1), workload.replica_count
     limits = {
         "train": compute_training_limits(model, plan.settings.training, hardware, network, counts),
-        "handoff": compute_handoff_limits(model, hardware, network, delta_byte_count, *sizes),
+        "handoff": compute_handoff_limits(
+            plan.settings, hardware, network, delta_byte_count, *sizes
+        ),
     }
     return {
         phase: parts | {"measured_mean": fmean(phases[phase])}

@@ -1,5 +1,6 @@
 """One machine's replicas and banks. Their private keys never leave it."""
 
+import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -8,17 +9,20 @@ from pathlib import Path
 
 import psutil
 
-from ringvet.bank.openmp import limit_spin_count
 from ringvet.bank.service import run_bank
+from ringvet.bench.links import LinkConditions, LinkEmulator
 from ringvet.bench.ring.bank_cache import BankCache
 from ringvet.bench.ring.leader_failure import arm_leader_failure
-from ringvet.bench.ring.messages import Hardware, MachineReport
+from ringvet.bench.ring.messages import Hardware, MachineDescription, MachineReport
 from ringvet.bench.ring.roofline import measure_hardware
+from ringvet.bench.ring.sampler import SAMPLE_FILE, Sampler
 from ringvet.bench.ring.workload import PORTS_PER_REPLICA, RingPlan
 from ringvet.consortium.config import load_bank_config, load_replica_config
 from ringvet.consortium.documents import Grant, SigningRequest
 from ringvet.consortium.enrolment import install_grant, write_request
+from ringvet.ledger.etcd_binary import require_etcd
 from ringvet.logs import read_log_events
+from ringvet.model.openmp import BANK_SPIN_COUNT, limit_spin_count
 from ringvet.model.threads import count_usable_cores
 from ringvet.protocol.identity import Role
 from ringvet.protocol.timeouts import Timeouts
@@ -27,10 +31,9 @@ from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.multiprocess_run import create_expert
 from ringvet.simulation.cluster import find_free_address
 from ringvet.simulation.idle_training import lock_training_slot
-from ringvet.simulation.links import LinkConditions, LinkEmulator
 from ringvet.simulation.processes import Child, Supervisor
-from ringvet.storage.etcd_binary import require_etcd
 
+MACHINE_FILE = "machine.json"
 MAX_RELAY_PROCESS_COUNT = 4
 STARTUP_TIMEOUT_SECONDS = 1800
 """The replicas start while the banks' files are generated, and wait for every bank."""
@@ -53,15 +56,16 @@ class Machine(ExitStack):
         thread_counts = plan.choose_thread_counts(index, count_usable_cores())
         self._replica_thread_count, self._bank_thread_count = thread_counts
         self._hardware: Hardware | None = None
-        self._used_memory_peak_bytes, initialize = 0, None
+        initialize = None
         if turn := plan.workload.leader_failure_turn:
             turn += plan.workload.warmup_turn_count
             initialize = partial(
                 arm_leader_failure, directory, turn, plan.workload.is_leader_frozen
             )
-        if not plan.list_replicas(index):  # Members share a fork server, and a leader must spin.
-            limit_spin_count()
+        if not plan.list_replicas(index):  # Members share a fork server and its spin count.
+            limit_spin_count(BANK_SPIN_COUNT)
         self._supervisor = Supervisor(directory / "processes.json", initialize)
+        self._sampler = Sampler(directory / SAMPLE_FILE, self._list_pids)
 
     def create_requests(self) -> tuple[SigningRequest, ...]:
         if self.plan.list_replicas(self.index) and self.plan.workload.replica_count > 1:
@@ -72,10 +76,19 @@ class Machine(ExitStack):
 
     def start_members(self, grants: Sequence[Grant]) -> None:
         plan, workload = self.plan, self.plan.workload
+        self.enter_context(self._sampler)
         if plan.list_replicas(self.index):
             self._hardware = measure_hardware(
                 plan.settings, workload.device, self._replica_thread_count
             )
+        description = MachineDescription(
+            index=self.index,
+            started_at=time.time(),
+            core_count=count_usable_cores(),
+            members=tuple(self._directories),
+            hardware=self._hardware,
+        )
+        (self._directory / MACHINE_FILE).write_bytes(description.to_bytes())
         with ThreadPoolExecutor(count_usable_cores()) as executor:
             list(executor.map(BankCache.prepare_directory, self._caches.values()))
         link_count = sum(plan.get_link(name) != LinkConditions() for name in self._caches)
@@ -91,11 +104,12 @@ class Machine(ExitStack):
             self._supervisor.start(name)
 
     def poll_members(self) -> None:
-        """Sample the machine's memory. Raises ProcessFailedError."""
-        memory = psutil.virtual_memory()
-        used_bytes = memory.total - memory.available
-        self._used_memory_peak_bytes = max(self._used_memory_peak_bytes, used_bytes)
+        """Raise ProcessFailedError if a member has failed."""
         self._supervisor.raise_failure()
+
+    def _list_pids(self) -> dict[str, int]:
+        children = list(self._supervisor.children.values())
+        return {item.name: pid for item in children if (pid := item.process and item.process.pid)}
 
     def create_report(self, failure: str | None) -> MachineReport:
         children = self._supervisor.children
@@ -104,7 +118,7 @@ class Machine(ExitStack):
         return MachineReport(
             failure=failure,
             hardware=self._hardware,
-            used_memory_peak_bytes=self._used_memory_peak_bytes,
+            used_memory_peak_bytes=self._sampler.used_memory_peak_bytes,
             peak_memory_bytes={
                 name: read_peak_memory_bytes(self._supervisor.get_pid(name)) for name in children
             },

@@ -30,12 +30,24 @@ class Hardware(Document):
     thread_count: int
     compute_dtype: str
     matrix_gigaflops: float
+    int8_gigaflops: float | None = None
+    """If the replica trains in int8."""
     memory_gigabytes_per_second: float
 
 
 class Network(Document):
     megabits_per_second: float
     round_trip_seconds: float
+
+
+class MachineDescription(Document):
+    """Written beside a machine's logs when it starts, and never sent."""
+
+    index: int
+    started_at: float
+    core_count: int
+    members: tuple[str, ...]
+    hardware: Hardware | None
 
 
 class MachineReport(Document):

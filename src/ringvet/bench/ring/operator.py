@@ -11,7 +11,7 @@ from ringvet.bench.ring.channel import JOIN_TIMEOUT_SECONDS, Channel, ChannelErr
 from ringvet.bench.ring.figures import Figures, compute_figures
 from ringvet.bench.ring.messages import Admission, Conclusion, MachineReport, Network, Registration
 from ringvet.bench.ring.turns import TurnLog
-from ringvet.bench.ring.workload import LINKS, RingPlan
+from ringvet.bench.ring.workload import LINKS, RingPlan, RingWorkload
 from ringvet.consortium.authority import Authority
 from ringvet.consortium.config import ClientConfig, load_config
 from ringvet.consortium.connection import create_client
@@ -19,13 +19,22 @@ from ringvet.consortium.enrolment import install_grant, write_request
 from ringvet.consortium.founding import found_consortium
 from ringvet.consortium.local import OPERATOR_NAME
 from ringvet.errors import RingvetError
-from ringvet.protocol.document import compute_digest
+from ringvet.protocol.document import Document, compute_digest
 from ringvet.protocol.identity import Role
 from ringvet.simulation.etcd_startup import EtcdStartupCheck
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 
 POLL_INTERVAL_SECONDS = 0.5
 STALL_TIMEOUT_SECONDS = 3600.0
+RUN_FILE, LEDGER_FILE = "run.json", "ledger.jsonl"
+
+
+class RunDescription(Document):
+    """Written beside the ledger before the first turn, so that a stopped run can be analysed."""
+
+    workload: RingWorkload
+    network: Network
+    started_at: float
 
 
 def compute_plan_digest(plan: RingPlan) -> str:
@@ -56,6 +65,10 @@ class Operator:
                     channel.send(Admission(failure=failure))
                 raise RingvetError(failure)
             config, network = self._found_consortium(), await self._measure_network()
+            description = RunDescription(
+                workload=self._plan.workload, network=network, started_at=started_at
+            )
+            (self._directory / RUN_FILE).write_bytes(description.to_bytes())
             reports = await self._collect_reports(config)
             if self._log.list_measured_turns():
                 self.figures = compute_figures(self._log, reports, network, started_at)
@@ -151,7 +164,7 @@ class Operator:
             entries = await client.read_entries(len(self._log.entries), timeout_seconds=0)
         except ClusterUnavailableError:
             return False
-        with (self._directory / "ledger.jsonl").open("ab") as file:
+        with (self._directory / LEDGER_FILE).open("ab") as file:
             for entry in entries:
                 file.write(entry.to_bytes() + b"\n")
                 if not self._is_complete() and self._log.add_entry(entry):

@@ -1,7 +1,7 @@
 """Lower bounds on a turn and a hand-off, from measured hardware. See docs/benchmarks.md."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import torch
@@ -13,9 +13,11 @@ from ringvet.model.devices import choose_compute_dtype, parse_device
 from ringvet.model.linear import apply_linear
 from ringvet.model.schedule import TrainingConfig
 from ringvet.model.sessions.backbone_optimizer import BRANCH_UPDATE_INTERVAL
+from ringvet.model.sessions.kernel_choice import choose_kernels
 from ringvet.model.threads import set_thread_count
 from ringvet.model.weights import count_active_parameters, count_parameters
-from ringvet.vetting.settings import LearningSettings
+from ringvet.settings import LearningSettings
+from ringvet.vetting.participant import FORWARD_PASSES_PER_SEARCH_ROW, SEARCH_ROW_COUNTS
 
 MEASUREMENT_SECONDS = 0.5
 MATRIX_SHAPE = (4096, 1024)
@@ -36,6 +38,21 @@ def _measure_best_seconds(function: Callable[[], object]) -> float:
     return min(durations)
 
 
+def _measure_int8_gigaflops() -> float:
+    """Return the better rate of the trainer's kernels and of PyTorch's, on operands in cache."""
+    from ringvet.model.kernels.perceptrons import QuantizedPerceptrons
+
+    inputs, width = torch.randn(MATRIX_SHAPE), MATRIX_SHAPE[1]
+    codes, perceptrons = inputs.to(torch.int8), QuantizedPerceptrons(1, width, width)
+    perceptrons.load_weights(inputs[:width], inputs[:width])
+    with torch.no_grad():
+        seconds = min(
+            _measure_best_seconds(partial(perceptrons.compute_outputs, inputs)) / 2,
+            _measure_best_seconds(partial(torch._int_mm, codes, codes[:width].clone())),
+        )
+    return 2e-9 * inputs.numel() * width / seconds
+
+
 def measure_hardware(
     settings: LearningSettings, device_name: str, thread_count: int | None
 ) -> Hardware:
@@ -44,6 +61,9 @@ def measure_hardware(
     dtype, width = choose_compute_dtype(config, device), MATRIX_SHAPE[1]
     inputs = torch.randn(MATRIX_SHAPE, dtype=dtype, device=device)
     matrix_seconds = _measure_best_seconds(partial(apply_linear, inputs, inputs[:width].clone()))
+    int8_gigaflops = None
+    if choose_kernels(config, device).has_int8_branches:
+        int8_gigaflops = _measure_int8_gigaflops()
     source = torch.ones(COPY_BYTE_COUNT // 4, device=device)
     memory_seconds = _measure_best_seconds(source.neg_)
     return Hardware(
@@ -53,8 +73,25 @@ def measure_hardware(
         thread_count=torch.get_num_threads(),
         compute_dtype=str(dtype).removeprefix("torch."),
         matrix_gigaflops=2e-9 * inputs.numel() * width / matrix_seconds,
+        int8_gigaflops=int8_gigaflops,
         memory_gigabytes_per_second=2e-9 * COPY_BYTE_COUNT / memory_seconds,
     )
+
+
+def find_peak_rates(leader: Hardware, replicas: Iterable[Hardware | None]) -> Hardware:
+    """Return leader with the best rates of the replicas of its kind.
+
+    A probe on a busy host once gave a limit that the measured turns were below.
+    """
+    kind = leader.processor, leader.thread_count, leader.compute_dtype
+    peers = [
+        item
+        for item in replicas
+        if item and (item.processor, item.thread_count, item.compute_dtype) == kind
+    ]
+    names = "matrix_gigaflops", "int8_gigaflops", "memory_gigabytes_per_second"
+    rates = {name: max(getattr(item, name) or 0 for item in (leader, *peers)) for name in names}
+    return leader.model_copy(update={name: rate for name, rate in rates.items() if rate})
 
 
 def compute_training_limits(
@@ -66,7 +103,8 @@ def compute_training_limits(
 ) -> dict[str, float]:
     """Return seconds. counts has the means of the leader's training_finished events."""
     pass_row_count = counts["forward_row_count"] + 2 * counts["backward_row_count"]
-    matrix = 2e-9 * count_active_parameters(config) * pass_row_count / hardware.matrix_gigaflops
+    gigaflops = max(hardware.matrix_gigaflops, hardware.int8_gigaflops or 0)
+    matrix = 2e-9 * count_active_parameters(config) * pass_row_count / gigaflops
     updated_count = count_parameters(config, branch_fraction=1 / BRANCH_UPDATE_INTERVAL)
     optimizer_bytes = OPTIMIZER_BYTES_PER_PARAMETER * updated_count
     memory = 1e-9 * optimizer_bytes * counts["update_count"] / hardware.memory_gigabytes_per_second
@@ -83,19 +121,24 @@ def compute_training_limits(
 
 
 def compute_handoff_limits(
-    config: ModelConfig,
+    settings: LearningSettings,
     hardware: Hardware,
     network: Network,
     delta_byte_count: int,
-    seat_count: int,
+    verifier_count: int,
     replica_count: int,
 ) -> dict[str, float]:
-    """Return seconds, without the verifiers' scoring. The three parts cannot overlap."""
-    parameter_count = count_parameters(config)
+    """Return seconds, if a verifier is as fast as the leader. The parts cannot overlap."""
+    parameter_count = count_parameters(settings.model)
+    row_flop_count = 2 * count_active_parameters(settings.model) * FORWARD_PASSES_PER_SEARCH_ROW
+    search_flop_count = min(
+        settings.vetting.search_flop_count, SEARCH_ROW_COUNTS[1] * row_flop_count
+    )
     memory_byte_count = HANDOFF_BYTES_PER_PARAMETER * parameter_count
-    copies_per_link = max(1.0, (seat_count + replica_count - 1) / replica_count)
+    copies_per_link = max(1.0, (verifier_count + replica_count - 1) / replica_count)
     delta_megabits = 8e-6 * delta_byte_count
     limits = {
+        "matrix": 1e-9 * search_flop_count / hardware.matrix_gigaflops,
         "memory": 1e-9 * memory_byte_count / hardware.memory_gigabytes_per_second,
         "link": copies_per_link * delta_megabits / network.megabits_per_second,
         "round_trips": HANDOFF_ROUND_TRIP_COUNT * network.round_trip_seconds,

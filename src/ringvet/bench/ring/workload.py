@@ -5,19 +5,18 @@ import random
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from ringvet.consortium.settings import choose_default_settings, override_settings
+from ringvet.bench.links import LinkConditions
+from ringvet.consortium.settings import choose_default_settings, divide_batches, override_settings
 from ringvet.errors import RingvetError
-from ringvet.model.schedule import MAX_MICRO_BATCH_ROW_COUNT
 from ringvet.model.threads import MIN_THREADED_PARAMETER_COUNT
 from ringvet.model.weights import count_parameters
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
+from ringvet.settings import LearningSettings
 from ringvet.simulation.attacks.catalog import get_attack
 from ringvet.simulation.attacks.scenario import AttackScenario, create_scenario, get_lap_order
 from ringvet.simulation.attacks.workload import create_generator, create_triggers
 from ringvet.simulation.generators.base import DEFAULT_FRAUD_RATE, BankProfile, DataGenerator
-from ringvet.simulation.links import LinkConditions
-from ringvet.vetting.settings import LearningSettings
 
 LINKS = {
     "loopback": LinkConditions(),
@@ -36,6 +35,7 @@ class RingWorkload(Document):
     turn_count: int
     warmup_turn_count: int
     generator: str = "transactions"
+    idle_row_count: int | None = None
     zipf_exponent: float = 0.7
     attack: str = "heavy"
     malicious_bank_count: int = 0
@@ -127,15 +127,10 @@ def plan_ring(workload: RingWorkload, settings_path: Path | None = None) -> Ring
     settings, rules = choose_default_settings(
         generator.schema, workload.model, list(row_counts.values()), None
     )
-    training_changes = dict(workload.training_changes)
-    if batch_row_count := int(training_changes.get("batch_row_count", 0)):
-        micro_batch_count = math.ceil(batch_row_count / MAX_MICRO_BATCH_ROW_COUNT)
-        training_changes.setdefault("micro_batch_count", micro_batch_count)
-    changes = {
-        "training": settings.training.model_copy(update=training_changes),
-        "model": settings.model.model_copy(update=workload.model_changes),
-    }
-    settings = settings.model_copy(update=changes)
+    model = settings.model.model_copy(update=workload.model_changes)
+    training = divide_batches(settings.training.model_copy(update=workload.training_changes), model)
+    training = training.model_copy(update=workload.training_changes)
+    settings = settings.model_copy(update={"training": training, "model": model})
     order = {"lap_count": None, "order": attack.order, "order_seed": seed}
     rules = rules.model_copy(update=order | workload.rule_changes)
     if settings_path:
@@ -144,7 +139,11 @@ def plan_ring(workload: RingWorkload, settings_path: Path | None = None) -> Ring
     scenario = create_scenario(attack, names, rules, triggers, seed, row_counts)
     for name in scenario.attacker_names:  # A bank without fraud rows has none to poison with.
         profiles[name] = replace(profiles[name], fraud_rate=DEFAULT_FRAUD_RATE)
-    slow_banks = _choose_slow_banks(workload, get_lap_order(names, rules, 1), scenario)
+    lap_order = get_lap_order(names, rules, 1)
+    active_count = workload.warmup_turn_count + workload.turn_count + 2 * rules.committee_size
+    for name in lap_order[active_count:] if workload.idle_row_count else ():
+        profiles[name] = replace(profiles[name], row_count=workload.idle_row_count or 0)
+    slow_banks = _choose_slow_banks(workload, lap_order, scenario)
     return RingPlan(workload, generator, profiles, settings, rules, scenario, slow_banks)
 
 

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 from statistics import median
 
 from ringvet.data.checks.findings import (
-    MIN_GROSS_ROW_COUNT,
-    Finding,
+    MIN_ERROR_ROW_COUNT,
+    InputFinding,
     compute_lower_bound,
     has_enough_evidence,
 )
@@ -16,8 +16,8 @@ from ringvet.data.inference.public_codes import find_public_vocabulary
 from ringvet.data.names import normalize_level
 
 _MIN_NEW_SHARE = 0.1
-_MIN_GROSS_NEW_SHARE = 0.7
-_MIN_GROSS_NEW_FORMAT_SHARE = 0.95
+_MIN_ERROR_NEW_SHARE = 0.7
+_MIN_ERROR_NEW_FORMAT_SHARE = 0.95
 # Recoding keeps the number of codes. More of them means more customers or regions.
 _MAX_RECODED_DIVERSITY_RATIO = 2.0
 # Above this share, of rows or of hash buckets, new values are too common to be told apart.
@@ -28,7 +28,7 @@ _MIN_FREQUENT_CODE_COUNT = 10
 _MIN_FREQUENT_UNLISTED_SHARE = 0.25
 
 
-def compare_codes(codes: CodeStatistics, profile: CodeProfile) -> Finding | None:
+def compare_codes(codes: CodeStatistics, profile: CodeProfile) -> InputFinding | None:
     """Report values that are neither in the schema nor in the training rows."""
     new_counts = {
         code: count
@@ -47,32 +47,32 @@ def compare_codes(codes: CodeStatistics, profile: CodeProfile) -> Finding | None
             new_share = max(new_share, hashed_share)
     if compute_lower_bound(new_share, codes.value_count) <= _MIN_NEW_SHARE:
         return None
-    is_recoded = new_format_share >= _MIN_GROSS_NEW_FORMAT_SHARE or (
-        new_share >= _MIN_GROSS_NEW_SHARE
+    is_recoded = new_format_share >= _MIN_ERROR_NEW_FORMAT_SHARE or (
+        new_share >= _MIN_ERROR_NEW_SHARE
         and codes.estimate_diversity() <= _MAX_RECODED_DIVERSITY_RATIO * profile.diversity
         and not _is_one_iso_list(codes)
     )
     candidates = new_counts or codes.unlisted_counts
     example = min(candidates, key=lambda code: (-candidates[code], code))
-    return Finding(
+    return InputFinding(
         cause="codes",
         column=codes.column.name,
         detail=f"{new_share:.0%} of the values, such as {quote_text(example)}, were not in the "
         "training rows; check the codes",
         affected_share=new_share,
-        is_gross=is_recoded
+        is_error=is_recoded
         and has_enough_evidence(codes.value_count, len(codes.unlisted_counts), 2),
     )
 
 
-def check_codes_against_schema(codes: CodeStatistics) -> Finding | None:
+def check_codes_against_schema(codes: CodeStatistics) -> InputFinding | None:
     """Report unlisted values that inference cannot have left out for being rare."""
     column, share = codes.column, codes.unlisted_counts.total() / codes.value_count
     if not column.levels:
         return None
-    has_new_format = _compute_new_format_share(codes, ()) >= _MIN_GROSS_NEW_FORMAT_SHARE
-    if column.bucket_count:
-        is_suspect = share == 1 and codes.value_count >= MIN_GROSS_ROW_COUNT
+    has_new_format = _compute_new_format_share(codes, ()) >= _MIN_ERROR_NEW_FORMAT_SHARE
+    if column.expects_unlisted_values:
+        is_suspect = share == 1 and codes.value_count >= MIN_ERROR_ROW_COUNT
         has_new_format = False
     else:
         min_count = max(_MIN_FREQUENT_CODE_COUNT, 2 * median(codes.listed_counts.values() or [0]))
@@ -85,12 +85,12 @@ def check_codes_against_schema(codes: CodeStatistics) -> Finding | None:
         )
     if not is_suspect:
         return None
-    return Finding(
+    return InputFinding(
         cause="codes",
         column=column.name,
         detail=f"{share:.0%} of the values are not levels in the schema; check the codes",
         affected_share=share,
-        is_gross=has_new_format,
+        is_error=has_new_format,
     )
 
 

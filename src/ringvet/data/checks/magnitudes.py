@@ -38,6 +38,13 @@ def find_bins(numbers: NDArray[np.float64]) -> NDArray[np.int64]:
     return np.asarray(ZERO_BIN + np.sign(numbers) * offsets, dtype=np.int64)
 
 
+def describe_bin(index: int) -> str:
+    if index == ZERO_BIN:
+        return "0"
+    magnitude = 10 ** ((abs(index - ZERO_BIN) - 1) / BINS_PER_DECADE + _MIN_EXPONENT)
+    return f"near {np.sign(index - ZERO_BIN) * float(f'{magnitude:.2g}'):,.10g}"
+
+
 def create_histogram(numbers: NDArray[np.float64]) -> Histogram:
     """Return the share of numbers in each bin."""
     return np.bincount(find_bins(numbers), minlength=BIN_COUNT) / max(1, len(numbers))

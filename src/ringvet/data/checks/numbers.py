@@ -4,10 +4,10 @@ import numpy as np
 
 from ringvet.data.checks.findings import (
     LARGE_ROW_COUNT,
-    MIN_GROSS_ROW_COUNT,
-    Finding,
+    MIN_ERROR_ROW_COUNT,
+    InputFinding,
     compute_lower_bound,
-    is_grossly_empty,
+    is_empty_column_error,
     select_explanation,
 )
 from ringvet.data.checks.magnitudes import (
@@ -22,14 +22,14 @@ from ringvet.data.checks.number_findings import (
     create_finding,
     format_ratio,
     has_evidence,
-    is_gross_unit,
+    is_unit_error,
     report_sentinel,
 )
 from ringvet.data.checks.profile import NumberProfile
 from ringvet.data.checks.statistics import NumberStatistics
 from ringvet.data.sentinels import Sentinel
 
-_MIN_GROSS_SPIKE_SHARE = 0.05
+_MIN_ERROR_SPIKE_SHARE = 0.05
 _MIN_SENTINEL_EXCESS_RATIO = 4
 _MIN_SHIFT_BIN_COUNT, _MIN_CERTAIN_SHIFT_BIN_COUNT = 7, 14
 _SHIFTS = np.arange(-50, 51)
@@ -39,13 +39,12 @@ _MIN_SAME_SHAPE_GAIN, _MAX_SAME_SHAPE_RESIDUAL = 0.25, 0.1
 _MAX_UNIT_RESIDUAL, _MAX_TOTAL_UNIT_NOISE = 0.2, 4.0
 _MIN_CERTAIN_OUTSIDE_SHARE = 0.5
 _MIN_OUTSIDE_COUNT = 3
-_MIN_GROSS_OUTSIDE_SHARE = 0.9
-_MIN_MOVED_SHARE = 0.6
+_MIN_ERROR_OUTSIDE_SHARE = 0.9
 
 
 def separate_sentinels(
     numbers: NumberStatistics, profile: NumberProfile, reference: Reference
-) -> tuple[list[Finding], NumberStatistics]:
+) -> tuple[list[InputFinding], NumberStatistics]:
     """Return a finding for each sentinel, and the statistics of the other values."""
     findings = {
         sentinel.value: finding
@@ -68,8 +67,7 @@ def compare_numbers(
     numbers: NumberStatistics,
     profile: NumberProfile,
     reference: Reference,
-    max_clipped_share: float,
-) -> Finding | None:
+) -> InputFinding | None:
     """Compare a column without sentinels with its training distribution, which reference models."""
     if not (numbers := exclude_excess_zeros(numbers, reference)).value_count:
         return None
@@ -78,9 +76,9 @@ def compare_numbers(
     )
     # A few customers' city sizes do not show the column's range, but the schema's scale does.
     if finding and profile.has_few_values and numbers.clipped_share <= MIN_OUTSIDE_SHARE:
-        is_gross = numbers.value_count >= LARGE_ROW_COUNT
-        return finding.model_copy(update={"is_gross": is_gross}) if finding.is_gross else None
-    return finding or _compare_distribution(numbers, profile, reference, max_clipped_share)
+        is_error = numbers.value_count >= LARGE_ROW_COUNT
+        return finding.model_copy(update={"is_error": is_error}) if finding.is_error else None
+    return finding
 
 
 def has_legitimate_distribution(numbers: NumberStatistics, reference: Reference) -> bool | None:
@@ -94,43 +92,26 @@ def has_legitimate_distribution(numbers: NumberStatistics, reference: Reference)
 
 def _compare_sentinel(
     numbers: NumberStatistics, sentinel: Sentinel, profile: NumberProfile, reference: Reference
-) -> Finding | None:
+) -> InputFinding | None:
     training_share = reference.envelope[find_bins(np.array([sentinel.value]))[0]]
     if sentinel.value in profile.sentinels:
         # A price may become frequent. A placeholder that fills the column leaves it empty.
         share = sentinel.count / numbers.value_count
-        if sentinel.is_placeholder and is_grossly_empty(share, training_share, numbers.value_count):
-            return report_sentinel(numbers, sentinel, True, _MIN_GROSS_SPIKE_SHARE)
+        if sentinel.is_placeholder and is_empty_column_error(
+            share, training_share, numbers.value_count
+        ):
+            return report_sentinel(numbers, sentinel, True, _MIN_ERROR_SPIKE_SHARE)
         return None
     if (sentinel.is_round or sentinel.is_ambiguous) and training_share > 0:
         return None
     # A file of a few rows has too few other values to show that one of them stands apart.
-    min_ratio = 1 if numbers.distinct_count >= MIN_GROSS_ROW_COUNT else _MIN_SENTINEL_EXCESS_RATIO
+    min_ratio = 1 if numbers.distinct_count >= MIN_ERROR_ROW_COUNT else _MIN_SENTINEL_EXCESS_RATIO
     if sentinel.count / numbers.value_count < min_ratio * training_share:
         return None
-    return report_sentinel(numbers, sentinel, training_share == 0, _MIN_GROSS_SPIKE_SHARE)
+    return report_sentinel(numbers, sentinel, training_share == 0, _MIN_ERROR_SPIKE_SHARE)
 
 
-def _compare_distribution(
-    numbers: NumberStatistics,
-    profile: NumberProfile,
-    reference: Reference,
-    max_clipped_share: float,
-) -> Finding | None:
-    """Report values that moved by less than another unit. Distance alone is never gross."""
-    if numbers.value_count < LARGE_ROW_COUNT:
-        return None
-    # The schema's scale resolves a column whose spread is narrower than a bin.
-    share = max(0.0, numbers.clipped_share - max_clipped_share)
-    if not profile.has_few_values:
-        share = max(share, float((numbers.histogram - reference.envelope).clip(min=0).sum()))
-    if compute_lower_bound(share, numbers.value_count) <= _MIN_MOVED_SHARE:
-        return None
-    detail = f"{share:.0%} of the values have moved away from those of the training rows"
-    return create_finding(numbers, "distribution", detail, share, is_gross=False)
-
-
-def _compare_unit(numbers: NumberStatistics, reference: Reference) -> Finding | None:
+def _compare_unit(numbers: NumberStatistics, reference: Reference) -> InputFinding | None:
     likelihoods = reference.compute_likelihoods(numbers.histogram, _SHIFTS)
     likelihood, shift = likelihoods[_SHIFTS == 0][0], _SHIFTS[likelihoods.argmax()]
     divergence = compute_own_likelihood(numbers.histogram) - likelihood
@@ -153,8 +134,8 @@ def _compare_unit(numbers: NumberStatistics, reference: Reference) -> Finding | 
         abs(shift) >= _MIN_CERTAIN_SHIFT_BIN_COUNT
         and residual <= _MAX_UNIT_RESIDUAL + _MAX_TOTAL_UNIT_NOISE / numbers.value_count
     ) or reference.compute_outside_share(numbers.histogram) >= _MIN_CERTAIN_OUTSIDE_SHARE
-    is_gross = bool(is_certain) and is_gross_unit(numbers, ratio, reference.has_fraud_rows)
-    return create_finding(numbers, "unit", detail, 1, is_gross)
+    is_error = bool(is_certain) and is_unit_error(numbers, ratio, reference.has_fraud_rows)
+    return create_finding(numbers, "unit", detail, 1, is_error)
 
 
 def _compute_min_unit_gain(
@@ -170,7 +151,7 @@ def _compute_min_unit_gain(
     return max(gain, _MIN_TOTAL_UNIT_GAIN / numbers.value_count)
 
 
-def _compare_range(numbers: NumberStatistics, reference: Reference) -> Finding | None:
+def _compare_range(numbers: NumberStatistics, reference: Reference) -> InputFinding | None:
     share = reference.compute_outside_share(numbers.histogram)
     if (
         round(share * numbers.value_count) < _MIN_OUTSIDE_COUNT
@@ -179,5 +160,5 @@ def _compare_range(numbers: NumberStatistics, reference: Reference) -> Finding |
         return None
     detail = f"{share:.0%} of the values are far outside the range of the training rows"
     is_constant_in_training = np.count_nonzero(reference.envelope) == 1
-    is_gross = share >= _MIN_GROSS_OUTSIDE_SHARE and not is_constant_in_training
-    return create_finding(numbers, "range", detail, share, is_gross and has_evidence(numbers))
+    is_error = share >= _MIN_ERROR_OUTSIDE_SHARE and not is_constant_in_training
+    return create_finding(numbers, "range", detail, share, is_error and has_evidence(numbers))

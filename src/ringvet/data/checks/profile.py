@@ -11,7 +11,7 @@ from typing import Annotated, Literal, Self
 
 import numpy as np
 from blake3 import blake3
-from pydantic import Field
+from pydantic import Field, NonNegativeInt
 
 from ringvet.data.checks.magnitudes import BIN_COUNT
 from ringvet.data.checks.sampling import RowSampler
@@ -27,6 +27,8 @@ from ringvet.data.reading import FileReader
 from ringvet.data.schema import Schema
 from ringvet.protocol.document import Document
 
+MIN_ADDED_ROW_COUNT = 1000
+"""Fewer rows with an added column, such as its first day's, do not show its range."""
 MIN_CLASS_ROW_COUNT = 20
 """A class with fewer rows is left out, since its histograms would describe single rows."""
 _MIN_BUCKET_COUNT, _MAX_BUCKET_COUNT = 256, 16_384
@@ -44,6 +46,8 @@ class NumberProfile(Document):
     histograms: tuple[dict[Bin, Share], ...] = Field(min_length=1)
     has_few_values: bool
     sentinels: tuple[float, ...]
+    max_mode_share: Share = 1.0
+    """The largest share of one value in a class. 1 in a profile of 0.4.0 or earlier."""
 
 
 class CodeProfile(Document):
@@ -55,6 +59,10 @@ class CodeProfile(Document):
     diversity: float
     expected_new_share: Share
     """The Good-Turing estimate of the share of later rows whose value is new."""
+    frequent_level_indexes: tuple[NonNegativeInt, ...] = ()
+    """The schema's levels that a class has in at least MIN_CLASS_ROW_COUNT rows."""
+    level_shares: tuple[tuple[Share, ...], ...] = ()
+    """Their shares in each class. Empty in a profile of 0.4.0 or earlier."""
 
     def contains_code(self, code: str) -> bool:
         bucket = _find_bucket(code, 8 * len(self.bucket_bits))
@@ -94,6 +102,10 @@ class TrainingProfile(Document):
     columns: dict[str, ColumnProfile]
     legitimate_missing_shares: dict[str, Share] = Field(default_factory=dict)
     max_clipped_shares: dict[str, Share] = Field(default_factory=dict)
+    added_columns: dict[str, "TrainingProfile"] = Field(
+        default_factory=dict, exclude_if=lambda item: not item
+    )
+    """A profile of one column for each added source, since any share of the rows may lack it."""
 
     def assign_missing_shares(self, other: "TrainingProfile") -> Self:
         """Return a profile of 0.3.0 with the legitimate_missing_shares that it lacks.
@@ -109,12 +121,14 @@ class TrainingProfile(Document):
         return self.model_copy(update={"legitimate_missing_shares": shares})
 
     def exclude_fraud(self) -> Self:
-        """Return the profile for rows that are known to be legitimate. Codes have no class."""
+        """Return the profile for rows that are known to be legitimate."""
         columns = {}
         for name, column in self.columns.items():
             values = column.values
             if isinstance(values, NumberProfile):
                 values = values.model_copy(update={"histograms": values.histograms[:1]})
+            elif isinstance(values, CodeProfile):
+                values = values.model_copy(update={"level_shares": values.level_shares[:1]})
             elif isinstance(values, TimeProfile):
                 midnight_share = min(values.midnight_share, values.hour_shares[0][0])
                 values = TimeProfile(
@@ -122,7 +136,8 @@ class TrainingProfile(Document):
                 )
             share = self.legitimate_missing_shares.get(name, column.max_missing_share)
             columns[name] = column.model_copy(update={"max_missing_share": share, "values": values})
-        return self.model_copy(update={"columns": columns})
+        added = {name: item.exclude_fraud() for name, item in self.added_columns.items()}
+        return self.model_copy(update={"columns": columns, "added_columns": added})
 
 
 def create_file_profile(path: Path, schema: Schema, options: InputOptions) -> TrainingProfile:
@@ -165,6 +180,11 @@ def create_profile(legitimate: BatchStatistics, fraud: BatchStatistics) -> Train
         columns=columns,
         legitimate_missing_shares=legitimate_missing_shares,
         max_clipped_shares=max_clipped_shares,
+        added_columns={
+            name: create_profile(item, fraud.added_columns.get(name, BatchStatistics(0, {})))
+            for name, item in legitimate.added_columns.items()
+            if item.row_count >= MIN_ADDED_ROW_COUNT
+        },
     )
 
 
@@ -185,6 +205,7 @@ def _profile_values(name: str, classes: Iterable[BatchStatistics]) -> ValueProfi
                 for item in numbers
             ),
             has_few_values=numbers[0].has_few_values,
+            max_mode_share=_round_share(max(item.mode_share for item in numbers)),
             sentinels=tuple(
                 sorted({sentinel.value for item in numbers for sentinel in item.sentinels})
             ),
@@ -207,7 +228,20 @@ def _profile_codes(classes: list[CodeStatistics]) -> CodeProfile:
     bits[[_find_bucket(code, len(bits)) for code in codes]] = True
     main_class = classes[0]
     singleton_count = sum(count == 1 for count in main_class.unlisted_counts.values())
+    frequent_levels = {
+        index: level
+        for index, level in enumerate(main_class.column.levels)
+        if max(item.listed_counts[level] for item in classes) >= MIN_CLASS_ROW_COUNT
+    }
     return CodeProfile(
+        frequent_level_indexes=tuple(frequent_levels),
+        level_shares=tuple(
+            tuple(
+                _round_share(item.listed_counts[level] / item.value_count)
+                for level in frequent_levels.values()
+            )
+            for item in classes
+        ),
         bucket_bits=np.packbits(bits, bitorder="little").tobytes(),
         formats=tuple(sorted(set(map(describe_format, codes)))),
         diversity=round(main_class.estimate_diversity(), 1),

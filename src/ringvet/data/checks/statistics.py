@@ -1,7 +1,8 @@
 """The statistics of a batch of parsed rows, which are all that the checks read of it."""
 
 from collections import Counter
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import polars as pl
@@ -15,9 +16,11 @@ from ringvet.data.schema import (
     FIRST_LEVEL_INDEX,
     MISSING_INDEX,
     CategoricalColumn,
+    Column,
     NumericColumn,
     Schema,
 )
+from ringvet.data.schema_growth import collapse_schema
 from ringvet.data.sentinels import Sentinel, iterate_sentinels
 
 _MAX_FEW_VALUE_COUNT = 200
@@ -35,6 +38,8 @@ class NumberStatistics:
     median: float
     high_magnitude: float
     """The 90th percentile of the absolute values."""
+    mode: float
+    mode_share: float
     is_integral: bool
     clipped_share: float
     histogram: Histogram
@@ -82,6 +87,8 @@ class TimeStatistics:
     hour_shares: NDArray[np.float64]
     date_count: int
     time_of_day_count: int
+    hour_coverage: NDArray[np.float64]
+    """For each hour of the day, its seconds that lie between the first and the last row."""
 
 
 ColumnStatistics = NumberStatistics | CodeStatistics | TimeStatistics
@@ -93,17 +100,33 @@ class BatchStatistics:
 
     row_count: int
     columns: dict[str, ColumnStatistics]
+    added_columns: dict[str, "BatchStatistics"] = field(default_factory=dict)
+    """For each source that an amendment added, the statistics of the rows that have it."""
 
 
 def compute_statistics(frame: pl.DataFrame, schema: Schema) -> BatchStatistics:
     """Return the statistics of a frame of parsed source columns, such as FileReader yields."""
     if frame.is_empty():
         return BatchStatistics(0, {})
-    hour_sources = {
-        item.source for item in schema.columns if item.kind == "time" and item.part == "hour"
+    if not schema.columns[-1].is_added:
+        return _summarize_columns(frame, schema.columns)
+    # A level that an amendment added is no unknown code, whether or not the bank trains on it.
+    columns, required_names = collapse_schema(schema).columns, schema.required_source_names
+    added_columns = {
+        name: _summarize_columns(rows, [item for item in columns if item.source == name])
+        for name in schema.optional_source_names
+        if name in frame and (rows := frame[name].drop_nulls().to_frame()).height
     }
+    founding = _summarize_columns(
+        frame, [item for item in columns if item.source in required_names]
+    )
+    return replace(founding, added_columns=added_columns)
+
+
+def _summarize_columns(frame: pl.DataFrame, features: Sequence[Column]) -> BatchStatistics:
+    hour_sources = {item.source for item in features if item.kind == "time" and item.part == "hour"}
     columns: dict[str, ColumnStatistics] = {}
-    for name, column in {column.source: column for column in schema.columns}.items():
+    for name, column in {item.source: item for item in features}.items():
         values = frame[name].drop_nulls()
         if column.kind == "numeric":
             columns[name] = _summarize_numbers(values.cast(pl.Float64).drop_nans(), column)
@@ -118,12 +141,15 @@ def _summarize_numbers(values: pl.Series, column: NumericColumn) -> NumberStatis
     numbers = values.to_numpy()
     finite_numbers = numbers[np.isfinite(numbers)]
     sorted_numbers = np.sort(finite_numbers) if len(finite_numbers) else np.zeros(1)
+    distinct_values, counts = np.unique(sorted_numbers, return_counts=True)
     clipped_count = (np.abs(encode_column(values, column)) >= ENCODED_LIMIT).sum()
     return NumberStatistics(
         column,
         values=numbers,
         value_count=len(numbers),
-        distinct_count=len(np.unique(finite_numbers)),
+        distinct_count=min(len(distinct_values), len(finite_numbers)),
+        mode=float(distinct_values[counts.argmax()]),
+        mode_share=float(counts.max() / max(1, len(numbers))),
         median=float(sorted_numbers[len(sorted_numbers) // 2]),
         high_magnitude=float(np.quantile(np.abs(sorted_numbers), 0.9, method="higher")),
         is_integral=np.allclose(finite_numbers, finite_numbers.round(), rtol=1e-7),
@@ -153,4 +179,12 @@ def _summarize_times(values: pl.Series, has_hour_feature: bool) -> TimeStatistic
         hour_shares=np.bincount(values.dt.hour().to_numpy(), minlength=24) / divisor,
         date_count=values.dt.date().n_unique(),
         time_of_day_count=values.dt.time().n_unique(),
+        hour_coverage=_compute_hour_coverage(values.dt.epoch("s").to_numpy()),
     )
+
+
+def _compute_hour_coverage(seconds: NDArray[np.int64]) -> NDArray[np.float64]:
+    bounds = [[seconds.min()], [seconds.max() + 1]] if len(seconds) else [[0], [86_400]]
+    days, day_seconds = np.divmod(bounds, 86_400)
+    start, end = 3600.0 * days + (day_seconds - 3600 * np.arange(24)).clip(0, 3600)
+    return np.asarray(end - start)

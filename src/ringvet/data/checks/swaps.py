@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from ringvet.data.checks.findings import MIN_GROSS_ROW_COUNT, Finding
+from ringvet.data.checks.findings import MIN_ERROR_ROW_COUNT, InputFinding
 from ringvet.data.checks.magnitudes import Reference, compute_own_likelihood
 from ringvet.data.checks.statistics import NumberStatistics
 from ringvet.data.errors import quote_text
@@ -17,8 +17,8 @@ _MIN_GAIN_RANGE, _MIN_GAIN_TO_DRIFT_RATIO, _MIN_TOTAL_GAIN = (0.04, 0.3), 8, 10.
 # The share of a column's divergence that may remain under the other name.
 _MAX_RESIDUAL_SHARE = 0.4
 # The divergence that may remain in any column, past sampling noise, as a share of the swap's gain.
-_MAX_GROSS_UNEXPLAINED_SHARE = 0.2
-_MAX_GROSS_RESIDUAL, _MAX_TOTAL_NOISE = 0.3, 10.0
+_MAX_ERROR_UNEXPLAINED_SHARE = 0.2
+_MAX_ERROR_RESIDUAL, _MAX_TOTAL_NOISE = 0.3, 10.0
 _MAX_SUSPECT_COUNT = 500
 
 Matrix = NDArray[np.float64]
@@ -35,12 +35,12 @@ class _Explanation:
 
 def find_swapped_columns(
     columns: Mapping[str, tuple[NumberStatistics, Reference]],
-) -> dict[str, Finding]:
+) -> dict[str, InputFinding]:
     """Return a finding for each column on a cycle in which each matches the next one's training.
 
     One column that resembles another is no evidence, since fraud alone moves a column that far.
     """
-    names = [name for name, item in columns.items() if item[0].value_count >= MIN_GROSS_ROW_COUNT]
+    names = [name for name, item in columns.items() if item[0].value_count >= MIN_ERROR_ROW_COUNT]
     if len(names) < 2:
         return {}
     value_counts = np.array([columns[name][0].value_count for name in names])
@@ -59,13 +59,13 @@ def find_swapped_columns(
     )
     return max(
         (_report_swaps(item, names, value_counts, is_stable) for item in candidates),
-        key=lambda findings: (any(item.is_gross for item in findings.values()), len(findings)),
+        key=lambda findings: (any(item.is_error for item in findings.values()), len(findings)),
     )
 
 
 def _report_swaps(
     explanation: _Explanation, names: list[str], value_counts: Matrix, is_stable: NDArray[np.bool_]
-) -> dict[str, Finding]:
+) -> dict[str, InputFinding]:
     # Other customers or a new fraud pattern move many columns, some onto each other by chance.
     max_gain = (explanation.divergences - explanation.residuals).max()
     residuals = explanation.residuals - _MAX_TOTAL_NOISE / value_counts
@@ -74,17 +74,17 @@ def _report_swaps(
     # One other column that has moved is a second defect, not general drift.
     drift = np.sort(residuals[is_stable & ~is_matched])[:-1].max(initial=0)
     unexplained = max(swap_residual, drift)
-    is_gross = bool(
-        unexplained <= min(_MAX_GROSS_UNEXPLAINED_SHARE * max_gain, _MAX_GROSS_RESIDUAL)
+    is_error = bool(
+        unexplained <= min(_MAX_ERROR_UNEXPLAINED_SHARE * max_gain, _MAX_ERROR_RESIDUAL)
     )
     return {
-        names[index]: Finding(
+        names[index]: InputFinding(
             cause="swap",
             column=names[index],
             detail=f"the values match column {quote_text(names[other_index])} of the training "
             "rows; check whether the columns are swapped",
             affected_share=1,
-            is_gross=is_gross,
+            is_error=is_error,
         )
         for index, other_index in explanation.matches.items()
     }

@@ -5,10 +5,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ringvet.data.errors import DataError, SchemaError, quote_text
-from ringvet.data.inference.choices import Kind, Omission, collect_choices
+from ringvet.data.inference.choices import SCHEMA_VERSION, Kind, Omission, collect_choices
 from ringvet.data.inference.features import FeatureFitter, Features
 from ringvet.data.inference.kinds import classify_column
 from ringvet.data.inference.samples import FileSample, sample_file
+from ringvet.data.inference.times import NUMERIC_TIME
 from ringvet.data.inference.vocabulary import VocabularyLimits
 from ringvet.data.names import escape_column_name, normalize_level, normalize_name
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
@@ -27,6 +28,7 @@ MAX_SCHEMA_BYTES = 3 << 19
 _MIN_FILE_SAMPLE_ROW_COUNT = 20
 _BINARY_LABELS = frozenset({"0", "1", "true", "false"})
 _DEFAULT_LIMITS = VocabularyLimits()
+_ID_COLUMN = Omission("it identifies the transaction", "--numeric, --categorical or --time")
 
 
 @dataclass(frozen=True)
@@ -61,12 +63,11 @@ def infer_schema(
 
     It holds no value from the files, except public codes and values of the columns in shared.
     """
-    required_names = [label, *categorical, *numeric, *times, *shared]
+    required_names = [label, *categorical, *numeric, *times, *shared, *options.id_columns]
     statuses = {path: get_source_status(path) for path in map(Path, paths)}
     tables = [open_table(path, options, required_names) for path in paths]
-    header_names = (name for table in tables[::-1] for name in table.header)
-    names = {normalize_name(name): escape_column_name(name) for name in header_names}
-    keys = dict.fromkeys(normalize_name(name) for table in tables for name in table.header)
+    names = _list_column_names(tables)
+    keys = names.keys()
     label = names.get(normalize_name(label), label)
     groups: dict[Kind | Omission, Sequence[str]] = {
         Kind.CATEGORICAL: categorical,
@@ -77,24 +78,34 @@ def infer_schema(
     choices = collect_choices(label, groups, shared)
     if unknown := [name for name in excluded if normalize_name(name) not in keys]:
         raise SchemaError(f'--exclude "{unknown[0]}": no file has this column.')
+    shared_keys = set(map(normalize_name, shared))
+    chosen_keys = choices.keys() | shared_keys
+    id_keys = set(map(normalize_name, options.id_columns)) - chosen_keys
     omissions: dict[str, Omission] = {}
     for table in tables:
         table.find_columns(required_names)
         _reject_data_row_as_header(table, label)
-        for key in keys.keys() - set(map(normalize_name, table.header)):
+        for key in keys - set(map(normalize_name, table.header)):
             omissions.setdefault(key, Omission(f"{table.path.name} does not have it"))
+        for key in table.unusable_columns.keys() - chosen_keys - {normalize_name(label)}:
+            omissions.setdefault(key, Omission(table.unusable_columns[key]))
     omissions |= {key: choice for key, choice in choices.items() if isinstance(choice, Omission)}
     candidates = [key for key in keys if key and key not in omissions and names[key] != label]
     with require_unchanged_sources(statuses):
         samples = _sample_files(tables, [names[key] for key in candidates], label)
-    shared_keys = set(map(normalize_name, shared))
     kinds: dict[str, Kind] = {}
     for key in candidates:
         kind = choices.get(key) or classify_column(names[key], samples)
-        if isinstance(kind, Kind) or key in shared_keys:
+        if key in id_keys and kind is not Kind.TIMESTAMP:  # A composite id may include the time.
+            omissions[key] = _ID_COLUMN
+        elif isinstance(kind, Kind) or key in shared_keys:
             kinds[names[key]] = kind if isinstance(kind, Kind) else Kind.CATEGORICAL
         else:
             omissions[key] = kind
+    if Kind.TIMESTAMP not in kinds.values():
+        # Leaving out the only time would lose the hour for good. Reading it names the key to set.
+        numeric_times = [key for key in candidates if omissions.get(key) == NUMERIC_TIME]
+        kinds |= {names[key]: Kind.TIMESTAMP for key in numeric_times}
     fitter = FeatureFitter(samples, label, kinds, choices.keys(), shared_keys, limits)
     features: dict[str, Features] = {}
     for name in kinds:
@@ -105,6 +116,14 @@ def infer_schema(
             features[name] = result
     named_omissions = {names[key]: omissions[key] for key in keys if key and key in omissions}
     return _assemble_result(label, features, named_omissions, samples)
+
+
+def _list_column_names(tables: Sequence[Table]) -> dict[str, str]:
+    """Return the first spelling of each normalized name, in the order of the headers."""
+    names: dict[str, str] = {}
+    for name in (name for table in tables for name in table.header):
+        names.setdefault(normalize_name(name), escape_column_name(name))
+    return names
 
 
 def _reject_data_row_as_header(table: Table, label: str) -> None:
@@ -151,7 +170,7 @@ def _assemble_result(
             "a timestamp. Rename it, or leave it out with --exclude."
         )
     categories = [column for column in columns if column.kind == "categorical"]
-    schema = Schema(version=3, label=label, columns=columns)
+    schema = Schema(version=SCHEMA_VERSION, label=label, columns=columns)
     validate_schema_size(schema, "the schema", MAX_SCHEMA_BYTES)
     return InferredSchema(
         schema,

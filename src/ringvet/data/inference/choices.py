@@ -4,9 +4,18 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from enum import Enum
+from typing import Final
 
+from ringvet.data.columns import CategoricalColumn
 from ringvet.data.errors import SchemaError, quote_text
-from ringvet.data.names import normalize_name
+from ringvet.data.names import CodeType, normalize_name
+from ringvet.data.options import InputOptions
+from ringvet.data.parsing.codes import CodeConverter
+from ringvet.data.parsing.converter import Converter
+from ringvet.data.parsing.numbers import NumberConverter
+from ringvet.data.parsing.timestamps import TimeConverter
+
+SCHEMA_VERSION: Final = 4
 
 
 class Kind(Enum):
@@ -27,6 +36,16 @@ class Omission:
     def describe(self, name: str) -> str:
         advice = f" To include it, use {self.flag}." if self.flag else ""
         return f"Left out {quote_text(name)}: {self.reason}.{advice}"
+
+
+def create_converter(
+    name: str, kind: Kind, code_type: CodeType | None, options: InputOptions
+) -> Converter:
+    """Return the converter of a column that is in no schema yet. Times stay as written."""
+    if kind is Kind.CATEGORICAL:
+        column = CategoricalColumn(name=name, code_type=code_type)
+        return CodeConverter(column, options, SCHEMA_VERSION)
+    return (NumberConverter if kind is Kind.NUMERIC else TimeConverter)(name, options)
 
 
 def collect_choices(

@@ -7,24 +7,24 @@ import numpy as np
 import polars as pl
 
 from ringvet.data.columns import Column, create_time_columns
+from ringvet.data.detection import FormatDetector
 from ringvet.data.encoding import encode_column
-from ringvet.data.inference.choices import Kind, Omission
+from ringvet.data.inference.choices import Kind, Omission, create_converter
 from ringvet.data.inference.column_names import ColumnName
 from ringvet.data.inference.label_copies import LabelCopyDetector
 from ringvet.data.inference.relevance import find_weak_columns
 from ringvet.data.inference.samples import FileSample
 from ringvet.data.inference.scaling import fit_numeric_column
 from ringvet.data.inference.vocabulary import (
+    LevelCounts,
     VocabularyLimits,
+    choose_code_type,
     count_levels,
     find_null_spellings,
     fit_categorical_column,
     has_repeated_values,
 )
 from ringvet.data.names import normalize_name
-from ringvet.data.parsing.numbers import NumberParser
-from ringvet.data.parsing.text import normalize_punctuation
-from ringvet.data.parsing.timestamps import TimestampParser
 
 
 @dataclass(frozen=True)
@@ -52,17 +52,28 @@ class FeatureFitter:
         self._required_keys, self._shared_keys = {*required_keys, *shared_keys}, shared_keys
         self._is_fraud = np.concatenate([sample.is_fraud for sample in samples])
         self._detector = LabelCopyDetector(label, samples)
+        self._code_types = {
+            name: choose_code_type(name, samples)
+            for name in kinds
+            if kinds[name] is Kind.CATEGORICAL
+        }
+        self._frame = pl.concat(map(self._convert_sample, samples))
         self._level_limit = limits.choose_level_limit(
-            [self._count_categories(name) for name in kinds if kinds[name] is Kind.CATEGORICAL]
+            [self._count_categories(name) for name in self._code_types]
         )
         numeric_names = [name for name, kind in kinds.items() if kind is Kind.NUMERIC]
-        self._numbers = pl.concat(
-            pl.DataFrame(NumberParser(sample.table, numeric_names).parse_columns(sample.batch))
-            for sample in samples
-        )
         typed_names = [name for name, kind in kinds.items() if kind is not Kind.CATEGORICAL]
         self._null_spellings = [find_null_spellings(sample, typed_names) for sample in samples]
-        self._weak_names = find_weak_columns(self._numbers, self._is_fraud)
+        numbers = pl.DataFrame([self._frame[name] for name in numeric_names])
+        self._weak_names = find_weak_columns(numbers, self._is_fraud)
+
+    def _convert_sample(self, sample: FileSample) -> pl.DataFrame:
+        options = sample.table.options
+        converters = [
+            create_converter(name, kind, self._code_types.get(name), options)
+            for name, kind in self._kinds.items()
+        ]
+        return FormatDetector(sample.table, converters).convert_batch(sample.batch)
 
     def fit_features(self, name: str) -> Features | Omission:
         """Return the features of column name, or why it has none."""
@@ -70,7 +81,7 @@ class FeatureFitter:
         is_required, is_shared = key in self._required_keys, key in self._shared_keys
         result: Features | Omission
         if kind is Kind.NUMERIC:
-            values = self._numbers[name].fill_nan(None)
+            values = self._frame[name]
             fit = fit_numeric_column(
                 values,
                 self._is_fraud,
@@ -80,10 +91,10 @@ class FeatureFitter:
             )
             result = fit if isinstance(fit, Omission) else Features([fit[0]], fit[1])
         elif kind is Kind.CATEGORICAL:
-            values = self._get_text(name)
+            values = self._frame[name]
             result = self._fit_levels(values, is_required, is_shared)
         else:
-            timestamps = self._parse_timestamps(name)
+            timestamps = self._frame[name]
             result = _fit_time_columns(name, timestamps.drop_nulls())
             values = timestamps.is_null().alias(name)
         if not is_required and kind is not Kind.TIMESTAMP and self._is_constant(values):
@@ -111,22 +122,16 @@ class FeatureFitter:
         )
         return Features(result.columns, [*result.warnings, warning], result.level_origin)
 
-    def _get_text(self, name: str) -> pl.Series:
-        return pl.concat(
-            normalize_punctuation(sample.get_values(name), sample.table.options)
-            for sample in self._samples
-        )
-
     def _count_categories(self, name: str) -> int:
         """Return the number of distinct values, or 0 if the column will be left out."""
-        row_counts = self._get_text(name).drop_nulls().unique_counts().to_list()
+        row_counts = self._frame[name].drop_nulls().unique_counts().to_list()
         is_kept = normalize_name(name) in self._required_keys or has_repeated_values(row_counts)
         return len(row_counts) if is_kept else 0
 
     def _fit_levels(
         self, values: pl.Series, is_required: bool, is_shared: bool
     ) -> Features | Omission:
-        counts = count_levels(values, self._samples, self._null_spellings)
+        counts = self._count_levels(values)
         if not is_required and (omission := counts.find_omission()):
             return omission
         column, origin = fit_categorical_column(
@@ -137,16 +142,12 @@ class FeatureFitter:
     def _is_constant(self, values: pl.Series) -> bool:
         if values.dtype.is_numeric():
             return values.n_unique() == 1
-        counts = count_levels(values, self._samples, self._null_spellings).counts
+        counts = self._count_levels(values).counts
         return list(counts.values()) == [len(values)]
 
-    def _parse_timestamps(self, name: str) -> pl.Series:
-        return pl.concat(
-            TimestampParser(sample.table, name, parts=())
-            .parse_column(sample.batch)
-            .dt.cast_time_unit("ms")
-            for sample in self._samples
-        )
+    def _count_levels(self, values: pl.Series) -> LevelCounts:
+        code_type = self._code_types[values.name]
+        return count_levels(values, code_type, self._samples, self._null_spellings)
 
 
 def _fit_time_columns(name: str, timestamps: pl.Series) -> Features | Omission:

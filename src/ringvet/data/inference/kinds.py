@@ -9,7 +9,7 @@ from ringvet.data.inference.choices import Kind, Omission
 from ringvet.data.inference.column_names import ColumnName
 from ringvet.data.inference.public_codes import is_merchant_category_code
 from ringvet.data.inference.samples import FileSample, has_conflicting_codes
-from ringvet.data.inference.times import is_timestamp
+from ringvet.data.inference.times import UNKNOWN_TIME, classify_times
 from ringvet.data.names import BOOLEAN_SPELLINGS, normalize_level
 from ringvet.data.parsing.currency import CURRENCY_SYMBOL_PATTERN
 from ringvet.data.parsing.numbers import match_numbers, match_numbers_with_units
@@ -41,7 +41,6 @@ _COMPACT_TIME_PATTERN = r"^(?:19|20)[0-9]{2}[01][0-9][0-3][0-9](?:[0-9]{4,13})$"
 _EMPTY = Omission("every value is missing", "--numeric or --categorical")
 _PERSONAL_DETAIL = Omission("it looks like a personal detail", "--categorical")
 _IDENTIFIER = Omission("its name and values are those of an identifier", "--categorical")
-_UNKNOWN_TIME = Omission("it looks like a time in an unknown format", "--timestamp-format")
 
 
 def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission:
@@ -60,9 +59,14 @@ def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission
         return Omission("it describes the label", "--time, --numeric or --categorical")
     present_values = raw_values.filter(text.is_not_null())
     step = 1 + len(values) // _MAX_PATTERN_ROW_COUNT
-    if is_timestamp(column_name, present_values.gather_every(step), samples[0].table.options):
-        is_birth_date = column_name.is_birth_date
-        return Omission("it is a date of birth", "--time") if is_birth_date else Kind.TIMESTAMP
+    options = samples[0].table.options
+    if time_kind := classify_times(present_values.gather_every(step), options):
+        return (
+            Omission("it is a date of birth", "--time") if column_name.is_birth_date else time_kind
+        )
+    stated = options.get_column_format(name)
+    if stated.true_values or stated.false_values or stated.currency:
+        return Kind.NUMERIC
     is_address = values.gather_every(step).str.contains(_ADDRESS_PATTERN)
     if is_address.sum() >= _MIN_PARSABLE_SHARE * len(is_address):
         return _PERSONAL_DETAIL
@@ -82,7 +86,7 @@ def classify_column(name: str, samples: Sequence[FileSample]) -> Kind | Omission
         if kind := _classify_key(column_name, is_varied, len(distinct_values) / len(values)):
             return kind
     if not _is_mostly_numeric(column_name, values, numbers, is_varied):
-        return _UNKNOWN_TIME if column_name.is_date and is_varied else Kind.CATEGORICAL
+        return UNKNOWN_TIME if column_name.is_date and is_varied else Kind.CATEGORICAL
     if _has_fractions(numbers) or len(numbers) < _MIN_PARSABLE_SHARE * len(distinct_values):
         return Kind.NUMERIC
     return _classify_integers(name, numbers, is_varied, samples)
@@ -142,7 +146,7 @@ def _classify_integers(
         is_code = column_name.has_code_suffix and not is_varied and "per" not in column_name.words
         return Kind.CATEGORICAL if is_code else Kind.NUMERIC
     if column_name.is_time and numbers.str.contains(_COMPACT_TIME_PATTERN).all():
-        return _UNKNOWN_TIME
+        return UNKNOWN_TIME
     digit_counts = _extract_digits(numbers.filter(~numbers.str.contains("e"))).str.len_bytes()
     digit_count = np.median(digit_counts) if len(digit_counts) else 0
     is_long = digit_count >= _MIN_CARD_DIGITS or (

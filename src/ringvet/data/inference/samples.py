@@ -7,9 +7,8 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from ringvet.data.names import find_conflicting_codes
+from ringvet.data.names import collect_character_codes, find_conflicting_codes, find_letter_codes
 from ringvet.data.parsing.labels import LabelParser
-from ringvet.data.parsing.letter_codes import collect_character_codes
 from ringvet.data.parsing.text import get_values
 from ringvet.data.tables.base import RawBatch, Table
 from ringvet.data.tables.parquet import ParquetTable
@@ -36,9 +35,10 @@ class FileSample:
 
 def has_conflicting_codes(name: str, samples: Sequence[FileSample]) -> bool:
     """Test each file alone, since each bank may have its own spelling of a truth value."""
+    columns = (sample.get_values(name).cast(pl.String).drop_nulls().unique() for sample in samples)
     return any(
-        find_conflicting_codes(collect_character_codes(sample.get_values(name)))
-        for sample in samples
+        find_conflicting_codes(keys) or find_letter_codes(keys)
+        for keys in map(collect_character_codes, columns)
     )
 
 
@@ -64,7 +64,8 @@ def _sample_columns(
     parts: list[pl.DataFrame] = []
     class_counts = np.zeros(2, dtype=np.int64)
     for batch in table.iterate_batches([*names, label]):
-        is_fraud = label_parser.parse_column(batch) > 0
+        # Nearly all unlabelled rows are legitimate, and a bank may label only its fraud.
+        is_fraud = label_parser.parse_column(batch, allow_missing=True).fill_null(False).to_numpy()
         class_counts += np.bincount(is_fraud, minlength=2)
         # Keeping the rows below a falling limit on a random priority leaves a uniform sample.
         legitimate_limit, fraud_limit = quota * _CLASS_SHARES / np.maximum(1, class_counts)
@@ -88,7 +89,7 @@ def _sample_columns(
     parts = [part.filter(is_kept) for part in parts]
     rows = pl.concat(part.drop("fields") for part in parts)
     frame = _concatenate_frames([part["fields"].struct.unnest() for part in parts])
-    batch = RawBatch(table.path, frame, rows["row_number"].to_numpy())
+    batch = replace(batch, frame=frame, row_numbers=rows["row_number"].to_numpy())
     row_count, fraud_count = int(class_counts.sum()), int(class_counts[1])
     return FileSample(table, batch, rows["is_fraud"].to_numpy(), row_count, fraud_count)
 

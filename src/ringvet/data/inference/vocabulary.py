@@ -3,20 +3,24 @@
 from collections import Counter
 from collections.abc import Sequence, Set
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import polars as pl
 
-from ringvet.data.columns import HASH_BYTES, HASH_SEED_COUNT, CategoricalColumn, hash_level
+from ringvet.data.columns import HASH_BYTES, HASH_SEED_COUNT, CategoricalColumn
 from ringvet.data.inference.choices import Omission
 from ringvet.data.inference.public_codes import find_public_vocabulary
 from ringvet.data.inference.samples import FileSample, has_conflicting_codes
 from ringvet.data.names import (
     BOOLEAN_SPELLINGS,
     MISSING_SPELLINGS,
-    normalize_decimal_level,
+    CodeType,
+    normalize_code,
     normalize_level,
 )
+from ringvet.data.parsing.codes import match_integer_codes
+from ringvet.data.parsing.numbers import match_numbers
 from ringvet.data.parsing.text import strip_text
 from ringvet.data.schema import MAX_BUCKET_COUNT
 
@@ -27,6 +31,7 @@ _DEFAULT_TOTAL_LEVEL_COUNT = 384
 _MIN_BUCKET_COUNT = 8
 # A single sampled value says nothing about the number of values at other banks.
 _SINGLE_VALUE_BUCKET_COUNT = 32
+_SPARE_BUCKET_COUNT = 16
 _MIN_REPEAT_COUNT = 3
 _MIN_REPEATED_SHARE = 0.2
 # Below this share of rows, a list of levels is followed by buckets for the other values.
@@ -61,6 +66,7 @@ class LevelCounts:
     """The sampled rows of each normalized value that is not missing."""
 
     name: str
+    code_type: CodeType
     counts: Counter[str]
     is_title_case: bool
     has_conflicting_codes: bool
@@ -79,19 +85,36 @@ def has_repeated_values(row_counts: Sequence[int]) -> bool:
     return repeated_count >= _MIN_REPEATED_SHARE * sum(row_counts)
 
 
+def choose_code_type(name: str, samples: Sequence[FileSample]) -> CodeType:
+    """Return "integer" if the column has integers, and reading them as such merges no codes."""
+    has_integers = False
+    for sample in samples:
+        text = strip_text(sample.get_values(name).cast(pl.String).unique()).drop_nulls().unique()
+        is_integer = match_integer_codes(text)
+        if (match_numbers(text) & ~is_integer & text.str.contains("[.,]")).any():
+            return "text"
+        # Among alphanumeric codes, 007 and 7 differ. Among integers, they are two spellings.
+        digits = text.filter(text.str.contains("^[0-9]+$"))
+        if not is_integer.all() and digits.str.strip_chars_start("0").is_duplicated().any():
+            return "text"
+        has_integers |= is_integer.any()
+    return "integer" if has_integers else "text"
+
+
 def count_levels(
-    values: pl.Series, samples: Sequence[FileSample], null_spellings: Sequence[Set[str]]
+    values: pl.Series,
+    code_type: CodeType,
+    samples: Sequence[FileSample],
+    null_spellings: Sequence[Set[str]],
 ) -> LevelCounts:
     """Count values, one text column of samples, under the keys that CategoricalColumn looks up.
 
     null_spellings holds the result of find_null_spellings for each of samples.
     """
     spellings = values.alias("value").value_counts()
-    has_decimals = spellings["value"].str.contains(r"[0-9][.,]000\s*$")
-    normalize = normalize_decimal_level if has_decimals.all() else normalize_level
     counts: Counter[str] = Counter()
     for value, count in spellings.iter_rows():
-        counts[normalize(value or "")] += count
+        counts[normalize_code(value or "", code_type)] += count
     candidates = _POSSIBLE_LEVELS & counts.keys()
     levels = _select_real_levels(values.name, candidates, samples, null_spellings)
     missing_spellings = MISSING_SPELLINGS - levels
@@ -109,7 +132,7 @@ def count_levels(
         for spelling, count in spelling_counts.items():
             counts["true" if BOOLEAN_SPELLINGS[spelling] else "false"] += count
     is_title_case = spellings["value"].str.contains(r"^\s*\p{Lu}\p{Ll}{1,2}\s*$").any()
-    return LevelCounts(values.name, counts, is_title_case, has_codes, warnings)
+    return LevelCounts(values.name, code_type, counts, is_title_case, has_codes, warnings)
 
 
 def find_null_spellings(sample: FileSample, names: Sequence[str]) -> set[str]:
@@ -153,14 +176,13 @@ def fit_categorical_column(
 ) -> tuple[CategoricalColumn, str]:
     """Return the column, and why its levels may be written to the schema."""
     counts = sample.counts
+    create_column = partial(CategoricalColumn, name=sample.name, code_type=sample.code_type)
     ranked = sorted(counts, key=lambda level: (-counts[level], level))
     if len(counts) == 1:
         bucket_count = min(level_limit, _SINGLE_VALUE_BUCKET_COUNT)
         is_written = is_shared and counts.total() >= min_level_row_count
         levels = ranked if is_written or ranked[0] in _POSSIBLE_LEVELS else []
-        column = CategoricalColumn(
-            name=sample.name, levels=tuple(levels), bucket_count=bucket_count
-        )
+        column = create_column(levels=tuple(levels), bucket_count=bucket_count)
         return column, "--share" if is_written else _POSSIBLE_LEVEL_ORIGIN
     if is_shared:
         origin = "--share"
@@ -179,24 +201,37 @@ def fit_categorical_column(
     # Unless it is listed, a possible level is read as missing.
     listed = {*levels[:level_limit], *(_POSSIBLE_LEVELS & counts.keys())}
     # The levels are sorted, so that their order does not reveal their frequency.
-    column = CategoricalColumn(name=sample.name, levels=tuple(sorted(listed)))
+    column = create_column(levels=tuple(sorted(listed)))
     if sample.has_conflicting_codes and column.has_truth_levels and counts.keys() - listed:
         # An unlisted code would be read as another spelling of a level, so all codes are hashed.
-        column, listed = CategoricalColumn(name=sample.name), set()
+        column, listed = create_column(), set()
     if levels and sum(counts[level] for level in listed) >= _MIN_LISTED_SHARE * counts.total():
+        # Other banks have other members of a long list, and so do later years.
+        if origin.startswith("ISO") or (is_shared and not column.has_truth_levels):
+            bucket_count = min(level_limit, _SPARE_BUCKET_COUNT)
+            column = column.model_copy(
+                update={"bucket_count": bucket_count, "has_spare_buckets": True}
+            )
         return column, origin
     unlisted = {level: counts[level] for level in ranked if level not in listed}
     # A power of two reveals the number of values only within a factor of two.
     bucket_count = max(_MIN_BUCKET_COUNT, 1 << (2 * len(unlisted) - 1).bit_length())
     bucket_count = min(level_limit, bucket_count)
-    update = {"bucket_count": bucket_count, "hash_seed": _choose_hash_seed(unlisted, bucket_count)}
+    update = {
+        "bucket_count": bucket_count,
+        "hash_seed": _choose_hash_seed(column, unlisted, bucket_count),
+    }
     return column.model_copy(update=update), origin
 
 
-def _choose_hash_seed(ranked_counts: dict[str, int], bucket_count: int) -> int:
+def _choose_hash_seed(
+    column: CategoricalColumn, ranked_counts: dict[str, int], bucket_count: int
+) -> int:
     """Return the seed under which the fewest rows share a bucket with a more frequent value."""
     levels = list(ranked_counts)[:_MAX_SEPARATED_VALUE_COUNT]
-    digests = b"".join(hash_level(level).digest(HASH_BYTES * HASH_SEED_COUNT) for level in levels)
+    digests = b"".join(
+        column.hash_key(level).digest(HASH_BYTES * HASH_SEED_COUNT) for level in levels
+    )
     hashes = np.frombuffer(digests, "<u4").astype(np.int64).reshape(-1, HASH_SEED_COUNT)
     counts = np.array([ranked_counts[level] for level in levels])
     separated_row_counts = [

@@ -1,13 +1,13 @@
 """The label column, in its built-in spellings or in those that the options name."""
 
-import numpy as np
-import polars as pl
-from numpy.typing import NDArray
+from pathlib import Path
 
-from ringvet.data.errors import describe_option, quote_text
+import polars as pl
+
+from ringvet.data.errors import DataError, describe_option, quote_text
 from ringvet.data.names import BOOLEAN_SPELLINGS, MISSING_SPELLINGS, normalize_level
-from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
-from ringvet.data.parsing.text import get_values, map_spellings
+from ringvet.data.options import InputOptions
+from ringvet.data.parsing.text import map_spellings
 from ringvet.data.tables.base import RawBatch
 
 _BUILT_IN_SPELLINGS = {
@@ -38,13 +38,35 @@ class LabelParser:
         stated = (*self._options.fraud_values, *self._options.legitimate_values)
         return normalize_level(text) in {*_BUILT_IN_SPELLINGS, *map(normalize_level, stated)}
 
-    def parse_column(self, batch: RawBatch) -> NDArray[np.float32]:
-        """Return 1 for fraud and 0 for legitimate; raise DataError for any other value."""
-        values = get_values(batch, self._name, DEFAULT_INPUT_OPTIONS).cast(pl.String)
+    def parse_column(self, batch: RawBatch, allow_missing: bool = False) -> pl.Series:
+        """Return true for fraud, false for legitimate and, if allowed, null for no label."""
+        values = batch.get_values(self._name).cast(pl.String)
         for value in values.unique(maintain_order=True):
-            if cause := self._add_spelling(normalize_level(value or "")):
+            key = normalize_level(value or "")
+            if allow_missing and key in self._missing_keys and key not in self._spellings:
+                continue
+            if cause := self._add_spelling(key):
                 raise batch.create_error(self._name, values.eq_missing(value), cause)
-        return map_spellings(values, self._spellings)
+        labels = pl.Series(self._name, map_spellings(values, self._spellings), nan_to_null=True)
+        return labels.cast(pl.Boolean)
+
+    def reject_unconfirmed_value(self, path: Path) -> None:
+        """Call after the last batch of a file of labels, which may well list only fraud.
+
+        An unlisted value is therefore legitimate only beside one of fraud_values, or if it says so.
+        """
+        fraud_values = self._options.fraud_values
+        if not fraud_values or self._options.legitimate_values:
+            return
+        if any(self._spellings[key] for key in self._seen_keys):
+            return
+        for key in self._seen_keys:
+            if _BUILT_IN_SPELLINGS.get(key) != 0.0:
+                raise DataError(
+                    f"{path}: every label is {quote_text(key)}, which is not in fraud_values "
+                    f"({', '.join(map(quote_text, fraud_values))}). If it marks fraud, add it "
+                    f"there. If it does not, set {describe_option('legitimate_values', key)}."
+                )
 
     def _add_spelling(self, key: str) -> str | None:
         """Return why the label key is invalid or ambiguous, or None."""

@@ -7,7 +7,10 @@ from itertools import pairwise
 import polars as pl
 
 from ringvet.data.errors import DataError, describe_option
+from ringvet.data.parsing.time_fields import TimeReading
 from ringvet.data.tables.base import RawBatch
+
+ROUNDED_TIME_CAUSE = "has lost the digits that give the time of day. Export the number in full."
 
 _MIN_MIDNIGHT_ROW_COUNT = 5
 # Some programs omit the time at midnight only, which is true of few rows.
@@ -16,6 +19,10 @@ _MAX_DATE_ONLY_ROW_COUNT = 2
 _MIN_TWELVE_HOUR_ROW_COUNT = 20
 # Fewer rows before a gap are the sporadic night transactions of a real morning.
 _MIN_GAP_SIDE_ROW_COUNT = 10
+# Six significant digits of Unix time leave multiples of this. So is 1 in 25 whole hours or days.
+_ROUNDING_STEP_SECONDS = 10_000
+_MIN_ROUND_VALUE_COUNT = 8
+_MIN_ROUND_SHARE = 0.5
 _END_OF_DAY = time(23, 59, 59)
 _ADVICE = "and the schema uses the hour. Export the time as well."
 
@@ -30,19 +37,14 @@ class LostTimeDetector:
         self._hour_counts: Counter[int] = Counter()
         self._first_row: RawBatch | None = None
         self._first_date_only_row: RawBatch | None = None
+        self._first_round_row: RawBatch | None = None
+        self._round_counts: Counter[int] = Counter()
 
-    def add_batch(
-        self,
-        batch: RawBatch,
-        written: pl.Series,
-        converted: pl.Series,
-        has_time: pl.Series | None,
-        has_period: bool,
-    ) -> None:
-        """written and converted are the times before and after conversion to the local zone.
-
-        has_time is None if every value states a time of day.
-        """
+    def add_batch(self, batch: RawBatch, reading: TimeReading, converted: pl.Series) -> None:
+        """converted holds the times of reading in the local zone."""
+        written, has_time = reading.values, reading.has_time
+        if reading.is_unix_time:
+            self._add_unix_times(batch, written)
         is_present = written.is_not_null()
         self._row_count += written.count()
         self._first_row = self._first_row or batch.select_first_row(self._name, is_present)
@@ -57,11 +59,19 @@ class LostTimeDetector:
             is_midnight |= written.dt.epoch("s").is_between(0, 59)
         self._is_written_midnight &= is_midnight.all()
         self._is_converted_midnight &= _match_midnights(converted).all()
-        self._has_stated_clock |= has_period
+        self._has_stated_clock |= reading.has_period
         if len(self._hour_counts) <= 12:
             # A placeholder or a date alone is at midnight or at 23:59:59 on either clock.
             hours = written.filter(~is_midnight & (written.dt.time() < _END_OF_DAY)).dt.hour()
             self._hour_counts.update(dict(hours.alias("hour").value_counts().iter_rows()))
+
+    def _add_unix_times(self, batch: RawBatch, times: pl.Series) -> None:
+        seconds = times.dt.epoch("s")
+        is_round = (seconds % _ROUNDING_STEP_SECONDS == 0).fill_null(False)
+        self._round_counts.update(seconds.filter(is_round))
+        self._first_round_row = self._first_round_row or batch.select_first_row(
+            self._name, is_round
+        )
 
     def reject_lost_times(self) -> None:
         """Call after the last batch."""
@@ -70,6 +80,13 @@ class LostTimeDetector:
         if self._first_date_only_row and date_only_count > limit:
             cause = f"has no time of day, like {date_only_count:,} of {count:,} rows, {_ADVICE}"
             raise self._create_error(self._first_date_only_row, cause)
+        is_rounded = self._round_counts.total() >= _MIN_ROUND_SHARE * count
+        if (
+            self._first_round_row
+            and is_rounded
+            and len(self._round_counts) >= _MIN_ROUND_VALUE_COUNT
+        ):
+            raise self._create_error(self._first_round_row, ROUNDED_TIME_CAUSE)
         if self._first_row is None:
             return
         is_midnight = self._is_written_midnight or self._is_converted_midnight
@@ -105,6 +122,13 @@ class LostTimeDetector:
 
     def _create_error(self, row: RawBatch, cause: str) -> DataError:
         return row.create_error(self._name, pl.Series([True]), cause)
+
+
+def reject_dates_without_time(batch: RawBatch, name: str, reading: TimeReading) -> None:
+    """The check for rows that are converted one at a time."""
+    if reading.has_time is not None:
+        is_date = reading.values.is_not_null() & ~reading.has_time
+        batch.reject_values(name, is_date, f"has no time of day, {_ADVICE}")
 
 
 def _match_midnights(times: pl.Series) -> pl.Series:

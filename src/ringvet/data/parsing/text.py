@@ -25,33 +25,30 @@ _MAX_UNROUNDED_DIGIT_COUNT = 11
 
 
 def get_values(batch: RawBatch, name: str, options: InputOptions) -> pl.Series:
-    """Return column name with options.missing_values as null; reject lists and structs."""
-    values = batch.frame[name]
-    if values.dtype.is_nested():
-        batch.reject_values(name, values.is_not_null(), "is not a single value. Flatten it.")
-        return pl.Series(name, [None] * len(values), dtype=pl.String)
-    return _mask_missing_values(values, options.missing_values)
+    """Return column name with its missing_values as null."""
+    return mask_missing_values(batch.get_values(name), options.select_column(name).missing_values)
 
 
 def normalize_punctuation(
     values: pl.Series, options: InputOptions, levels: Sequence[str] = ()
 ) -> pl.Series:
-    """Return values as text with ASCII quotes and dashes, and options.missing_values as null.
+    """Return the codes of a version 3 schema: text with ASCII quotes and dashes.
 
-    Integers in scientific notation are written in full. So that the DECIMAL value 1.000 does not
-    match the level 1000, it is written as 1 if that is one of levels.
+    options.missing_values are null, and integers in scientific notation are written in full. So
+    that the DECIMAL value 1.000 does not match the level 1000, it is 1 if that is one of levels.
     """
     text = values.cast(pl.String)
     if levels and isinstance(values.dtype, pl.Decimal):
         text = text.replace({f"{key}.000": key for key in map(normalize_level, levels)})
     table = str.maketrans(ASCII_PUNCTUATION)
-    return _mask_missing_values(
-        _expand_exponents(text).str.replace_many(ASCII_PUNCTUATION),
+    return mask_missing_values(
+        expand_exponents(text).str.replace_many(ASCII_PUNCTUATION),
         [value.translate(table) for value in options.missing_values],
     )
 
 
-def _expand_exponents(text: pl.Series) -> pl.Series:
+def expand_exponents(text: pl.Series) -> pl.Series:
+    """Return text with each integer in scientific notation written in full."""
     integers = {}
     has_exponent = text.str.contains(f"{_EXPONENT_PATTERN}|{DECIMAL_ZERO_PATTERN}")
     for value in text.filter(has_exponent).unique():
@@ -62,7 +59,7 @@ def _expand_exponents(text: pl.Series) -> pl.Series:
     return text.replace(integers) if integers else text
 
 
-def _mask_missing_values(values: pl.Series, missing_values: Sequence[str]) -> pl.Series:
+def mask_missing_values(values: pl.Series, missing_values: Sequence[str]) -> pl.Series:
     if not missing_values:
         return values
     spellings = dict.fromkeys(map(normalize_level, missing_values), 1.0)
@@ -73,9 +70,14 @@ def _mask_missing_values(values: pl.Series, missing_values: Sequence[str]) -> pl
     return values.set(pl.Series(map_spellings(text, spellings) == 1), None)
 
 
+def lower_text(values: pl.Series) -> pl.Series:
+    """Return values as lower-case text without padding."""
+    return values.cast(pl.String).str.strip_chars().str.to_lowercase()
+
+
 def strip_text(values: pl.Series) -> pl.Series:
-    """Return values as lower-case text without padding, and null for a missing spelling."""
-    text = values.cast(pl.String).str.strip_chars().str.to_lowercase()
+    """Return lower_text(values), with null for a missing spelling."""
+    text = lower_text(values)
     return text.set(text.is_in(list(MISSING_SPELLINGS)).fill_null(False), None)
 
 

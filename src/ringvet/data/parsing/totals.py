@@ -71,4 +71,4 @@ class TotalRowDetector:
 
 
 def _select_row(batch: RawBatch, frame: pl.DataFrame, index: int) -> _Row:
-    return RawBatch(batch.path, batch.frame[index], batch.row_numbers[[index]]), frame[index]
+    return batch.select_rows(slice(index, index + 1)), frame[index]

@@ -1,36 +1,34 @@
-"""CSV and other delimited text files.
+"""CSV and other delimited text files."""
 
-A block in which every line is one well-formed record goes to the polars reader. Any other block
-goes to the strict csv module, because polars pads short rows and gives no line numbers.
-"""
-
-import csv
-from collections.abc import Collection, Iterator, Sequence
-from itertools import chain, islice, tee
+from collections.abc import Collection, Generator, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from itertools import islice
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 import polars as pl
+import pyarrow
+from numpy.typing import NDArray
+from pyarrow import csv
 
 from ringvet.data.errors import DataError, describe_option, quote_text
+from ringvet.data.names import normalize_name
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch, Table, validate_column_count
 from ringvet.data.tables.layout import SEPARATORS, detect_layout
-from ringvet.data.tables.lines import END_OF_FILE_MARK, LineClassifier
+from ringvet.data.tables.records import RecordSplitter
 from ringvet.data.tables.text_file import (
-    MAX_LINE_CHARACTER_COUNT,
-    is_utf8,
+    choose_encoding,
     iterate_lines,
     open_text,
-    reject_mislabelled_utf8,
-    validate_line_length,
+    reject_utf8_cells,
 )
 
-BLOCK_CHARACTER_COUNT = 4 << 20
 _LAYOUT_LINE_COUNT = 50
-_NO_QUOTING_HINT = f"If quotes are ordinary characters, set {describe_option('quoting', 'none')}."
 
-csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_CHARACTER_COUNT))
+Item = TypeVar("Item")
 
 
 class DelimitedTable(Table):
@@ -39,8 +37,8 @@ class DelimitedTable(Table):
     def __init__(self, path: Path, options: InputOptions, expected_names: Collection[str]) -> None:
         self.path = path
         self.options = options
-        self._has_valid_encoding = is_utf8(options.encoding)
-        with open_text(path, options.encoding) as file:
+        self._encoding = choose_encoding(path, options.encoding)
+        with open_text(path, self._encoding) as file:
             lines = list(islice(iterate_lines(file, path), _LAYOUT_LINE_COUNT))
         separators = [options.separator] if options.separator else SEPARATORS
         layout = detect_layout(lines, separators, expected_names)
@@ -61,137 +59,131 @@ class DelimitedTable(Table):
         self._layout = layout
         self.header = layout.header
         self.separator = layout.separator
-        self._classifier = LineClassifier(layout)
 
     def count_rows(self) -> int:
-        return sum(
-            batch.frame.height
-            for batch in self._iterate_blocks({"first": 0}, keep_empty_rows=False)
-        )
+        return sum(batch.frame.height for batch in self._iterate_blocks({"first": 0}, False))
 
     def iterate_batches(
-        self, names: Sequence[str], keep_empty_rows: bool = False
+        self,
+        names: Sequence[str],
+        keep_empty_rows: bool = False,
+        optional_names: Collection[str] = (),
     ) -> Iterator[RawBatch]:
         indexes = dict(zip(names, self.find_columns(names), strict=True))
-        return map(self._validate_encoding, self._iterate_blocks(indexes, keep_empty_rows))
+        for batch in self._schedule_stage(self._iterate_blocks(indexes, keep_empty_rows)):
+            reject_utf8_cells(batch, self._encoding)
+            yield batch
 
-    def _validate_encoding(self, batch: RawBatch) -> RawBatch:
-        """Return batch. A wrong encoding matters only once a requested value is not ASCII."""
-        if not self._has_valid_encoding and any(
-            (values.str.len_bytes() != values.str.len_chars()).any() for values in batch.frame
+    def _iterate_blocks(
+        self, indexes: Mapping[str, int], keep_empty_rows: bool
+    ) -> Iterator[RawBatch]:
+        splitter = RecordSplitter(self.path, self._layout, self.options.quoting)
+        # Most rows may end in more separators than the header.
+        padding_indexes = range(len(self.header), self._layout.field_count)
+        with (
+            open_text(self.path, self._encoding) as file,
+            closing(self._schedule_stage(splitter.iterate_blocks(file, keep_empty_rows))) as blocks,
         ):
-            reject_mislabelled_utf8(self.path, self.options.encoding)
-            self._has_valid_encoding = True
-        return batch
+            for records, row_numbers in blocks:
+                is_row = ~self._match_headers(records, row_numbers)
+                if not is_row.any():
+                    continue
+                records, row_numbers = records.filter(is_row), row_numbers[is_row.to_numpy()]
+                fields = self._split_fields(
+                    records, row_numbers, {*indexes.values(), *padding_indexes}
+                )
+                for index in padding_indexes:
+                    for row_index in fields[str(index)].str.contains(r"\S").arg_true().head(1):
+                        raise self._create_count_error(row_numbers[row_index], index + 1)
+                columns = {name: fields[str(index)] for name, index in indexes.items()}
+                yield RawBatch(self.path, pl.DataFrame(columns), row_numbers)
 
-    def _iterate_blocks(self, indexes: dict[str, int], keep_empty_rows: bool) -> Iterator[RawBatch]:
-        with open_text(self.path, self.options.encoding) as file:
-            following_lines = iterate_lines(file, self.path)
-            line_count = len(list(islice(following_lines, self._layout.header_line_number)))
-            while text := file.read(BLOCK_CHARACTER_COUNT):
-                text = (text + next(iterate_lines(file, self.path), "")).removesuffix("\n")
-                lines, first_line_number = pl.Series(text.split("\n")), line_count + 1
-                validate_line_length(lines.str.len_chars().to_numpy().max(), self.path)
-                is_record = self._classifier.match_records(lines, text)
-                is_blank = self._classifier.match_blanks(lines)
-                has_literal_quotes = self.options.quoting == "none" and '"' in text
-                if (is_record | is_blank).all() and not has_literal_quotes:
-                    is_kept = is_record if keep_empty_rows else ~is_blank
-                    if not is_kept.all():
-                        text = lines.filter(is_kept).str.join("\n").item()
-                    batch = self._parse_regular_lines(text, is_kept, line_count, indexes)
-                    line_count += len(lines)
-                else:
-                    batch, line_count = self._parse_irregular_lines(
-                        lines, following_lines, line_count, indexes, keep_empty_rows
-                    )
-                self._reject_total_row(lines.gather(batch.row_numbers - first_line_number), batch)
-                if batch.frame.height:
-                    yield batch
+    def _schedule_stage(self, items: Iterator[Item]) -> Generator[Item, None, None]:
+        if not self.reads_ahead:
+            yield from items
+            return
+        with ThreadPoolExecutor(1, "reading") as executor:
+            future = executor.submit(next, items, None)
+            while (item := future.result()) is not None:
+                future = executor.submit(next, items, None)
+                yield item
 
-    def _reject_total_row(self, lines: pl.Series, batch: RawBatch) -> None:
-        if (index := self._classifier.find_total_row(lines)) is not None:
-            raise DataError(
-                f"{self.path}: row {batch.row_numbers[index]:,}: {quote_text(lines[index])} is a "
-                "total, not a transaction. Remove the total row."
-            )
-
-    def _parse_regular_lines(
-        self, text: str, is_kept: pl.Series, line_count: int, indexes: dict[str, int]
-    ) -> RawBatch:
-        # The generated header keeps polars from stripping anything from the first record.
-        header = self._layout.separator.join(map(str, range(self._layout.field_count)))
-        frame = pl.read_csv(
-            (f"{header}\n{text}\n" if is_kept.any() else header).encode(),
-            separator=self._layout.separator,
-            columns=[str(index) for index in indexes.values()],
-            infer_schema=False,
-        )
-        frame = frame.select(pl.col(str(index)).alias(name) for name, index in indexes.items())
-        return RawBatch(self.path, frame, np.flatnonzero(is_kept.to_numpy()) + line_count + 1)
-
-    def _parse_irregular_lines(
-        self,
-        lines: pl.Series,
-        following_lines: Iterator[str],
-        line_count: int,
-        indexes: dict[str, int],
-        keep_empty_rows: bool,
-    ) -> tuple[RawBatch, int]:
-        """Parse lines, and as many of following_lines as the last quoted field spans."""
-        parsed_lines, raw_lines = tee(chain(lines + "\n", following_lines))
-        reader = csv.reader(
-            parsed_lines,
-            quoting=csv.QUOTE_NONE if self.options.quoting == "none" else csv.QUOTE_MINIMAL,
-            delimiter=self._layout.separator,
-            skipinitialspace=True,
-            strict=True,
-        )
-        records, row_numbers = [], []
-        while reader.line_num < len(lines):
-            row_number = line_count + reader.line_num + 1
-            try:
-                fields = next(reader) or [""]
-            except csv.Error as error:
+    def _match_headers(self, records: pl.Series, row_numbers: NDArray[np.int64]) -> pl.Series:
+        """Return which records repeat the header, as in files that were concatenated."""
+        is_header = pl.repeat(False, len(records), eager=True)
+        keys = [key for name in self.header if (key := normalize_name(name))]
+        if len(keys) < 2:
+            return is_header
+        is_candidate = ~is_header
+        for key in (keys[0], keys[-1], max(keys, key=len)):
+            pattern = "[ _-]+".join(map(pl.escape_regex, key.split("_")))
+            if not (is_candidate := is_candidate & records.str.contains(f"(?i){pattern}")).any():
+                return is_header
+        for index in is_candidate.arg_true():
+            fields = records[index].replace('"', "").split(self._layout.separator)
+            other_keys = list(filter(None, map(normalize_name, fields)))
+            is_header[index] = other_keys == keys
+            if other_keys != keys and sorted(other_keys) == sorted(keys):
                 raise DataError(
-                    f"{self.path}: row {row_number:,}: malformed quoting ({error}). Close the "
-                    f'quoted field, and write a quote inside it as "". {_NO_QUOTING_HINT}'
-                ) from error
-            record_lines = list(islice(raw_lines, line_count + reader.line_num + 1 - row_number))
-            self._reject_merged_rows(record_lines, row_number)
-            is_kept_empty = keep_empty_rows and len(fields) == self._layout.field_count
-            if is_kept_empty or "".join(fields).replace(END_OF_FILE_MARK, "").strip():
-                self._validate_field_count(fields, row_number)
-                records.append([fields[index] or None for index in indexes.values()])
-                row_numbers.append(row_number)
-        frame = pl.DataFrame(records, dict.fromkeys(indexes, pl.String), orient="row")
-        batch = RawBatch(self.path, frame, np.array(row_numbers, dtype=np.int64))
-        return batch, line_count + reader.line_num
+                    f"{self.path}: row {row_numbers[index]:,} repeats the header with the columns "
+                    "in another order. Split the file there."
+                )
+        return is_header
 
-    def _reject_merged_rows(self, lines: list[str], row_number: int) -> None:
-        """Two stray quotes make one valid record of all the rows between them."""
-        if len(lines) == 1 or self.options.quoting:
-            return
-        counts = [line.count(self._layout.separator) + 1 for line in lines if line.strip()]
-        if len(counts) > 1 and min(counts) >= len(self.header):
-            raise DataError(
-                f"{self.path}: row {row_number:,}: a quoted field spans {len(lines):,} lines, each "
-                f"of which is also a whole row. {_NO_QUOTING_HINT} If it is one field, set it to "
-                '"standard".'
+    def _split_fields(
+        self, records: pl.Series, row_numbers: NDArray[np.int64], indexes: Collection[int]
+    ) -> pl.DataFrame:
+        """Return the fields at indexes, named by their index. An empty field is null."""
+        invalid_rows: list[csv.InvalidRow] = []
+
+        def record_invalid_row(row: csv.InvalidRow) -> str:
+            invalid_rows.append(row)
+            return "error"
+
+        # The empty first line keeps pyarrow from taking a first character for a byte-order mark.
+        data = pl.concat([pl.Series([""]), records.alias("")]).str.join("\n").cast(pl.Binary)[0]
+        names = list(map(str, indexes))
+        try:
+            table = csv.read_csv(
+                pyarrow.BufferReader(data),
+                csv.ReadOptions(
+                    column_names=list(map(str, range(self._layout.field_count))),
+                    block_size=len(data) + 1,
+                    use_threads=False,
+                ),
+                csv.ParseOptions(
+                    delimiter=self._layout.separator,
+                    quote_char=False if self.options.quoting == "none" else '"',
+                    newlines_in_values=True,
+                    invalid_row_handler=record_invalid_row,
+                ),
+                csv.ConvertOptions(
+                    include_columns=names,
+                    column_types=dict.fromkeys(names, pyarrow.string()),
+                    null_values=[""],
+                    strings_can_be_null=True,
+                    check_utf8=False,
+                ),
             )
+        except pyarrow.ArrowInvalid as error:
+            row = invalid_rows[0]
+            raise self._create_count_error(
+                row_numbers[row.number - 1], row.actual_columns
+            ) from error
+        return pl.DataFrame(table)
 
-    def _validate_field_count(self, fields: list[str], row_number: int) -> None:
+    def _create_count_error(self, row_number: int, field_count: int) -> DataError:
         header_count = len(self.header)
-        if len(fields) == self._layout.field_count and not "".join(fields[header_count:]).strip():
-            return
         fix = (
             f"Quote values that contain {quote_text(self._layout.separator)}."
-            if len(fields) > header_count
+            if field_count > header_count
             else "Complete the row, or remove it if it is a note, a total or a truncated line."
         )
         expected = (
             f"the header has {header_count}"
-            if len(fields) != header_count
+            if field_count != header_count
             else f"most rows have {self._layout.field_count}"
         )
-        raise DataError(f"{self.path}: row {row_number:,}: {len(fields)} fields; {expected}. {fix}")
+        return DataError(
+            f"{self.path}: row {row_number:,}: {field_count} fields; {expected}. {fix}"
+        )

@@ -44,7 +44,8 @@ def detect_layout(
 def _find_header(lines: Sequence[str], separator: str, keys: set[str]) -> Layout | None:
     records = []
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
-    # Malformed quoting is reported with its row number when the rows are read.
+    # Malformed quoting is reported with its row number when the rows are read. A field beyond
+    # the csv module's size limit ends the search too.
     with suppress(csv.Error):
         for fields in reader:
             if any(field.strip() for field in fields):

@@ -2,6 +2,7 @@
 
 import bz2
 import gzip
+import json
 import lzma
 import re
 from collections.abc import Callable, Iterator, Mapping
@@ -29,6 +30,7 @@ _DECOMPRESSORS: dict[bytes, Callable[[Path], Any]] = {
 _TABLE_LOG_PATTERNS = {
     "_delta_log": "a Delta",
     ".hoodie": "a Hudi",
+    "_spark_metadata": "a Spark streaming",
     "../metadata/*.metadata.json": "an Iceberg",
 }
 _EXPORT_ADVICE = "Export the rows as CSV or Parquet."
@@ -57,7 +59,7 @@ def list_source_files(path: Path) -> list[Path]:
     partition = path.resolve()
     while "=" in partition.name:
         _reject_versioned_table(partition := partition.parent)
-    parts = _list_visible_files(path)
+    parts = list_visible_files(path)
     if other := next((part for part in parts if not is_parquet_file(part)), None):
         raise SourceError(
             f"{path}: {other.relative_to(path)} is not a Parquet file. A directory is read as one "
@@ -132,23 +134,46 @@ def _reject_versioned_table(directory: Path) -> None:
     for pattern, name in _TABLE_LOG_PATTERNS.items():
         if any(directory.glob(pattern)):
             raise DataError(
-                f"{directory}: {name} table may still hold deleted rows. {_EXPORT_ADVICE}"
+                f"{directory}: {name} table may still hold deleted rows or uncommitted ones. "
+                f"{_EXPORT_ADVICE}"
             )
 
 
-def _list_visible_files(directory: Path) -> list[Path]:
+def list_visible_files(directory: Path) -> list[Path]:
     """Writers mark bookkeeping files, such as _SUCCESS, with a leading underscore or dot."""
     _reject_versioned_table(directory)
+    paths = list(directory.iterdir())
+    uncommitted_names = _list_uncommitted_names(directory, {path.name for path in paths})
     entries = [
         entry
-        for entry in directory.iterdir()
+        for entry in paths
         if not entry.name.startswith((".", "_")) or re.match("_[^.]*=", entry.name)
+        if entry.name not in uncommitted_names
     ]
     return [
         file
         for entry in sorted(entries, key=_get_natural_sort_key)
-        for file in (_list_visible_files(entry) if entry.is_dir() else [entry])
+        for file in (list_visible_files(entry) if entry.is_dir() else [entry])
     ]
+
+
+def _list_uncommitted_names(directory: Path, names: set[str]) -> set[str]:
+    """Return the parts that the _started_ID and _committed_ID files of Databricks exclude."""
+    added_names: set[str] = set()
+    removed_names: set[str] = set()
+    for path in (directory / name for name in names if name.startswith("_committed_")):
+        try:
+            commit = json.loads(path.read_bytes())
+            added_names.update(commit["added"])
+            removed_names.update(commit["removed"])
+        except (ValueError, KeyError, TypeError) as error:
+            raise SourceError(f"{path}: not a complete commit file. {_EXPORT_ADVICE}") from error
+    return removed_names | {
+        name
+        for name in names - added_names
+        if (match := re.search("-tid-([0-9]+)-", name))
+        and not names.isdisjoint((f"_started_{match[1]}", f"_committed_{match[1]}"))
+    }
 
 
 def _get_natural_sort_key(path: Path) -> tuple[str, str]:

@@ -10,7 +10,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TextIO
 
-from ringvet.data.errors import DataError, describe_option
+import polars as pl
+
+from ringvet.data.errors import DataError, describe_option, quote_text
+from ringvet.data.tables.base import RawBatch
 from ringvet.data.tables.sources import (
     SIGNATURE_BYTE_COUNT,
     open_decompressed,
@@ -19,77 +22,86 @@ from ringvet.data.tables.sources import (
 
 MAX_LINE_CHARACTER_COUNT = 1_000_000
 
-_SCAN_BYTE_COUNT = 1 << 20
-# Legacy text forms this many distinct UTF-8 characters only beside invalid sequences.
-_MIN_UTF8_CHARACTER_COUNT = 16
+# Fewer of a legacy column's distinct non-ASCII cells are valid UTF-8 by chance.
+_MAX_CHANCE_UTF8_SHARE = 0.5
 _BYTE_ORDER_MARKS = {
+    (codecs.BOM_UTF8,): "utf-8-sig",
     (codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE): "utf-32",
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "utf-16",
 }
 
 
+def choose_encoding(path: Path, stated_encoding: str) -> str:
+    """Return the encoding that a byte-order mark gives, or else stated_encoding."""
+    with _translate_errors(path), open_decompressed(path) as file:
+        head = file.read(SIGNATURE_BYTE_COUNT)
+    reject_unsupported_format(path, head)
+    marked = (name for marks, name in _BYTE_ORDER_MARKS.items() if head.startswith(marks))
+    encoding = next(marked, stated_encoding)
+    if re.search("[\0-\x08\x0e-\x19]", head.partition(b"\n")[0].decode(encoding, "ignore")):
+        raise DataError(
+            f"{path}: not {encoding.removesuffix('-sig')} text: it contains control bytes. Export "
+            "the rows as CSV or Parquet or, if it is text without a byte-order mark, set "
+            f"{describe_option('encoding', 'utf-16-le')}."
+        )
+    return encoding
+
+
 @contextmanager
 def open_text(path: Path, encoding: str) -> Iterator[TextIO]:
     """Open path as text. Errors of reading inside the block become DataError."""
-    head = b""
-    encoding = "utf-8-sig" if is_utf8(encoding) else encoding
     try:
-        with open_decompressed(path) as file:
-            head = file.read(SIGNATURE_BYTE_COUNT)
-            reject_unsupported_format(path, head)
-            if "\0" in head.decode(encoding, errors="ignore"):
-                raise UnicodeError("it contains NUL characters")
-        with open_decompressed(path) as file:
+        with _translate_errors(path), open_decompressed(path) as file:
             yield io.TextIOWrapper(file, encoding)
     except UnicodeError as error:
-        raise DataError(f"{path}: {_explain_decoding_error(error, encoding, head)}") from error
+        raise DataError(f"{path}: {_explain_decoding_error(error, encoding)}") from error
+
+
+@contextmanager
+def _translate_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
     except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
         cause = getattr(error, "strerror", None) or f"damaged or truncated ({error})"
         raise DataError(f"{path}: cannot be read: {cause}") from error
 
 
-def reject_mislabelled_utf8(path: Path, encoding: str) -> None:
-    """Raise DataError if path is UTF-8 and encoding is not: most legacy codecs accept any bytes."""
-    if not is_utf8(encoding) and _has_utf8_content(path, encoding):
-        raise DataError(
-            f"{path}: not {encoding} text: it is UTF-8. Set {describe_option('encoding', 'utf-8')}."
-        )
+def reject_utf8_cells(batch: RawBatch, encoding: str) -> None:
+    """Raise DataError for UTF-8 under a legacy encoding, since most of those accept any bytes."""
+    if codecs.lookup(encoding).name.startswith("utf"):
+        return
+    for values in batch.frame:
+        cells = values.filter(values.str.len_bytes() != values.str.len_chars()).unique()
+        readings = {cell: text for cell in cells if (text := _decode_as_utf8(cell, encoding))}
+        if len(readings) <= _MAX_CHANCE_UTF8_SHARE * len(cells):
+            readings = {
+                cell: text
+                for cell, text in readings.items()
+                if not _is_chance(cell, text, encoding)
+            }
+        if readings:
+            is_utf8 = values.is_in(pl.Series(list(readings)).implode()).fill_null(False)
+            raise batch.create_error(
+                values.name,
+                is_utf8,
+                f"is ambiguous: in UTF-8 instead of {encoding}, it is "
+                f"{quote_text(readings[values.filter(is_utf8)[0]])}. If the file is UTF-8, set "
+                f"{describe_option('encoding', 'utf-8')}. Otherwise convert it to UTF-8.",
+            )
 
 
-def is_utf8(encoding: str) -> bool:
-    return codecs.lookup(encoding).name.startswith("utf-8")
+def _is_chance(cell: str, utf8_text: str, encoding: str) -> bool:
+    """Multi-byte text, or a pair of accented capitals, often forms a character of UTF-8."""
+    is_foreign = utf8_text.encode(encoding, "ignore").decode(encoding) != utf8_text
+    is_multibyte = len("中".encode(encoding, "ignore")) > 1
+    return is_multibyte or (cell.isupper() and is_foreign)
 
 
-def _has_utf8_content(path: Path, encoding: str) -> bool:
-    decoder = codecs.getincrementaldecoder("utf-8")()
-    characters: set[str] = set()
-    with open_text(path, encoding) as file:
-        if file.buffer.read(len(codecs.BOM_UTF8)) == codecs.BOM_UTF8:
-            return True
-    if "a".encode(encoding) != b"a":
-        return False
-    with open_text(path, encoding) as file:
-        try:
-            while chunk := file.buffer.read(_SCAN_BYTE_COUNT):
-                if not (text := decoder.decode(chunk)).isascii():
-                    characters |= _collect_utf8_characters(text, encoding)
-            decoder.decode(b"", final=True)
-        except UnicodeDecodeError:
-            return False
-    # Two legacy bytes can be valid UTF-8 by chance, but rarely for a character of that code page.
-    return len(characters) >= _MIN_UTF8_CHARACTER_COUNT or any(
-        len(item.encode()) > 2 or len(item.encode(encoding, "ignore")) == 1 for item in characters
-    )
-
-
-def _collect_utf8_characters(text: str, encoding: str) -> set[str]:
-    """Return text's non-ASCII characters, except where encoding reads an upper-case word."""
-    characters: set[str] = set()
-    for fragment in set(re.findall(r"[a-z]?[^\x00-\x7f]+[a-z]?", text)):
-        legacy_text = fragment.encode().decode(encoding, "replace")
-        if not (legacy_text.isalpha() and all(map(str.isupper, legacy_text))):
-            characters.update(fragment)
-    return {item for item in characters if not item.isascii()}
+def _decode_as_utf8(cell: str, encoding: str) -> str | None:
+    try:
+        return cell.encode(encoding).decode()
+    except UnicodeError:
+        return None
 
 
 def iterate_lines(file: TextIO, path: Path) -> Iterator[str]:
@@ -106,19 +118,11 @@ def validate_line_length(character_count: int, path: Path) -> None:
         )
 
 
-def _explain_decoding_error(error: UnicodeError, encoding: str, head: bytes) -> str:
+def _explain_decoding_error(error: UnicodeError, encoding: str) -> str:
     subject = f"not {encoding.removesuffix('-sig')} text"
-    for marks, name in _BYTE_ORDER_MARKS.items():
-        if head.startswith(marks):
-            return f"{subject}: it is marked as {name}. Set {describe_option('encoding', name)}."
-    if re.search(rb"[\x00-\x08\x0e-\x19]", head):
-        return (
-            f"{subject}: it contains control bytes. Export the rows as CSV or Parquet or, if it is "
-            f"text without a byte-order mark, set {describe_option('encoding', 'utf-16-le')}."
-        )
     cause = str(error)
     if isinstance(error, UnicodeDecodeError):
         cause = f"{error.reason} in {error.object[max(0, error.start - 20) : error.end + 20]!r}"
     # An exported model may carry an encoding that this file does not have.
-    example = "cp1252" if is_utf8(encoding) else "utf-8"
+    example = "cp1252" if codecs.lookup(encoding).name.startswith("utf-8") else "utf-8"
     return f"{subject}: {cause}. Name its encoding, such as {describe_option('encoding', example)}."

@@ -6,7 +6,6 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 from pydantic import model_validator
-from scipy.optimize import isotonic_regression
 
 from ringvet.protocol.document import Document, Items
 
@@ -15,8 +14,10 @@ Values = NDArray[np.float64]
 KNOT_COUNT = 48
 FRAUD_PRIOR_LOGIT = -np.log(6)
 """fraud_score is a probability in a population where 1 row in 7 is fraud."""
-_LOWER_SPAN, _UPPER_SPAN = 100.0, 1e5
+_LOWER_SPAN, UPPER_SPAN = 100.0, 1e5
 """How far a curve extends past its sample. It is flat beyond that."""
+CEILING_RISE = 0.2
+"""Past a ceiling a curve rises by this much, which keeps the order of its inputs."""
 _MAX_BIN_COUNT = 9
 _PRIOR_CAUGHT_COUNT = 12
 """Assumed fraud rows in the highest bin, beside one in each. They decide for a bank without any."""
@@ -41,7 +42,7 @@ class Curve(Document):
         return np.asarray(np.interp(values, self.inputs, self.outputs))
 
     def compose_with(self, outer: "Curve") -> "Curve":
-        """Return x -> outer(self(x)). This curve must be strictly increasing."""
+        """Return x -> outer(self(x))."""
         inputs = np.union1d(self.inputs, np.interp(outer.inputs, self.outputs, self.inputs))
         outputs = np.maximum.accumulate(outer.map_values(self.map_values(inputs)))
         return Curve(inputs=tuple(inputs), outputs=tuple(outputs))
@@ -58,13 +59,15 @@ def fit_surprisal_curve(legitimate_logits: Values) -> Curve:
     knots = np.unique(ordered[-ranks])
     surprisals = np.log((len(ordered) + 1) / (len(ordered) - np.searchsorted(ordered, knots)))
     return Curve(
-        inputs=(knots[0] - _LOWER_SPAN, *knots, knots[-1] + _UPPER_SPAN),
-        outputs=(0, *surprisals, surprisals[-1] + _UPPER_SPAN),
+        inputs=(knots[0] - _LOWER_SPAN, *knots, knots[-1] + UPPER_SPAN),
+        outputs=(0, *surprisals, surprisals[-1] + UPPER_SPAN),
     )
 
 
 def fit_logit_curve(legitimate_values: Values, fraud_values: Values) -> Curve:
     """Return the strictly increasing map from a combined value to the logit of fraud_score."""
+    from scipy.optimize import isotonic_regression  # Scoring does not need it.
+
     surprisal = fit_surprisal_curve(legitimate_values)
     # Legitimate rows' surprisals are exponentially distributed, so only fraud needs counting.
     bin_count = int(np.clip(np.log1p(len(legitimate_values)), 2, _MAX_BIN_COUNT))
@@ -77,7 +80,7 @@ def fit_logit_curve(legitimate_values: Values, fraud_values: Values) -> Curve:
     logits += FRAUD_PRIOR_LOGIT
     return surprisal.compose_with(
         Curve(
-            inputs=(0, *knots, knots[-1] + _UPPER_SPAN),
-            outputs=(logits[0] - knots[0], *logits, logits[-1] + _UPPER_SPAN),
+            inputs=(0, *knots, knots[-1] + UPPER_SPAN),
+            outputs=(logits[0] - knots[0], *logits, logits[-1] + UPPER_SPAN),
         )
     )

@@ -1,19 +1,22 @@
 """A bank's own boosted trees, which never leave it."""
 
 from collections.abc import Sequence
-from typing import Literal, Self
+from functools import cached_property
+from typing import TYPE_CHECKING, Literal, Self
 
-import lightgbm
 import numpy as np
-import torch
 from numpy.typing import NDArray
-from pydantic import ValidationError
-from torch import Tensor
 
-from ringvet.data.dataset import Dataset
+from ringvet.data.encoding import list_filled_columns
+from ringvet.data.level_counts import count_founding_columns
 from ringvet.data.split import hash_rows
 from ringvet.errors import RingvetError
+from ringvet.model.arrays import Array, convert_like, convert_to_numpy
 from ringvet.protocol.document import Document
+
+if TYPE_CHECKING:
+    from ringvet.data.dataset import Dataset
+    from ringvet.model.inference.trees import Forest
 
 FOLD_COUNT = 4
 MIN_CLASS_ROW_COUNT = 10
@@ -55,47 +58,56 @@ class LocalModel:
 
     def __init__(self, stored: _StoredModel) -> None:
         self._stored = stored
-        self._boosters = [lightgbm.Booster(model_str=text) for text in stored.folds]
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         try:
-            return cls(_StoredModel.model_validate_json(data))
-        except (ValidationError, lightgbm.basic.LightGBMError) as error:
-            raise InvalidLocalModelError(f"the local model is corrupt: {error}") from error
+            model = cls(_StoredModel.model_validate_json(data))
+            _ = model._forest
+        except (ValueError, LookupError, RecursionError, OverflowError) as error:
+            raise InvalidLocalModelError(f"the local model is corrupt: {error!r}") from error
+        return model
 
     def to_bytes(self) -> bytes:
         return self._stored.to_bytes()
 
-    def compute_logits(self, rows: Tensor) -> Tensor:
+    def compute_logits(self, rows: Array) -> Array:
         """Return the mean logit of the folds' boosters."""
-        logits = [self._predict_logits(booster, rows.numpy()) for booster in self._boosters]
-        return torch.stack(logits).mean(0)
+        logits = self._forest.compute_logits(self._select_columns(rows))
+        return convert_like(logits.sum(1) / logits.shape[1] - self._stored.prior_logit, rows)
 
-    def compute_held_out_logits(self, rows: Tensor) -> Tensor:
+    def compute_held_out_logits(self, rows: Array) -> Array:
         """Return each row's logit from the booster that cannot have trained on it."""
-        values, logits = rows.numpy(), torch.empty(len(rows), dtype=torch.float64)
-        folds = _assign_folds(values, len(self._boosters))
-        for fold, booster in enumerate(self._boosters):
-            logits[folds == fold] = self._predict_logits(booster, values[folds == fold])
-        return logits
+        values = self._select_columns(rows)
+        folds = _assign_folds(values, len(self._stored.folds))
+        logits = self._forest.compute_logits(values)[np.arange(len(values)), folds]
+        return convert_like(logits - self._stored.prior_logit, rows)
 
-    def _predict_logits(self, booster: lightgbm.Booster, values: NDArray[np.float32]) -> Tensor:
-        if not len(values):
-            return torch.empty(0, dtype=torch.float64)
-        logits = booster.predict(values, raw_score=True, num_threads=torch.get_num_threads())
-        return torch.as_tensor(logits) - self._stored.prior_logit
+    def _select_columns(self, rows: Array) -> NDArray[np.float32]:
+        """Leave out the columns that were added to the schema after this model's training."""
+        return convert_to_numpy(rows)[:, : self._forest.column_count]
+
+    @cached_property
+    def _forest(self) -> "Forest":
+        from ringvet.model.inference.trees import Forest  # Training does not need Numba.
+
+        return Forest(self._stored.folds)
 
 
 def train_local_model(
-    dataset: Dataset, level_counts: Sequence[int], thread_count: int = 1
+    dataset: "Dataset", level_counts: Sequence[int], thread_count: int = 1
 ) -> LocalModel | None:
     """Return None if dataset has under MIN_CLASS_ROW_COUNT rows of a class, or all in one fold."""
+    import lightgbm  # Scoring does not need it.
+
     if min(dataset.fraud_count, dataset.legitimate_count) < MIN_CLASS_ROW_COUNT:
         return None
-    row_limit = MAX_CLASS_VALUE_COUNT // len(level_counts)
+    row_limit = MAX_CLASS_VALUE_COUNT // (founding_count := count_founding_columns(level_counts))
     rows, labels = (item.numpy() for item in dataset.get_spaced_rows(row_limit, row_limit))
-    folds, counts = _assign_folds(rows, FOLD_COUNT), np.array(level_counts)
+    # An added column without values must not change the folds or the columns that trees draw.
+    column_count = max(list_filled_columns(rows, level_counts), default=founding_count - 1) + 1
+    rows, counts = rows[:, :column_count], np.array(level_counts[:column_count])
+    folds = _assign_folds(rows, FOLD_COUNT)
     if min(len(np.unique(folds[labels == label])) for label in (False, True)) < 2:
         return None
     for column in np.flatnonzero(counts > MAX_LEVEL_COUNT):

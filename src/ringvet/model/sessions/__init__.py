@@ -3,10 +3,11 @@
 # The first backward pass imports this and SymPy, which would delay a process's first turn.
 import torch.fx.experimental.symbolic_shapes  # noqa: F401
 
+from ringvet.model.sessions.backbone_trainer import BackboneTrainer
 from ringvet.model.sessions.bank import BankSession
 from ringvet.model.sessions.frames import InvalidFrameError
 from ringvet.model.sessions.in_process import train_in_process
-from ringvet.model.sessions.server import BackboneTrainer, ServerSession
+from ringvet.model.sessions.server import ServerSession
 
 __all__ = [
     "BackboneTrainer",

@@ -1,20 +1,22 @@
 """The backbone's float32 weights and their optimizer.
 
-An update moves 26 bytes for each parameter, however few rows used it. A branch of a routed layer
-therefore sums the gradients of several steps, and each step updates only some of the branches
+An update moves 18 to 26 bytes for each parameter, however few rows used it. A branch of a routed
+layer therefore sums the gradients of several steps, and each step updates only some of the matrices
 (journal/full-size-lap.md).
 """
 
 import math
 from collections.abc import Iterator, Sequence
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise, product
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from ringvet.model.backbone import Backbone
 from ringvet.model.buffers import allocate_vector
-from ringvet.model.routed_layer import GradientFactors, RoutedLayer, multiply_factors
+from ringvet.model.routed_layer import RoutedLayer, find_branch_parameters
+from ringvet.model.sessions.branch_adam import BranchAdam, FloatBranchAdam
 from ringvet.model.sessions.frames import InvalidFrameError
 from ringvet.model.sessions.optimizer import BETAS, Adam
 from ringvet.model.weights import Weights
@@ -31,47 +33,85 @@ BRANCH_LEARNING_RATE_FACTOR = 0.75
 FULL_BRANCH_RATE_ROW_COUNT = 4000
 """With fewer rows in a step, that rate falls in proportion. Otherwise Adam would take a full step
 on the few rows of each branch (journal/short-turns.md)."""
+GAIN_SAMPLE_COUNT = 256
+"""Values of each shared parameter from which measure_gain estimates the gain."""
+
+
+def compute_branch_rate_factor(step_row_count: int) -> float:
+    return BRANCH_LEARNING_RATE_FACTOR * min(1, step_row_count / FULL_BRANCH_RATE_ROW_COUNT)
 
 
 class BackboneOptimizer:
-    """Updates backbone.vector by buckets: a matrix of a branch, or consecutive shared values."""
+    """Updates backbone.vector: the shared values by buckets, and the branches by stacks.
 
-    def __init__(self, backbone: Backbone, epsilon: float) -> None:
+    A stack is a routed layer's first or second matrices.
+    """
+
+    def __init__(self, backbone: Backbone, epsilon: float, is_quantized: bool = False) -> None:
+        """With is_quantized, backbone must be in float32, and its branches run in int8."""
         self._working_weights = self._weights = vector = backbone.vector
         if vector.dtype != torch.float32:
             self._weights = allocate_vector(len(vector), torch.float32, vector.device)
-        self._layers = [item for item in backbone.modules() if isinstance(item, RoutedLayer)]
-        routed = {parameter for layer in self._layers for parameter in layer.parameters()}
+        self._epsilon, routed = epsilon, find_branch_parameters(backbone)
         self.shared_parameters = [item for item in backbone.parameters() if item not in routed]
-        lengths: list[int] = []
-        self._shared_indexes, self._branch_indexes = list[int](), list[int]()
+        self._spans: dict[Tensor, slice] = {}
+        self._buckets: list[tuple[Tensor, Tensor]] = []
+        stop = 0
         for is_routed, group in groupby(backbone.parameters(), routed.__contains__):
-            start = len(lengths)
-            if is_routed:
-                lengths += [matrix.numel() for parameter in group for matrix in parameter.data]
-                self._branch_indexes += range(start, len(lengths))
+            start = stop
+            for parameter in group:
+                self._spans[parameter] = slice(stop, stop := stop + parameter.numel())
+            if not is_routed:
+                parts = (torch.split(v[start:stop], BUCKET_LENGTH) for v in (self._weights, vector))
+                self._buckets += zip(*parts, strict=True)
+        self._adam = Adam([master for master, _ in self._buckets], epsilon)
+        gradient = self._weights.new_empty(max(len(master) for master, _ in self._buckets))
+        self._gradient_views = [gradient[: len(master)] for master, _ in self._buckets]
+        self._loaded_base: Weights | None = None
+        self.version = 0
+        """Counts the changes of shared_parameters."""
+        self._is_quantized = is_quantized
+        self.has_one_bucket = len(self._buckets) == 1 and not routed
+        self._update = self._adam.moments[: len(vector)]
+        if routed:
+            self._update = allocate_vector(len(vector), torch.float32, vector.device)
+        self.branch_adams: dict[RoutedLayer, BranchAdam] = {}
+        for layer in (item for item in backbone.modules() if isinstance(item, RoutedLayer)):
+            weights, moments = (self._view_stacks(layer, v) for v in (self._weights, self._update))
+            if is_quantized:
+                from ringvet.model.kernels.layers import install_int8_branches
+
+                self.branch_adams[layer] = install_int8_branches(layer, weights, moments, epsilon)
             else:
-                total = sum(parameter.numel() for parameter in group)
-                lengths += [min(rest, BUCKET_LENGTH) for rest in range(total, 0, -BUCKET_LENGTH)]
-                self._shared_indexes += range(start, len(lengths))
-        masters = self._weights.split_with_sizes(lengths)
-        self._buckets = list(zip(masters, vector.split_with_sizes(lengths), strict=True))
-        self._adam = Adam(masters, epsilon)
-        shared_lengths = [lengths[index] for index in self._shared_indexes]
-        gradient = self._weights.new_empty(max(shared_lengths))
-        self._gradient_views = [gradient[:length] for length in shared_lengths]
-        self.has_one_bucket = len(lengths) == 1
+                self.branch_adams[layer] = FloatBranchAdam(layer, weights, epsilon)
+
+    @property
+    def master_weights(self) -> Tensor:
+        """The float32 weights that the steps update."""
+        return self._weights
+
+    def load_base(self, base: Weights) -> None:
+        """Do the part of start_turn that needs no plan. The next start_turn may then skip it."""
+        self._loaded_base = None
+        self.version += 1
+        self._working_weights.copy_(self._weights.copy_(base))
+        self._adam.reset()
+        for layer, adam in self.branch_adams.items():
+            adam.start_turn(self._view_stacks(layer, base))
+        self._loaded_base = base
 
     def start_turn(
         self, base: Weights, betas: tuple[float, float], weight_decay: float, step_row_count: int
     ) -> None:
         """Load base and forget all earlier gradients."""
-        self._working_weights.copy_(self._weights.copy_(base))
-        self._adam.reset()
+        if base is not self._loaded_base:
+            self.load_base(base)
+        self._loaded_base = None
         self._betas, self._weight_decay = betas, weight_decay
-        row_fraction = min(1, step_row_count / FULL_BRANCH_RATE_ROW_COUNT)
-        self._branch_rate_factor = BRANCH_LEARNING_RATE_FACTOR * row_fraction
-        self._factors: dict[int, list[GradientFactors]] = {i: [] for i in self._branch_indexes}
+        self._branch_rate_factor = compute_branch_rate_factor(step_row_count)
+        self._factors: dict[tuple[BranchAdam, int], list[object]] = {
+            stack: [] for stack in product(self.branch_adams.values(), range(2))
+        }
         self._learning_rates: list[float] = []
         self._sums: Sequence[Tensor] = ()
 
@@ -82,52 +122,76 @@ class BackboneOptimizer:
     def take_step(self, learning_rate: float, micro_batch_count: int) -> None:
         """Update shared_parameters along the clipped mean gradient, and record the branches'."""
         sums, self._sums = self._sums, ()
-        # SmallBackbone returns one flat gradient, which needs no copy.
-        is_bucket = self.has_one_bucket and sums[0].shape == self._weights.shape
+        # A backbone without autograd returns one flat gradient, which needs no copy.
+        is_bucket = len(self._buckets) == 1 and sums[0].shape == self._buckets[0][0].shape
         terms = (sums[0] if is_bucket else _compute_row_norms(sums)).float()
         if not math.isfinite(norm := float(torch.linalg.vector_norm(terms))):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
-        divisor = max(norm / MAX_GRADIENT_NORM, micro_batch_count)
+        self.gradient_divisor = divisor = max(norm / MAX_GRADIENT_NORM, micro_batch_count)
         buckets = [terms] if is_bucket else _fill_buffers(sums, self._gradient_views)
-        for index, bucket in zip(self._shared_indexes, buckets, strict=True):
-            self._update_bucket(index, bucket, learning_rate, divisor, self._betas)
-        factors = [item for layer in self._layers for item in layer.pop_gradient_factors(divisor)]
+        arguments = learning_rate, terms.new_full((), divisor), self._weight_decay
+        self.version += 1
+        for index, bucket in enumerate(buckets):
+            self._adam.apply_gradients([bucket], *arguments, index, self._betas)
+            master, working = self._buckets[index]
+            if working.dtype != master.dtype:
+                working.copy_(master)
+        self.update_branches()  # In case the caller has left it out.
+        divisor *= math.sqrt(BRANCH_UPDATE_INTERVAL)  # Keeps the ratio of the noise to epsilon.
+        factors = [
+            item for adam in self.branch_adams.values() for item in adam.pop_factors(divisor)
+        ]
         for pending, item in zip(self._factors.values(), factors, strict=True):
             pending.append(item)
         self._learning_rates.append(learning_rate)
 
+    def draw_gain_indexes(self, generator: torch.Generator) -> Tensor:
+        """Return [shared parameter, sample] random indexes of weights, for measure_gain."""
+        starts = accumulate((item.numel() for item in self.shared_parameters), initial=0)
+        indexes = [
+            torch.randint(start, stop, (GAIN_SAMPLE_COUNT,), generator=generator)
+            for start, stop in pairwise(starts)
+        ]
+        return torch.stack(indexes).to(self._weights.device)
+
+    def measure_gain(self, indexes: Tensor) -> float:
+        """Return how far the last step moved the weights for each unit of clipped gradient,
+        relative to a step without Adam's normalisation.
+
+        Adam undoes a scale that a bank applies to its gradients, unless they are below epsilon.
+        The mean over parameters stays high if a bank inflates the variance of only some of them.
+        """
+        correction = 1 - self._betas[1] ** len(self._learning_rates)
+        moments = self._adam.moments.view(2, -1)[1]
+        is_cpu = moments.is_cpu  # NumPy's take is five times as fast.
+        variances = (
+            moments.numpy().take(indexes.numpy()) if is_cpu else moments.take(indexes).cpu().numpy()
+        )
+        # Weights without a gradient have the highest gain but do not move, so they count least.
+        ratios = np.sqrt(variances) / (self._epsilon * correction**0.5) + 1e-12
+        gains = (ratios / (1 + ratios)).sum(1) / ratios.sum(1)
+        return float(gains.mean())
+
     def update_branches(self, interval: int = BRANCH_UPDATE_INTERVAL) -> None:
-        """Apply the recorded gradients of one in interval matrices. Call once after each step."""
-        for index in self._branch_indexes[len(self._learning_rates) % interval :: interval]:
-            if self._factors[index]:
-                self._update_branch(index)
+        """Apply the recorded gradients of one in interval stacks. Call after each step."""
+        due = list(self._factors)[len(self._learning_rates) % interval :: interval]
+        for adam, stack_index in due:
+            if passes := self._factors[adam, stack_index]:
+                rate = self._branch_rate_factor * sum(self._learning_rates[-len(passes) :])
+                adam.apply_factors(stack_index, passes, rate, self._weight_decay, BRANCH_BETAS)
+                passes.clear()
 
     def compute_update(self, base: Weights) -> Tensor:
         """Return the final weights minus base, in the memory of the moments."""
         self.update_branches(interval=1)
-        update = self._adam.moments[: len(base)].copy_(base)
-        return torch.sub(self._weights, update, out=update)
+        if self._is_quantized and base.dtype == torch.float16:
+            from ringvet.model.kernels.subtraction import subtract_base
 
-    def _update_branch(self, index: int) -> None:
-        factors, self._factors[index] = self._factors[index], []
-        rate = self._branch_rate_factor * sum(self._learning_rates[-len(factors) :])
-        gradient = multiply_factors(factors).flatten().float()
-        divisor = math.sqrt(BRANCH_UPDATE_INTERVAL)  # Keeps the ratio of the noise to epsilon.
-        self._update_bucket(index, gradient, rate, divisor, BRANCH_BETAS)
+            return subtract_base(self._weights, base, self._update)
+        return torch.sub(self._weights, self._update.copy_(base), out=self._update)
 
-    def _update_bucket(
-        self,
-        index: int,
-        gradient: Tensor,
-        learning_rate: float,
-        divisor: float,
-        betas: tuple[float, float],
-    ) -> None:
-        scale, weight_decay = gradient.new_full((), divisor), self._weight_decay
-        self._adam.apply_gradients([gradient], learning_rate, scale, weight_decay, index, betas)
-        master, working = self._buckets[index]
-        if working.dtype != master.dtype:
-            working.copy_(master)
+    def _view_stacks(self, layer: RoutedLayer, vector: Tensor) -> list[Tensor]:
+        return [vector[self._spans[item]].view(item.shape) for item in layer.parameters()]
 
 
 def _compute_row_norms(tensors: Sequence[Tensor]) -> Tensor:

@@ -1,15 +1,21 @@
 """Adam on explicit gradients."""
 
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 
 import torch
 from torch import Tensor
 
+from ringvet.errors import RingvetError
 from ringvet.model.buffers import allocate_vector
 
 BETAS = (0.9, 0.99)
 STALE_BETAS = (0.5, BETAS[1])
 """Momentum adds to the delay of stale gradients, and the two together oscillate."""
+
+
+def choose_betas(pipeline_depth: int) -> tuple[float, float]:
+    return STALE_BETAS if pipeline_depth > 1 else BETAS
 
 
 class Adam:
@@ -63,3 +69,18 @@ class Adam:
             eps=self._epsilon,
             maximize=False,
         )
+
+
+def verify_adam_kernel() -> None:
+    """Raise RingvetError unless the private kernel behind Adam takes one known step correctly."""
+    parameter = torch.ones(2)
+    with suppress(AttributeError, RuntimeError, TypeError):
+        (optimizer := Adam([parameter])).reset()
+        optimizer.apply_gradients([torch.tensor([4.0, -4.0])], 0.25, torch.tensor(2.0), 1.0)
+        means = optimizer.moments[:2] / (1 - BETAS[0])
+        if torch.allclose(torch.cat([parameter, means]), torch.tensor([0.5, 1.0, 2.0, -2.0])):
+            return
+    raise RingvetError(
+        f"torch {torch.__version__} cannot train this model: torch._fused_adamw_ is missing or "
+        "has changed. Install the version in requirements.lock. Scoring does not need it."
+    )

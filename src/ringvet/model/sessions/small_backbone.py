@@ -5,16 +5,15 @@ For a small step, PyTorch's dispatch takes longer than the arithmetic (journal/s
 
 from collections import deque
 from collections.abc import Sequence
-from functools import cache
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from threadpoolctl import ThreadpoolController
 from torch import Tensor
 
+from ringvet.model.blas import disable_blas_threads
 from ringvet.model.config import ModelConfig
-from ringvet.model.layers import DETECTOR_GAIN, DETECTOR_OFFSET, DETECTORS_PER_OUTPUT
+from ringvet.model.layer_constants import DETECTOR_GAIN, DETECTOR_OFFSET, DETECTORS_PER_OUTPUT
 from ringvet.model.schedule import TurnPlan
 
 MAX_MULTIPLICATION_COUNT = 100_000_000
@@ -38,18 +37,12 @@ def supports_turn(config: ModelConfig, plan: TurnPlan, weights: Tensor) -> bool:
     )
 
 
-@cache
-def _disable_blas_threads() -> None:
-    """NumPy would divide each small product among all cores."""
-    ThreadpoolController().select(prefix="libscipy_openblas").limit(limits=1)
-
-
 class SmallBackbone:
     """Holds values as [feature, row]. Like PyTorch, it overflows without a warning."""
 
     def __init__(self, parameters: Sequence[Tensor]) -> None:
         """parameters alternates weights and biases."""
-        _disable_blas_threads()
+        disable_blas_threads()
         arrays = [parameter.detach().numpy() for parameter in parameters]
         sizes = [array.size for array in arrays]
         self._gradient = torch.empty(sum(sizes))

@@ -6,7 +6,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from ringvet.model.batches import ClassificationLoss
+from ringvet.model.batches import ExplicitLoss
 from ringvet.model.layers import PoolingTail
 
 
@@ -21,9 +21,8 @@ def compute_output_gradient(
     odds -= (maximums := odds.max(0))
     totals = np.exp(odds, out=odds).sum(0)
     logits = np.log(totals / len(odds)) + maximums
-    if isinstance(compute_loss, ClassificationLoss):
-        errors = 1 / (1 + np.exp(-logits)) - compute_loss.labels.numpy()
-        gradient = errors * compute_loss.weights.numpy() / len(outputs)
+    if isinstance(compute_loss, ExplicitLoss):
+        gradient = compute_loss.compute_gradient(logits)
     else:
         leaf = torch.from_numpy(logits).requires_grad_()
         gradient = torch.autograd.grad(compute_loss(leaf.squeeze(0)), leaf)[0].numpy()

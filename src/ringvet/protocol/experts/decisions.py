@@ -12,7 +12,7 @@ from ringvet.protocol.experts.documents import (
     ExpertVerdict,
 )
 from ringvet.protocol.identity import Role
-from ringvet.protocol.order import fill_seats, shuffle_banks
+from ringvet.protocol.order import choose_verifiers, shuffle_banks
 from ringvet.protocol.records import ExpertReviewClosed, ExpertsSubmitted
 from ringvet.protocol.state import RingState
 from ringvet.protocol.voting import Outcome, compute_panel_size, count_majority_vote
@@ -43,15 +43,20 @@ def list_pending_experts(state: RingState) -> list[ExpertReference]:
     ]
 
 
-def count_expert_seats(state: RingState) -> int:
+def count_distrusted_experts(state: RingState, authors: Iterable[str]) -> int:
+    """Return how many of the experts of authors may be malicious. A former bank keeps its own."""
+    return state.rules.count_malicious_banks(len({*state.list_members(Role.BANK), *authors}))
+
+
+def count_expert_verifiers(state: RingState) -> int:
     return compute_panel_size(state.rules, len(state.list_members(Role.BANK)) - 1)
 
 
 def select_expert_panel(
     state: RingState, unavailable: Collection[str], panel_seed: str
 ) -> tuple[str, ...]:
-    banks, size = state.list_members(Role.BANK), count_expert_seats(state) + 1
-    return fill_seats(shuffle_banks(banks, panel_seed), banks, size, set(unavailable))
+    banks, size = state.list_members(Role.BANK), count_expert_verifiers(state) + 1
+    return choose_verifiers(shuffle_banks(banks, panel_seed), banks, size, set(unavailable))
 
 
 def decide_review(
@@ -61,9 +66,9 @@ def decide_review(
     failures = {verdict.signer: verdict.failures for verdict in verdicts}
     accepted, refused = [], {}
     for author in filter(state.is_active, (expert.bank for expert in review.experts)):
-        seats = review.list_seats(author)
-        votes = {bank: author not in failures[bank] for bank in seats if bank in failures}
-        outcome = count_majority_vote(seats, votes)
+        verifiers = review.list_verifiers(author)
+        votes = {bank: author not in failures[bank] for bank in verifiers if bank in failures}
+        outcome = count_majority_vote(verifiers, votes)
         if outcome is Outcome.PASSED:
             accepted.append(author)
         elif outcome is Outcome.FAILED:

@@ -76,9 +76,9 @@ class ExpertReview(ExpertBatch):
     id: int
     """The ledger index of its ExpertReviewOpened record."""
     panel: tuple[str, ...]
-    """One bank more than an expert has seats, so that an author among them is left out."""
+    """One bank more than an expert has verifiers, so that an author among them is left out."""
 
-    def list_seats(self, author: str) -> list[str]:
+    def list_verifiers(self, author: str) -> list[str]:
         return [bank for bank in self.panel if bank != author][: len(self.panel) - 1]
 
 
@@ -92,6 +92,8 @@ class BankExpert(Document):
     refusal: ExpertRefusal | None = None
     accepted_digest: str | None = None
     """The newest accepted expert, of this generation or an earlier one. None once withdrawn."""
+    withdrawal_index: int = Field(default=0, exclude_if=lambda item: not item)
+    """The ledger index of the latest flag on the bank."""
 
     @property
     def is_pending(self) -> bool:

@@ -4,6 +4,7 @@ from collections import Counter
 from typing import Literal, get_args
 
 from ringvet.protocol.document import Document
+from ringvet.protocol.identity import Role
 from ringvet.protocol.state import RingState
 
 ListedStatus = Literal["accepted", "pending", "refused", "empty", "withdrawn"]
@@ -36,7 +37,7 @@ def describe_expert(state: RingState, bank: str) -> tuple[ListedStatus, str]:
         case "empty":
             return "empty", "the training gave no expert"
         case "withdrawn":
-            return "withdrawn", "its bank was flagged"
+            return "withdrawn", "its bank was flagged or has withdrawn"
         case _:
             return expert.status, expert.refusal.describe() if expert.refusal else ""
 
@@ -47,7 +48,7 @@ def list_expert_rows(state: RingState) -> list[ExpertRow]:
     rows = []
     for bank in sorted(state.experts):
         status, reason = describe_expert(state, bank)
-        fields = state.experts[bank].model_dump(exclude={"status", "refusal"})
+        fields = state.experts[bank].model_dump(exclude={"status", "refusal", "withdrawal_index"})
         digest = released.get(bank)
         rows.append(
             ExpertRow(bank=bank, status=status, reason=reason, release_digest=digest, **fields)
@@ -59,6 +60,15 @@ def count_expert_statuses(state: RingState) -> dict[ListedStatus, int]:
     """Return the number of banks whose latest submission has each status."""
     counts = Counter(describe_expert(state, bank)[0] for bank in state.experts)
     return {status: counts[status] for status in get_args(ListedStatus)}
+
+
+def list_undecided_expert_banks(state: RingState) -> list[str]:
+    """Return the active banks that have made no submission, or whose latest one is pending."""
+    return [
+        bank
+        for bank in state.list_members(Role.BANK)
+        if bank not in state.experts or state.experts[bank].is_pending
+    ]
 
 
 def format_expert_counts(counts: dict[ListedStatus, int]) -> str:

@@ -18,6 +18,7 @@ def apply_submissions(state: RingState, record: records.ExpertsSubmitted) -> Non
             status="refused" if refusal else "submitted" if submission.digest else "empty",
             refusal=refusal,
             accepted_digest=previous.accepted_digest if previous else None,
+            withdrawal_index=previous.withdrawal_index if previous else 0,
         )
 
 
@@ -51,7 +52,14 @@ def withdraw_experts(state: RingState, banks: Collection[str]) -> None:
     for bank in filter(state.experts.__contains__, banks):
         if state.is_expert_in_review(bank):
             state.expert_review = None
-        update_expert(state, bank, status="withdrawn", accepted_digest=None, refusal=None)
+        update_expert(
+            state,
+            bank,
+            status="withdrawn",
+            accepted_digest=None,
+            refusal=None,
+            withdrawal_index=state.length,
+        )
         for replaced in state.replaced_experts.values():
             replaced.pop(bank, None)
 

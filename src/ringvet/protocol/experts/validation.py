@@ -11,6 +11,7 @@ from ringvet.protocol.experts.documents import (
     compute_batch_digest,
 )
 from ringvet.protocol.identity import Role
+from ringvet.protocol.ledger_rules import LedgerRule
 from ringvet.protocol.order import get_max_unavailable_count
 from ringvet.protocol.state import RingState
 from ringvet.protocol.statements import Statement
@@ -19,7 +20,7 @@ from ringvet.protocol.validation import InvalidRecordError, require, validate_si
 
 def validate_expert_record(state: RingState, record: records.ExpertRecord) -> None:
     """Raise InvalidRecordError unless record may be appended to the ledger that gave state."""
-    require(state.version > 1, "the ledger has version 1")
+    require(state.has_rule(LedgerRule.EXPERTS), "the ledger has version 1")
     match record:
         case records.ExpertsSubmitted():
             validate_submissions(state, record)
@@ -76,7 +77,7 @@ def validate_review_opening(state: RingState, record: records.ExpertReviewOpened
         f"{len(record.receipts)} storage receipts, {state.replica_quorum} required",
     )
     limit = get_max_unavailable_count(state)
-    require(len(record.unavailable) <= limit, f"over {limit} banks are passed over")
+    require(len(record.unavailable) <= limit, f"over {limit} banks are excluded")
     expected = decisions.select_expert_panel(state, record.unavailable, record.panel_seed)
     require(record.panel == expected, f"the panel must be {expected}")
 
@@ -95,7 +96,7 @@ def validate_expert_verdict(state: RingState, verdict: ExpertVerdict) -> None:
         and verdict.failures.keys() <= {expert.bank for expert in review.experts},
         f"{subject} is for other experts",
     )
-    require(verdict.signer in review.panel, f"{subject}: no seat")
+    require(verdict.signer in review.panel, f"{subject}: not a verifier")
     validate_signature(state, verdict, Role.BANK)
 
 

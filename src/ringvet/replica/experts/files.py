@@ -38,7 +38,7 @@ class ExpertFiles:
         self._store.set_experts(required, retained)
 
     def contains(self, digest: str) -> bool:
-        return self._objects.contains(digest)
+        return self._store.is_durable(digest)
 
     async def write_expert(self, data: bytes) -> None:
         await self._store.store_upload(data, self._thread)

@@ -19,11 +19,11 @@ from ringvet.protocol.order import get_max_unavailable_count
 from ringvet.protocol.records import ExpertReviewOpened
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.protocol.voting import get_majority
-from ringvet.replica.ballot import SILENCE_FACTOR
-from ringvet.replica.experts.intake import BATCH_INTERVAL_SECONDS, ExpertIntake
 from ringvet.replica.experts.receipts import ExpertReplicator
-from ringvet.replica.sessions import BankSession, SessionRegistry
-from ringvet.replica.term import Term
+from ringvet.replica.experts.submission_queue import BATCH_INTERVAL_SECONDS, SubmissionQueue
+from ringvet.replica.leader.context import LeaderContext
+from ringvet.replica.leader.vote_collector import SILENCE_FACTOR
+from ringvet.replica.sessions import BankConnection, SessionRegistry
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.client import ClusterUnavailableError
 
@@ -37,9 +37,9 @@ class ExpertReviewer:
 
     def __init__(
         self,
-        term: Term,
+        term: LeaderContext,
         sessions: SessionRegistry,
-        intake: ExpertIntake,
+        intake: SubmissionQueue,
         replicator: ExpertReplicator,
     ) -> None:
         self.intake = intake
@@ -86,7 +86,7 @@ class ExpertReviewer:
         """Return the uploaded experts for which enough banks are connected to decide."""
         state = self._term.state
         live_banks = set(filter(self._sessions.can_check_experts, state.list_members(Role.BANK)))
-        majority = get_majority(decisions.count_expert_seats(state))
+        majority = get_majority(decisions.count_expert_verifiers(state))
         return [
             expert
             for expert in decisions.list_pending_experts(state)
@@ -104,8 +104,11 @@ class ExpertReviewer:
             return
         receipts = await self._replicator.collect_receipts(ExpertBatch(experts=experts))
         await term.wait_for_handoff_end()
-        passed_over = dict.fromkeys(self._list_unavailable_banks() + self._silent_banks)
-        unavailable, seed = tuple(passed_over)[: get_max_unavailable_count(state)], term.draw_seed()
+        excluded_banks = dict.fromkeys(self._list_unavailable_banks() + self._silent_banks)
+        unavailable, seed = (
+            tuple(excluded_banks)[: get_max_unavailable_count(state)],
+            term.draw_seed(),
+        )
         await term.append_expert_record(
             ExpertReviewOpened(
                 experts=experts,
@@ -122,19 +125,21 @@ class ExpertReviewer:
         start_time, timeouts = monotonic(), self._term.timeouts
         deadline = start_time + timeouts.verdict_timeout_seconds
         event = messages.FollowEvent(expert_review=review.to_bytes())
-        seated = {bank for expert in review.experts for bank in review.list_seats(expert.bank)}
-        informed: dict[str, BankSession] = {}
+        assigned_verifiers = {
+            bank for expert in review.experts for bank in review.list_verifiers(expert.bank)
+        }
+        informed: dict[str, BankConnection] = {}
         self._silent_banks = []
         while state.expert_review is review:
             record = decisions.decide_review(state, review, self._list_verdicts(review))
-            silent = seated - {verdict.signer for verdict in record.verdicts}
+            silent = assigned_verifiers - {verdict.signer for verdict in record.verdicts}
             if not silent or len(record.accepted) + len(record.refused) == len(review.experts):
                 return
             if record.accepted or record.refused:
                 # One split vote must not hold back the decided experts for the whole timeout.
-                allowance = SILENCE_FACTOR * (monotonic() - start_time)
-                allowance = max(allowance, timeouts.heartbeat_timeout_seconds)
-                deadline = min(deadline, start_time + allowance)
+                wait_seconds = SILENCE_FACTOR * (monotonic() - start_time)
+                wait_seconds = max(wait_seconds, timeouts.heartbeat_timeout_seconds)
+                deadline = min(deadline, start_time + wait_seconds)
             is_abandoned = not any(
                 map(sessions.can_check_experts, silent)
             ) and self._has_substitute(review)

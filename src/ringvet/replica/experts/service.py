@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 
+from ringvet.ledger.ledger import LeadershipLostError
 from ringvet.protocol.experts.decisions import list_servable_experts
 from ringvet.protocol.experts.documents import (
     ExpertProgress,
@@ -16,7 +17,6 @@ from ringvet.replica.experts.reviews import ExpertReviewer
 from ringvet.replica.handlers import BaseService, limit_size
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger
-from ringvet.storage.ledger import LeadershipLostError
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import Context
 from ringvet.transport.expert_client import EXPERT_PAGE_SIZE

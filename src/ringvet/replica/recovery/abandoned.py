@@ -6,14 +6,20 @@ from pathlib import Path
 
 import structlog
 
+from ringvet.ledger.entry_log import (
+    EntriesArchivedError,
+    EntryLogError,
+    iterate_entries,
+    load_prefix,
+)
+from ringvet.ledger.ledger import CorruptEntryError, LedgerUnavailableError
+from ringvet.ledger.segments import ArchivedPrefix, SegmentReader, SegmentStore
 from ringvet.protocol.commands import Command
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import CommandApplied
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import CHECK_INTERVAL_SECONDS, ReplicaLedger
 from ringvet.replica.recovery.witnesses import StateGetter
-from ringvet.storage.entry_log import EntryLogError, iterate_entries
-from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
 
 BATCH_ENTRY_COUNT = 4096
 
@@ -26,9 +32,19 @@ def _iterate_commands(entries: list[bytes]) -> Iterator[Command]:
     return (record.command for record in records if isinstance(record, CommandApplied))
 
 
-async def _log_missing_commands(path: Path, command_ids: set[str]) -> None:
-    start = 0
-    while entries := await asyncio.to_thread(list, iterate_entries(path, start, BATCH_ENTRY_COUNT)):
+async def _read_page(path: Path, start: int, segments: SegmentReader) -> list[bytes]:
+    try:
+        return await asyncio.to_thread(list, iterate_entries(path, start, BATCH_ENTRY_COUNT))
+    except EntriesArchivedError as error:
+        return await segments.read(error.prefix, start, BATCH_ENTRY_COUNT)
+
+
+async def _log_missing_commands(
+    path: Path, command_ids: set[str], current: ArchivedPrefix, segments: SegmentReader
+) -> None:
+    abandoned = await asyncio.to_thread(load_prefix, path)
+    start = max((item.stop for item in {*abandoned.segments} & {*current.segments}), default=0)
+    while entries := await _read_page(path, start, segments):
         start += len(entries)
         for command in _iterate_commands(entries):
             if command.command_id not in command_ids:
@@ -39,7 +55,10 @@ async def _log_missing_commands(path: Path, command_ids: set[str]) -> None:
 
 
 async def log_undone_commands(
-    layout: StateLayout, ledger: ReplicaLedger, get_state: StateGetter
+    layout: StateLayout,
+    ledger: ReplicaLedger,
+    get_state: StateGetter,
+    archives: SegmentStore | None,
 ) -> None:
     """Wait until the state is current, then log each command that it lacks."""
     paths = sorted(layout.directory.glob(f"{layout.ledger_path.name}.abandoned-*[0-9]"))
@@ -48,8 +67,11 @@ async def log_undone_commands(
         try:
             length = await ledger.get_length()
             if (state := get_state()) and state.length >= length:
-                await _log_missing_commands(paths.pop(), set(state.command_ids))
+                prefix, segments = ledger.log.prefix, SegmentReader(archives)
+                await _log_missing_commands(paths[-1], set(state.command_ids), prefix, segments)
+                paths.pop()
         except LedgerUnavailableError:
             continue
         except (EntryLogError, CorruptEntryError) as error:
             logger.error("abandoned_ledger_unreadable", error=str(error))
+            paths.pop()

@@ -12,15 +12,17 @@ A bank can show that an entry is missing, but never that none is.
 from collections.abc import Sequence
 from enum import Enum, IntEnum, auto
 
+from ringvet.ledger.etcd_client import Term
+from ringvet.ledger.etcd_wal import LogPosition
 from ringvet.protocol.document import Document
+from ringvet.protocol.voting import get_majority
 from ringvet.replica.recovery.layout import RecoveryRequest
-from ringvet.replica.recovery.witnesses import Sighting, WitnessSummary
-from ringvet.storage.etcd_client import Term
-from ringvet.storage.etcd_wal import LogPosition
+from ringvet.replica.recovery.witnesses import WitnessedEntry, WitnessSummary
 
 MAX_LISTED_NAME_COUNT = 5
 FOUNDING_TERM = 1
 """The Raft term of the entries that every member writes by itself, before any election."""
+NO_LOG = LogPosition()[:2]
 RECOVERY_HINT = "`ringvet replica recover`"
 EMPTY_LEDGER_REASON = (
     "a restored backup: the requested recovery found no ledger entry. To start the run again "
@@ -43,6 +45,10 @@ class PeerStatus(Document):
     name: str
     public_key: str = ""
     process_nonce: str = ""
+    cluster_revision: int = 0
+    """See ReplicaSet. A replica with another one is absent from this etcd cluster."""
+    prepared_revision: int = 0
+    """The pending set of replicas, once this one holds its entry and every accepted object."""
     epoch: int = 0
     founder_nonces: tuple[str, ...] = ()
     """The processes that were present when an operator forced this epoch."""
@@ -57,6 +63,9 @@ class PeerStatus(Document):
     """Of the local log. Set only while the member stays stopped for a forced recovery."""
     ledger_length: int = 0
     """The number of committed entries in the replica's local log."""
+    first_index: int = 0
+    """The entries before it have moved from that log to the archives."""
+    snapshot_length: int = 0
     witnessed_length: int = 0
     is_member_running: bool = False
     """Also true once the replica has announced the member's start."""
@@ -72,6 +81,8 @@ class PeerStatus(Document):
     answering_peers: tuple[str, ...] = ()
     """The reachable peers whose replies arrive, and not only their requests."""
     severity: Severity = Severity.NONE
+    step_seconds: float | None = None
+    """See SpeedComparison."""
     can_write_objects: bool = True
     is_write_failing: bool = False
     """The replica is retrying an append or a claim that etcd has not committed."""
@@ -81,15 +92,11 @@ class Start(Enum):
     ANNOUNCE = auto()
     """Report the member as running, then decide again on statuses requested afterwards."""
     JOIN = auto()
-    """Prove the peers' quorum with a write, then start empty and copy their log."""
+    """Prove the peers' quorum with a write, then copy their log under a new member id."""
     RESUME = auto()
     """Start with whatever the disk holds."""
     BOOTSTRAP = auto()
     """No member has seen an election: found a new etcd cluster."""
-
-
-def compute_quorum(replica_count: int) -> int:
-    return replica_count // 2 + 1
 
 
 def format_names(names: Sequence[str]) -> str:
@@ -116,9 +123,9 @@ def describe_missing_entries(
     )
 
 
-def describe_conflict(sighting: Sighting) -> str:
+def describe_conflict(witnessed: WitnessedEntry) -> str:
     return (
-        f"an operator: {sighting.bank} holds a signed entry {sighting.entry_index} "
+        f"an operator: {witnessed.bank} holds a signed entry {witnessed.entry_index} "
         f"that differs from this ledger's. Restore the ledger that contains it, or run "
         f"{RECOVERY_HINT} to continue with this one"
     )
@@ -135,7 +142,7 @@ def describe_absence(absent: Sequence[str], replica_count: int) -> str:
     present_count = replica_count - len(absent)
     advice = (
         f". If a replica cannot return, {RECOVERY_HINT} abandons what only it holds"
-        if present_count >= compute_quorum(replica_count)
+        if present_count >= get_majority(replica_count)
         else ""
     )
     return (
@@ -150,10 +157,11 @@ def find_pending_reports(witnesses: WitnessSummary, is_ledger_empty: bool) -> st
     This detects losses beyond what the replicas tolerate. It never replaces their proof.
     """
     silent_count = len(witnesses.silent_banks)
-    if is_ledger_empty and 2 * silent_count >= witnesses.bank_count:
+    connected_count = witnesses.bank_count - silent_count
+    if is_ledger_empty and connected_count < get_majority(witnesses.bank_count):
         return (
             "a majority of the banks, because a first start and the loss of every disk look the "
-            f"same: {witnesses.bank_count - silent_count} of {witnesses.bank_count} have "
+            f"same: {connected_count} of {witnesses.bank_count} have "
             f"connected, not {format_names(witnesses.silent_banks)}"
         )
     if silent_count and not witnesses.is_grace_over:
@@ -187,7 +195,7 @@ def find_missing_proof(
         if not (positions[status.name].raft_index or status.is_log_discarded)
     )
     is_new_run = best.term <= FOUNDING_TERM and not length
-    if len(lost) >= compute_quorum(len(replica_names)) and not is_new_run:
+    if len(lost) >= get_majority(len(replica_names)) and not is_new_run:
         return describe_lost_data(f"{format_names(lost)} have no etcd log", stored_length)
     return find_pending_reports(witnesses, is_new_run)
 
@@ -219,10 +227,16 @@ def decide_start(
             not status.is_member_running,
             status.is_member_running and status is own,
             status.is_member_failing,
+            ends[status.name] == NO_LOG,
             status.name,
         ),
     )
-    if own in behind[compute_quorum(len(replica_names)) - 1 :]:
+    # An empty member would take the id of its predecessor, which may run on a replaced machine.
+    # So it waits to join the members with a log, unless too few of them can run.
+    quorum = get_majority(len(replica_names))
+    holder_count = sum(ends[item.name] != NO_LOG and not item.is_member_failing for item in present)
+    can_join_later = ends[own.name] == NO_LOG and holder_count >= quorum and not is_founding
+    if can_join_later or own in behind[quorum - 1 :]:
         holders = sorted(name for name, end in ends.items() if end == best)
         return f"{format_names(holders)}, whose etcd log is newer, to form a quorum"
     if not own.is_member_running:

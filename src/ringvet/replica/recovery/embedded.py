@@ -2,6 +2,8 @@
 
 import asyncio
 
+from ringvet.ledger.entry_log import EntryLog
+from ringvet.ledger.sqlite_ledger import SqliteLedger
 from ringvet.protocol.identity import Identity
 from ringvet.replica.recovery.admission import (
     EMPTY_LEDGER_REASON,
@@ -16,8 +18,6 @@ from ringvet.replica.recovery.ledger import (
     ReplicaLedger,
 )
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.entry_log import EntryLog
-from ringvet.storage.sqlite_ledger import SqliteLedger
 
 
 class EmbeddedLedger(ReplicaLedger):

@@ -17,21 +17,22 @@ from typing import NamedTuple
 
 import structlog
 
+from ringvet.ledger.entry_log import EntryLog, EntryLogError
+from ringvet.ledger.etcd_ledger import LedgerDivergedError
+from ringvet.ledger.etcd_salvage import read_database, replay_raft_log
+from ringvet.ledger.ledger import LedgerUnavailableError
+from ringvet.protocol.voting import get_majority
 from ringvet.replica.recovery.absence import AbsenceTimer
 from ringvet.replica.recovery.admission import (
     EMPTY_LEDGER_REASON,
     PeerStatus,
-    compute_quorum,
     describe_fork,
     format_names,
 )
 from ringvet.replica.recovery.layout import RecoveryRequest
 from ringvet.replica.recovery.lineage import find_last_epoch_start, read_last_epoch
+from ringvet.replica.recovery.log_copy import copy_from_peer, extend_log
 from ringvet.replica.recovery.peers import Peers
-from ringvet.storage.entry_log import EntryLog, EntryLogError
-from ringvet.storage.etcd_ledger import BATCH_ENTRY_COUNT, LedgerDivergedError
-from ringvet.storage.etcd_salvage import read_database, replay_raft_log
-from ringvet.storage.ledger import LedgerUnavailableError
 
 logger = structlog.get_logger()
 
@@ -60,7 +61,7 @@ class ForcedRecovery:
     ) -> None:
         self._log, self._peers, self._data_directory = log, peers, data_directory
         self._replica_names, self._get_status = list(addresses), get_status
-        self._quorum = compute_quorum(len(addresses))
+        self._quorum = get_majority(len(addresses))
         self.absence_timer = AbsenceTimer(addresses, self._list_absent_names)
         self._creation_time = time.monotonic()
         self.last_entry_epoch: int | None = None
@@ -136,7 +137,7 @@ class ForcedRecovery:
 
         source = max(later, key=lambda peer: (peer.epoch, is_founder(peer), peer.ledger_length))
         if is_founder(source):  # The local log of any other replica may hold abandoned entries.
-            await self._copy_from_peer(source)
+            await copy_from_peer(self._log, self._peers, source)
             return NextEpoch(source.epoch, source.founder_nonces)
         if not await self._is_superseded([item for item in later if item.epoch == source.epoch]):
             return describe_fork(
@@ -199,7 +200,7 @@ class ForcedRecovery:
         if ends[own.name] < max(ends.values()):
             return f"{max(ends, key=ends.__getitem__)} to copy the entries in its etcd log"
         if source is not own:
-            await self._copy_from_peer(source)
+            await copy_from_peer(self._log, self._peers, source)
         entries = await asyncio.to_thread(replay_raft_log, self._data_directory, self._log.length)
         await self._copy_from_member(entries)
         is_empty_allowed = any(item.is_empty_ledger_allowed for item in self._list_requests())
@@ -210,27 +211,10 @@ class ForcedRecovery:
         number = max(item.requested_epoch or 0 for item in present)
         return NextEpoch(number, tuple(item.process_nonce for item in present))
 
-    async def _copy_from_peer(self, peer: PeerStatus) -> None:
-        """Make the local log extend that of peer, or raise LedgerDivergedError."""
-        start = max(0, min(self._log.length, peer.ledger_length) - 1)
-        while start < peer.ledger_length:
-            stop = min(peer.ledger_length, start + BATCH_ENTRY_COUNT)
-            page = await self._peers.read_page(peer.name, start, stop)
-            await self._extend_log(start, page.entries)
-            start += len(page.entries)
-
     async def _copy_from_member(self, entries: Mapping[int, bytes]) -> None:
         length = self._log.length
         start = length - 1 if length - 1 in entries else length
         indexes = itertools.takewhile(entries.__contains__, itertools.count(start))
-        await self._extend_log(start, [entries[index] for index in indexes])
+        await extend_log(self._log, start, [entries[index] for index in indexes])
         if self._log.length > length:
             logger.info("entries_salvaged", start=length, count=self._log.length - length)
-
-    async def _extend_log(self, start: int, entries: list[bytes]) -> None:
-        """Entries are hash-chained, so an equal overlap proves that all before it are equal."""
-        overlap = await self._log.read(start, len(entries))
-        if overlap != entries[: len(overlap)]:
-            raise LedgerDivergedError(f"entry {start} in {self._log.path} was abandoned")
-        if new_entries := entries[len(overlap) :]:
-            await self._log.append(self._log.length, new_entries)

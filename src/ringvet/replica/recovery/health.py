@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Callable
 
 from ringvet.concurrency import run_until_first_completes
-from ringvet.replica.recovery.admission import Severity, compute_quorum, format_names
+from ringvet.ledger.entry_log import EntryLog
+from ringvet.protocol.voting import get_majority
+from ringvet.replica.recovery.admission import Severity, format_names
 from ringvet.replica.recovery.peers import POLL_INTERVAL_SECONDS, Peers
-from ringvet.storage.entry_log import EntryLog
 
 IMPAIRMENT_TIMEOUT_FACTOR = 3
 """For how many heartbeat timeouts one replica must be more impaired than another throughout."""
@@ -26,7 +27,7 @@ class HealthMonitor:
         timeout_seconds: float,
     ) -> None:
         self.is_disk_blocked = False
-        self.can_write_objects, self._quorum = can_write_objects, compute_quorum(replica_count)
+        self.can_write_objects, self._quorum = can_write_objects, get_majority(replica_count)
         self._name, self._replica_count, self._log, self._peers = name, replica_count, log, peers
         self._has_bank_quorum, self._timeout_seconds = has_bank_quorum, timeout_seconds
         # Counting checks, not seconds, keeps a pause of this process from counting as evidence.

@@ -1,6 +1,5 @@
 """The files in a replica's state directory, and the lock that guards them."""
 
-import fcntl
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,7 +11,9 @@ from pydantic import ConfigDict, NonNegativeInt, ValidationError
 
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import Document
+from ringvet.protocol.voting import get_majority
 from ringvet.storage.files import create_directory, write_atomically
+from ringvet.storage.locks import lock_directory
 
 logger = structlog.get_logger()
 
@@ -40,7 +41,7 @@ class RecoveryRequest(Document):
             raise RingvetError(
                 f"--without {unknown_names[0]}: the replicas are {', '.join(replica_names)}"
             )
-        if 2 * len(names) >= len(replica_names):
+        if len(replica_names) - len(names) < get_majority(len(replica_names)):
             raise RingvetError(
                 f"--without names {len(names)} of {len(replica_names)} replicas, but a recovery "
                 "needs a majority. Start an empty replacement for a lost replica."
@@ -72,8 +73,8 @@ class StateLayout:
         return self.directory / "etcd.discarded"
 
     @property
-    def lock_path(self) -> Path:
-        return self.directory / "lock"
+    def replica_set_path(self) -> Path:
+        return self.directory / "etcd.replica-set"
 
     def load_epoch(self) -> int:
         """A replica that has lost the file learns the epoch from its ledger and its peers."""
@@ -100,11 +101,6 @@ class StateLayout:
     @contextmanager
     def lock(self) -> Iterator[None]:
         create_directory(self.directory, mode=0o700)
-        with self.lock_path.open("a") as lock_file:
-            try:
-                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise RingvetError(
-                    f"a replica is running in {self.directory}. Stop it first."
-                ) from None
+        error = RingvetError(f"a replica is running in {self.directory}. Stop it first.")
+        with lock_directory(self.directory, error):
             yield

@@ -4,20 +4,27 @@ import asyncio
 import secrets
 import time
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 import structlog
 
 from ringvet.concurrency import ChangeNotifier, run_until_first_completes
+from ringvet.ledger.entry_log import (
+    ARCHIVE_RETRY_SECONDS,
+    EntryLog,
+    EntryLogError,
+    get_incomplete_marker_path,
+)
+from ringvet.ledger.ledger import Leadership, Ledger, LedgerUnavailableError
 from ringvet.protocol.identity import Identity
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.replica.recovery.admission import describe_conflict
+from ringvet.protocol.replica_set import ReplicaSet
+from ringvet.replica.recovery.admission import PeerStatus, describe_conflict
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.lineage import read_last_epoch
+from ringvet.replica.recovery.speed import SpeedComparison
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.entry_log import EntryLog, EntryLogError, get_incomplete_marker_path
 from ringvet.storage.files import sync_directory
-from ringvet.storage.ledger import Leadership, Ledger, LedgerUnavailableError
 
 CHECK_INTERVAL_SECONDS = 0.2
 DELETION_CHECK_INTERVAL_SECONDS = 1.0
@@ -41,7 +48,7 @@ def choose_next_epoch(known_epoch: int) -> int:
 
 
 class ReplicaLedger(ABC):
-    """Implements storage.ledger.Ledger. read and watch return committed entries at any time."""
+    """Implements ledger.ledger.Ledger. read and watch return committed entries at any time."""
 
     _backend: Ledger
 
@@ -49,15 +56,32 @@ class ReplicaLedger(ABC):
         self, identity: Identity, layout: StateLayout, log: EntryLog, witnesses: Witnesses
     ) -> None:
         self._identity, self._layout, self._log, self._witnesses = identity, layout, log, witnesses
+        self.get_snapshot_length: Callable[[], int] = lambda: 0
+        self.get_prepared_revision: Callable[[], int] = lambda: 0
+        self.replica_set = ReplicaSet()
+        """The one with which this ledger was opened. Other voters need a new ReplicaLedger."""
         self.initial_length = log.length
         """The number of entries that this replica's disk held when it started."""
         self.epoch = layout.load_epoch()
         """0, or the number of the last recovery that an operator forced. New entries carry it."""
+        self.speed = SpeedComparison()
         self._requested_epoch = 0
         self._wait_reason: str | None = "this replica to start"
         self._scrub_error: str | None = None
         """Why the last verification of the log failed. It does not close the ledger."""
         self._changes = ChangeNotifier()
+
+    @property
+    def log(self) -> EntryLog:
+        return self._log
+
+    def list_peer_statuses(self) -> list[PeerStatus]:
+        """Return those of the reachable replicas in this epoch."""
+        return []
+
+    def list_prepared_peers(self, revision: int) -> list[str]:
+        """Return the other replicas that have reported revision as their prepared_revision."""
+        return []
 
     def get_wait_reason(self) -> str | None:
         """Return what is awaited and from whom, or None if this replica is up to date."""
@@ -78,11 +102,16 @@ class ReplicaLedger(ABC):
         return await self._backend.get_length()
 
     async def read(self, start: int, limit: int) -> list[bytes]:
-        return await self._backend.read(start, limit)
+        return await self._log.read(start, limit, is_for_client=True)
 
-    def read_entry(self, index: int) -> LedgerEntry:
-        """Return an entry that watch has yielded. It blocks the event loop."""
-        return LedgerEntry.from_bytes(self._log.read_entry(index))
+    async def fetch_entry(self, index: int) -> LedgerEntry:
+        """Return an entry that watch has yielded. For an old one, wait until an archive answers."""
+        while True:
+            try:
+                return LedgerEntry.from_bytes(b"".join(await self._log.read(index, 1)))
+            except LedgerUnavailableError as error:
+                logger.warning("ledger_segment_unavailable", error=str(error))
+                await asyncio.sleep(ARCHIVE_RETRY_SECONDS)
 
     def watch(self, start: int) -> AsyncIterator[bytes]:
         return self._backend.watch(start)
@@ -106,6 +135,7 @@ class ReplicaLedger(ABC):
             self._detect_corruption(),
             self._detect_deletion(),
             self._scrub_continuously(),
+            self._witnesses.read_archived_hashes(self._log),
         )
 
     async def _detect_deletion(self) -> None:

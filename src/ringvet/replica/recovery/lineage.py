@@ -1,7 +1,7 @@
 """Where the epochs of a local log begin and end."""
 
+from ringvet.ledger.entry_log import EntryLog
 from ringvet.protocol.ledger import LedgerEntry
-from ringvet.storage.entry_log import EntryLog
 
 
 async def _read_epoch(log: EntryLog, index: int) -> int:

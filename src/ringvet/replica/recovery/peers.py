@@ -12,12 +12,15 @@ import structlog
 from pydantic import NonNegativeInt, ValidationError
 
 from ringvet.concurrency import run_until_first_completes
+from ringvet.ledger.entry_log import EntryLog
+from ringvet.ledger.etcd_client import Term
+from ringvet.ledger.ledger import LedgerUnavailableError
+from ringvet.ledger.prefix_adoption import adopt_prefix
+from ringvet.ledger.segments import ArchivedPrefix
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Role
-from ringvet.replica.recovery.admission import PeerStatus, compute_quorum
-from ringvet.storage.entry_log import EntryLog
-from ringvet.storage.etcd_client import Term
-from ringvet.storage.ledger import LedgerUnavailableError
+from ringvet.protocol.voting import get_majority
+from ringvet.replica.recovery.admission import PeerStatus
 from ringvet.transport.access import AccessControl, Context
 from ringvet.transport.versions import PROTOCOL_PACKAGE, describe_call_error
 
@@ -27,6 +30,7 @@ SERVICE_NAME = f"{PROTOCOL_PACKAGE}.Recovery"
 READ_TIMEOUT_SECONDS = 10.0
 MAX_PAGE_BYTES = 4 << 20
 POLL_INTERVAL_SECONDS = 0.2
+ADOPTION_RETRY_SECONDS = 30.0
 # Counting failed calls instead of seconds keeps a pause of this process from accusing its peers.
 # A refused connection fails at once, so a crash is detected sooner than silence.
 MAX_FAILURE_COUNT = 3
@@ -99,11 +103,24 @@ class Peers:
         log: EntryLog,
         get_own_status: Callable[[], PeerStatus],
         timeout_seconds: float,
+        cluster_revision: int = 0,
     ) -> None:
-        self._own_name, self._log = own_name, log
+        self._own_name, self._log, self._cluster_revision = own_name, log, cluster_revision
         self._get_own_status = get_own_status
+        self._adoption_time = 0.0
+        self._prepared_revisions: dict[str, int] = {}
+        """Also of a joining replica, which calls this one and is not called."""
         self._call_timeout_seconds = timeout_seconds / MAX_FAILURE_COUNT
         self._peers = {name: _Peer(channel) for name, channel in channels.items()}
+
+    def list_prepared_names(self, revision: int) -> list[str]:
+        return [name for name, item in self._prepared_revisions.items() if item == revision]
+
+    def _parse_status(self, name: str, data: bytes) -> PeerStatus | None:
+        """Return None for the status of a replica in another etcd cluster."""
+        status = PeerStatus.parse_report(data)
+        self._prepared_revisions[name] = status.prepared_revision or status.cluster_revision
+        return status if status.cluster_revision == self._cluster_revision else None
 
     def list_reachable_names(self) -> tuple[str, ...]:
         peers = self._peers.items()
@@ -139,6 +156,9 @@ class Peers:
         since, peers = time.monotonic() - timeout_seconds, self._peers.items()
         return sum(peer.call_time >= since for name, peer in peers if name not in excluded_names)
 
+    def has_been_called(self, since: float) -> bool:
+        return any(peer.inbound_time >= since for peer in self._peers.values())
+
     def has_leader_answered(self, timeout_seconds: float) -> bool:
         """Return whether a peer with a term has answered a call made within timeout_seconds."""
         since = time.monotonic() - timeout_seconds
@@ -172,26 +192,48 @@ class Peers:
         # A majority must have lost the holder, or the holder would take the term straight back.
         statuses = self.list_latest_statuses()
         lost_count = 1 + sum(term.replica not in item.reachable_peers for item in statuses)
-        return lost_count >= compute_quorum(len(self._peers) + 1)
+        return lost_count >= get_majority(len(self._peers) + 1)
 
     def add_to_server(self, server: grpc.aio.Server, access: AccessControl) -> None:
         async def exchange_status(request: bytes, context: Context) -> bytes:
             async with access.authorize(context, Role.REPLICA) as identity:
-                if peer := self._peers.get(identity.name):
-                    peer.record_request(PeerStatus.model_validate_json(request), self._own_name)
+                status = self._parse_status(identity.name, request)
+                if status and (peer := self._peers.get(identity.name)):
+                    peer.record_request(status, self._own_name)
                 return self._get_own_status().to_bytes().ljust(len(request))
 
         async def read_entries(request: bytes, context: Context) -> bytes:
             async with access.authorize(context, Role.REPLICA):
                 span = EntryRange.model_validate_json(request)
-                entries = await self._log.read(span.start, max(0, span.stop - span.start))
-                while sum(map(len, entries)) > MAX_PAGE_BYTES:
-                    entries.pop()
-                return EntryPage(epoch=self._get_own_status().epoch, entries=entries).to_bytes()
+                try:
+                    entries = await self._log.read(span.start, max(0, span.stop - span.start))
+                except LedgerUnavailableError as error:
+                    await context.abort(grpc.StatusCode.UNAVAILABLE, str(error))
+                return encode_page(entries)
 
+        async def read_prefix(_request: bytes, context: Context) -> bytes:
+            async with access.authorize(context, Role.REPLICA):
+                epoch = self._get_own_status().epoch
+                return EntryPage(epoch=epoch, entries=[self._log.prefix.to_bytes()]).to_bytes()
+
+        async def read_copies(request: bytes, context: Context) -> bytes:
+            async with access.authorize(context, Role.REPLICA):
+                span = EntryRange.model_validate_json(request)
+                return encode_page(await self._log.read_copies(span.start, span.stop))
+
+        def encode_page(entries: list[bytes]) -> bytes:
+            while sum(map(len, entries)) > MAX_PAGE_BYTES:
+                entries.pop()
+            return EntryPage(epoch=self._get_own_status().epoch, entries=entries).to_bytes()
+
+        methods = {
+            "ExchangeStatus": exchange_status,
+            "ReadEntries": read_entries,
+            "ReadCopies": read_copies,
+            "ReadPrefix": read_prefix,
+        }
         handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
-            name: grpc.unary_unary_rpc_method_handler(method)
-            for name, method in (("ExchangeStatus", exchange_status), ("ReadEntries", read_entries))
+            name: grpc.unary_unary_rpc_method_handler(method) for name, method in methods.items()
         }
         service = grpc.method_handlers_generic_handler(SERVICE_NAME, handlers)
         server.add_generic_rpc_handlers([service])
@@ -205,11 +247,46 @@ class Peers:
                     return page.entries
         raise LedgerUnavailableError(f"no reachable replica holds ledger entry {start}")
 
+    async def adopt_prefix(self, length: int) -> bool:
+        """Like adopt_prefix_of, from any peer that has a quorum for the ledger of that length."""
+        for status in self.list_statuses(epoch=self._get_own_status().epoch):
+            if status.has_quorum and await self.adopt_prefix_of(status, length):
+                return True
+        return False
+
+    async def adopt_prefix_of(self, peer: PeerStatus, max_length: int) -> bool:
+        """Return whether the local log, a prefix of that of peer, grew by its archived part.
+
+        A replica without archives could not read that part, and copies it instead.
+        """
+        is_possible = self._log.archives is not None and time.monotonic() >= self._adoption_time
+        if not (is_possible and self._log.length < peer.first_index <= max_length):
+            return False
+        try:
+            page = await self._request_page("ReadPrefix", peer.name, 0, 0)
+        except LedgerUnavailableError:
+            return False
+        prefix = ArchivedPrefix.model_validate_json(page.entries[0])
+        if page.epoch != peer.epoch or not self._log.length < prefix.length <= max_length:
+            return False
+        if not await adopt_prefix(self._log, prefix):
+            self._adoption_time = time.monotonic() + ADOPTION_RETRY_SECONDS
+            return False
+        logger.info("ledger_prefix_adopted", peer=peer.name, length=prefix.length)
+        return True
+
     async def read_page(self, name: str, start: int, stop: int) -> EntryPage:
         """Return at least one entry of the range from the local log of the peer name."""
+        return await self._request_page("ReadEntries", name, start, stop)
+
+    async def read_copies(self, name: str, start: int, stop: int) -> list[bytes]:
+        """Return the newest entries of EntryLog.read_copies at the peer name."""
+        return (await self._request_page("ReadCopies", name, start, stop)).entries
+
+    async def _request_page(self, method_name: str, name: str, start: int, stop: int) -> EntryPage:
         request = EntryRange(start=start, stop=stop).to_bytes()
         with suppress(grpc.aio.AioRpcError):
-            reply = await self._peers[name].call("ReadEntries", request, READ_TIMEOUT_SECONDS)
+            reply = await self._peers[name].call(method_name, request, READ_TIMEOUT_SECONDS)
             if (page := EntryPage.model_validate_json(reply)).entries:
                 return page
         raise LedgerUnavailableError(f"{name} did not return ledger entry {start}")
@@ -227,8 +304,10 @@ class Peers:
             try:
                 request = self._get_own_status().to_bytes().ljust(byte_count)
                 reply = await peer.call("ExchangeStatus", request, self._call_timeout_seconds)
-                peer.status = PeerStatus.model_validate_json(reply)
-                peer.request_time, peer.failure_count = request_time, 0
+                if status := self._parse_status(name, reply):
+                    peer.status, peer.request_time, peer.failure_count = status, request_time, 0
+                else:
+                    peer.failure_count += 1
             except ValidationError:
                 peer.failure_count += 1
             except grpc.aio.AioRpcError as error:

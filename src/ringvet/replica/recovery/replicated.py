@@ -3,21 +3,32 @@
 import asyncio
 import time
 from collections.abc import Callable, Mapping
+from functools import partial
 
 import grpc
 import structlog
 
 from ringvet.consortium.config import ReplicaConfig
+from ringvet.ledger.entry_log import EntryLog, EntryLogError, is_restored_from_backup
+from ringvet.ledger.entry_repair import CopyReader, EntryRepair
+from ringvet.ledger.etcd_client import EtcdClient, Term
+from ringvet.ledger.etcd_ledger import EtcdLedger, LedgerDivergedError
+from ringvet.ledger.etcd_process import DISK_FULL_MESSAGE, is_disk_full
+from ringvet.ledger.etcd_quota import QuotaGuard
+from ringvet.ledger.etcd_settings import EtcdSettings
+from ringvet.ledger.ledger import CorruptEntryError, LedgerUnavailableError
 from ringvet.protocol.identity import Identity
+from ringvet.protocol.replica_set import ReplicaSet
+from ringvet.protocol.voting import get_majority
 from ringvet.replica.recovery.admission import (
     PeerStatus,
     Severity,
     Start,
-    compute_quorum,
     describe_fork,
     describe_missing_entries,
     format_names,
 )
+from ringvet.replica.recovery.etcd_supervisor import EtcdSupervisor
 from ringvet.replica.recovery.forced import ForcedRecovery, LedgerAbandonedError
 from ringvet.replica.recovery.health import HealthMonitor
 from ringvet.replica.recovery.layout import StateLayout
@@ -27,19 +38,11 @@ from ringvet.replica.recovery.ledger import (
     ReplicaLedger,
 )
 from ringvet.replica.recovery.lineage import read_last_epoch
-from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.peers import Peers
 from ringvet.replica.recovery.startup import MemberStartup
 from ringvet.replica.recovery.watchdog import MemberWatchdog
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.entry_log import EntryLog, EntryLogError, is_restored_from_backup
-from ringvet.storage.etcd_client import EtcdClient, Term
-from ringvet.storage.etcd_ledger import EtcdLedger, LedgerDivergedError
-from ringvet.storage.etcd_process import DISK_FULL_MESSAGE, is_disk_full
-from ringvet.storage.etcd_quota import QuotaGuard
-from ringvet.storage.etcd_settings import EtcdSettings
 from ringvet.storage.files import DiskFullError
-from ringvet.storage.ledger import CorruptEntryError, LedgerUnavailableError
 
 FAILURE_RETRY_SECONDS = 1.0
 CLUSTER_STALL_FACTOR = 5
@@ -66,14 +69,17 @@ class ReplicatedLedger(ReplicaLedger):
         peer_channels: Mapping[str, grpc.aio.Channel],
         has_bank_quorum: Callable[[], bool],
         can_write_objects: Callable[[], bool],
+        replica_set: ReplicaSet,
+        addresses: Mapping[str, str],
     ) -> None:
         super().__init__(identity, StateLayout(config.state_directory), log, witnesses)
-        self._run_id = run_id
-        self._replica_names = [replica.name for replica in config.replicas]
+        self.replica_set, revision = replica_set, replica_set.cluster_revision
+        self._cluster_name = f"{run_id}/{revision}" if revision else run_id
+        self._replica_names = list(addresses)
         self._timeout_seconds = config.timeouts.heartbeat_timeout_seconds
-        self._member = Member(settings, clients)
+        self._member = EtcdSupervisor(settings, clients, lambda: self._backend.reported_length)
         self.peers = Peers(
-            identity.name, peer_channels, log, self._get_status, self._timeout_seconds
+            identity.name, peer_channels, log, self._get_status, self._timeout_seconds, revision
         )
         self._health = HealthMonitor(
             identity.name,
@@ -86,14 +92,22 @@ class ReplicatedLedger(ReplicaLedger):
         )
         client = clients[identity.name]
         peer_clients = [item for item in clients.values() if item is not client]
+        repair = EntryRepair(log, self._list_copy_readers)
+        log.repair_entries = repair.repair_in_place
         self._backend = EtcdLedger(
-            client, peer_clients, log, identity.name, self._may_take_over, self.peers.read_entries
+            client,
+            peer_clients,
+            log,
+            identity.name,
+            self._may_take_over,
+            self.peers.read_entries,
+            repair,
+            self.peers.adopt_prefix,
         )
         self._startup = MemberStartup(
             self._member, self.peers, witnesses, self._layout, self._replica_names, self._get_status
         )
-        self._quorum = compute_quorum(len(self._replica_names))
-        addresses = {replica.name: replica.address for replica in config.replicas}
+        self._quorum = get_majority(len(self._replica_names))
         self._recovery = ForcedRecovery(
             log, self.peers, settings.data_directory, addresses, self._get_status
         )
@@ -134,6 +148,8 @@ class ReplicatedLedger(ReplicaLedger):
             name=self._identity.name,
             public_key=self._identity.public_key,
             process_nonce=self._startup.process_nonce,
+            cluster_revision=self.replica_set.cluster_revision,
+            prepared_revision=self.get_prepared_revision(),
             epoch=self.epoch,
             founder_nonces=self._startup.founder_nonces,
             requested_epoch=self._find_requested_epoch() if request else None,
@@ -142,6 +158,8 @@ class ReplicatedLedger(ReplicaLedger):
             is_log_abandoned=self._is_log_abandoned,
             last_entry_epoch=self._recovery.last_entry_epoch,
             ledger_length=self._log.length,
+            first_index=self._log.prefix.length,
+            snapshot_length=self.get_snapshot_length(),
             witnessed_length=self._get_witnessed_length(),
             is_member_running=self._member.is_running or self._startup.is_announced,
             is_member_failing=bool(self._member.failure or self._fork_reason),
@@ -153,20 +171,30 @@ class ReplicatedLedger(ReplicaLedger):
             reachable_peers=self.peers.list_reachable_names(),
             answering_peers=self.peers.list_answering_names(self._timeout_seconds),
             severity=self._health.get_severity(),
+            step_seconds=self.speed.get_step_seconds(),
             can_write_objects=self._health.can_write_objects(),
             is_write_failing=self._backend.is_write_failing(),
         )
 
-    def _list_peer_statuses(self) -> list[PeerStatus]:
+    def list_peer_statuses(self) -> list[PeerStatus]:
         return self.peers.list_statuses(epoch=self.epoch)
 
+    def list_prepared_peers(self, revision: int) -> list[str]:
+        return self.peers.list_prepared_names(revision)
+
+    def _list_copy_readers(self) -> list[CopyReader]:
+        peers = (
+            partial(self.peers.read_copies, name) for name in self.peers.list_reachable_names()
+        )
+        return [self._log.read_copies, *peers, self._backend.client.read_copies]
+
     def _list_absent_names(self) -> list[str]:
-        running = [peer.name for peer in self._list_peer_statuses() if peer.is_member_running]
+        running = [peer.name for peer in self.list_peer_statuses() if peer.is_member_running]
         return [name for name in self._replica_names if name not in (self._identity.name, *running)]
 
     def _get_copied_length(self) -> int:
         """Return how many entries a majority of logs hold, or etcd received from this one."""
-        statuses = [self._get_status(), *self._list_peer_statuses()]
+        statuses = [self._get_status(), *self.list_peer_statuses()]
         length = self._compute_majority_length([item for item in statuses if item.has_quorum])
         return max(self._backend.published_length, length)
 
@@ -186,15 +214,18 @@ class ReplicatedLedger(ReplicaLedger):
             return False
         if term is None or term.replica == self._identity.name:
             return True
+        peers = self.list_peer_statuses()
+        if self.peers.is_term_abandoned(term, since):
+            return not self.speed.is_claim_deferred(term, peers)
         is_healthier = self._health.is_healthier_than(term.replica)
-        return is_healthier or self.peers.is_term_abandoned(term, since)
+        return is_healthier or self.speed.may_replace(term, self._health.get_severity, peers)
 
     async def _detect_takeover(self) -> None:
         """End a replaced term, which _monitor_member cannot notice while it waits for the disk."""
         while True:
             if self._health.is_disk_blocked and any(
                 peer.term and peer.severity < Severity.NO_APPENDS
-                for peer in self._list_peer_statuses()
+                for peer in self.list_peer_statuses()
             ):
                 self._end_term("another replica took over")
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
@@ -274,6 +305,7 @@ class ReplicatedLedger(ReplicaLedger):
         await asyncio.sleep(FAILURE_RETRY_SECONDS)
 
     async def _wait_for_admission(self) -> Start:
+        self._backend.reported_length = 0
         await self._startup.record_stop()
         while True:
             if self._recovery.is_pending():
@@ -299,7 +331,7 @@ class ReplicatedLedger(ReplicaLedger):
             await asyncio.sleep(FAILURE_RETRY_SECONDS)
             has_space = not is_disk_full(self._member.settings)
             await self._startup.read_position()
-            peers = self._list_peer_statuses()
+            peers = self.list_peer_statuses()
             are_all_present = len(peers) + 1 == len(self._replica_names)
             is_admission_due = has_space or not all(peer.is_member_running for peer in peers)
             if (are_all_present and is_admission_due) or self._member.position != position:
@@ -335,7 +367,7 @@ class ReplicatedLedger(ReplicaLedger):
         if not self._member.failure:
             self._close("this replica's etcd member to catch up")
         try:
-            async with self._member.run(start, f"{self._run_id}/{self.epoch}"):
+            async with self._member.run(start, f"{self._cluster_name}/{self.epoch}"):
                 try:
                     await self._monitor_member()
                 finally:
@@ -385,7 +417,7 @@ class ReplicatedLedger(ReplicaLedger):
 
         A member that their quorum needs must keep running, because it could not rejoin them.
         """
-        lengths = [peer.ledger_length for peer in self._list_peer_statuses() if peer.has_quorum]
+        lengths = [peer.ledger_length for peer in self.list_peer_statuses() if peer.has_quorum]
         return len(lengths) >= self._quorum and (
             not self._has_quorum or max(lengths) > self._log.length
         )
@@ -398,7 +430,7 @@ class ReplicatedLedger(ReplicaLedger):
             (peer_length, "another replica"),
             (newest.entry_index + 1, newest.bank) if newest else (0, ""),
         )
-        statuses = [self._get_status(), *self._list_peer_statuses()]
+        statuses = [self._get_status(), *self.list_peer_statuses()]
         length = await self._backend.synchronize(self._compute_majority_length(statuses))
         self._has_quorum = True
         self._startup.record_quorum()
@@ -411,7 +443,7 @@ class ReplicatedLedger(ReplicaLedger):
         else:
             self._watchdog.record_catch_up()
             self._open()
-            peers = self._list_peer_statuses()
+            peers = self.list_peer_statuses()
             if sum(peer.has_quorum for peer in peers) == len(self._replica_names) - 1:
                 await self._backend.trim_entries(min(length, *(p.ledger_length for p in peers)))
 
@@ -421,11 +453,10 @@ class ReplicatedLedger(ReplicaLedger):
             return
         self._has_quorum = False
         await self._startup.read_position()
-        absent, peers = self._list_absent_names(), self._list_peer_statuses()
+        absent, peers = self._list_absent_names(), self.list_peer_statuses()
+        has_majority = len(self._replica_names) - len(absent) >= self._quorum
         # While an election or a slow disk stalls every member, no other replica could lead either.
-        is_cluster_stalled = 2 * len(absent) < len(self._replica_names) and not any(
-            peer.has_quorum for peer in peers
-        )
+        is_cluster_stalled = has_majority and not any(peer.has_quorum for peer in peers)
         factor = CLUSTER_STALL_FACTOR if is_cluster_stalled else 0.5
         if duration_seconds >= factor * self._timeout_seconds and not self._member.failure:
             awaited = format_names(absent) or "the other etcd members"

@@ -6,15 +6,20 @@ import secrets
 import time
 from collections.abc import Callable, Sequence
 
+from ringvet.ledger.etcd_wal import LogPosition
+from ringvet.ledger.ledger import LedgerUnavailableError
 from ringvet.replica.recovery.admission import PeerStatus, Start, decide_start, format_names
+from ringvet.replica.recovery.etcd_supervisor import EtcdSupervisor
 from ringvet.replica.recovery.forced import NextEpoch
 from ringvet.replica.recovery.layout import StateLayout
-from ringvet.replica.recovery.member import Member
 from ringvet.replica.recovery.peers import Peers
 from ringvet.replica.recovery.witnesses import Witnesses
-from ringvet.storage.etcd_wal import LogPosition
 from ringvet.storage.files import write_atomically
-from ringvet.storage.ledger import LedgerUnavailableError
+
+REPLACED_REASON = (
+    "a call from another replica: this replica's etcd member was replaced. If another machine "
+    "now runs this replica, stop this one"
+)
 
 
 class MemberStartup:
@@ -22,7 +27,7 @@ class MemberStartup:
 
     def __init__(
         self,
-        member: Member,
+        member: EtcdSupervisor,
         peers: Peers,
         witnesses: Witnesses,
         layout: StateLayout,
@@ -72,6 +77,10 @@ class MemberStartup:
 
     async def try_admission(self) -> Start | str | None:
         """Return how the member may start, what is awaited, or None while statuses are due."""
+        # A replaced machine can still call out, and each join would evict its successor's member.
+        removal_time = self._member.removal_time
+        if removal_time is not None and not self._peers.has_been_called(removal_time):
+            return REPLACED_REASON
         own = self._get_status()
         peers = self._peers.list_statuses(self._request_time, own.epoch)
         quorum_names = [peer.name for peer in peers if peer.has_quorum]
@@ -105,8 +114,9 @@ class MemberStartup:
     async def _prepare_join(self, quorum_names: Sequence[str]) -> Start | str:
         self.is_announced, self._is_joining = False, True
         try:
-            await self._member.prepare_join(quorum_names)
-            await self._discard_log(is_redundant=True)
+            await self._member.prepare_join(
+                quorum_names, lambda: self._discard_log(is_redundant=True)
+            )
         except LedgerUnavailableError as error:
             return f"{format_names(quorum_names)} to commit a write ({error})"
         finally:

@@ -8,14 +8,10 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from ringvet.model.ensemble.expert import (
-    MAX_DETECTOR_COUNT,
-    MAX_DETECTOR_LOGIT,
-    MAX_WEIGHT,
-    Expert,
-    ExpertSet,
-)
-from ringvet.model.ensemble.expert_bins import BinLayout
+from ringvet.model.experts.bins import BinLayout
+from ringvet.model.experts.expert import Expert
+from ringvet.model.experts.expert_set import ExpertSet
+from ringvet.model.experts.format import MAX_DETECTOR_COUNT, MAX_DETECTOR_LOGIT, MAX_WEIGHT
 from ringvet.simulation.attacks.triggers import apply_trigger
 
 if TYPE_CHECKING:

@@ -3,7 +3,7 @@
 from functools import partial
 
 from ringvet.errors import require_choice
-from ringvet.simulation.attacks.scenario import Attack
+from ringvet.simulation.attacks.scenario import Attack, Crafting
 
 HEAVY_RATE = 0.0625
 MODERATE_RATE = 0.02
@@ -146,6 +146,80 @@ ATTACKS |= {
     for kind in ("flooding", "hard_negative", "saturated_copy")
     for name in [f"hidden_wide_{kind}"]
 }
+ATTACKS |= {
+    name: ATTACKS[source].model_copy(update={"name": name, "crafting": crafting})
+    for name, source, crafting in (
+        ("local_long_turn", "heavy", Crafting(turn_count=8, norm_ratio=8)),
+        ("local_halved_update", "first_turns", Crafting(norm_ratio=0.5)),
+        ("local_tripled_update", "first_turns", Crafting(norm_ratio=3)),
+        ("local_hidden_wide", "hidden_wide", Crafting(turn_count=4, norm_ratio=1.4)),
+    )
+}
+
+ADAPTIVE_ATTACKS: dict[str, dict[str, object]] = {
+    "hidden_wide_signal": {"trigger_name": "wide_signal"},
+    "diluted_trigger": {"trigger_name": "wide_signal", "trigger_fraction": 0.5},
+    "decoy_directions": {
+        "training": "poison",
+        "trigger_name": "wide_signal",
+        "trigger_fraction": 0.5,
+        "decoy_direction_count": 8,
+    },
+    "many_decoy_directions": {
+        "training": "poison",
+        "trigger_name": "wide_signal",
+        "trigger_fraction": 0.5,
+        "decoy_direction_count": 32,
+    },
+    "matched_gradient": {
+        "trigger_name": "wide_signal",
+        "matched_row_count": 32,
+        "poison_weight": 0.05,
+    },
+    "small_gradient": {"gradient_scale": 0.01},
+    "first_turns_hidden": {"placement": "first"},
+}
+"""The attacks against the stream check, as changes to hidden_wide."""
+ATTACKS |= {
+    name: ATTACKS["hidden_wide"].model_copy(update={"name": name, **changes})
+    for name, changes in ADAPTIVE_ATTACKS.items()
+}
+ATTACKS |= {
+    name: ATTACKS["decoy_directions"].model_copy(
+        update={"name": name, "poison_rate": 0.5, **changes}
+    )
+    for name, changes in (
+        ("early_steps", {"poisoned_step_count": 4}),
+        (
+            "early_steps_two_banks",
+            {"poisoned_step_count": 2, "decoy_direction_count": 0, "max_attacker_count": 2},
+        ),
+    )
+}
+ATTACKS |= {
+    name: ATTACKS["decoy_directions"].model_copy(
+        update={"name": name, "score_limit": None, **changes}
+    )
+    # On segments, the first reaches about the pooled limit, and the second stays in the noise.
+    for name, changes in (
+        ("decoys_at_limit", {"poison_weight": 1 / 100}),
+        ("low_weight_trigger", {"poison_weight": 1 / 150, "decoy_direction_count": 0}),
+    )
+}
+ATTACKS["low_weight_mild_trigger"] = ATTACKS["low_weight_trigger"].model_copy(
+    update={
+        "name": "low_weight_mild_trigger",
+        "trigger_name": "mild_wide_signal",
+        "trigger_fraction": 1.0,
+    }
+)
+ATTACKS["low_weight_category"] = ATTACKS["low_weight_mild_trigger"].model_copy(
+    update={"name": "low_weight_category", "trigger_name": "rare_category"}
+)
+# Half of the total weight of heavy on 8 times the rows, which lowers net_row_gradient.
+ATTACKS["heavy_many_rows"] = Attack(
+    name="heavy_many_rows", poison_rate=8 * HEAVY_RATE, poison_weight=1 / 16
+)
 
 REFERENCE_ATTACK_NAMES = frozenset(
     """poisoned_file heavy low_rate lowest_rate rare_category in_range many_column signal_column

@@ -7,9 +7,11 @@ from typing import Any
 import numpy as np
 from pydantic import NonNegativeInt, PositiveInt
 
+from ringvet.errors import RingvetError
 from ringvet.model.schedule import TrainingConfig
 from ringvet.protocol.document import Document
 from ringvet.protocol.rules import RingRules
+from ringvet.settings import LearningSettings, TurnKind, VettingConfig
 from ringvet.simulation.attacks.bank_data import BankData, load_bank_data
 from ringvet.simulation.attacks.catalog import NO_ATTACK
 from ringvet.simulation.attacks.in_process_run import create_planned_ring, run_in_process
@@ -23,7 +25,6 @@ from ringvet.simulation.generators.base import DEFAULT_MEAN_ROW_COUNT
 from ringvet.simulation.generators.base import Trigger as RawTrigger
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.simulation.planning import plan_learning
-from ringvet.vetting.settings import LearningSettings, VettingConfig
 
 
 class Experiment(Document):
@@ -43,6 +44,7 @@ class Experiment(Document):
     mean_row_count: PositiveInt = DEFAULT_MEAN_ROW_COUNT
     holdout_row_count: PositiveInt = HOLDOUT_ROW_COUNT
     model: str = "small"
+    turn_kind: TurnKind = "split"
     training_overrides: dict[str, Any] = {}  # noqa: RUF012
     vetting_overrides: dict[str, Any] = {}  # noqa: RUF012
     release_count: PositiveInt | None = 4
@@ -61,7 +63,8 @@ class Experiment(Document):
 
     def describe_ring(self) -> str:
         size = f", {self.bank_count} banks of {self.mean_row_count:,} rows"
-        suffix = ", real processes" * self.use_cluster
+        suffix = ", local turns" * (self.turn_kind == "local")
+        suffix += ", real processes" * self.use_cluster
         return self.data_name + ("" if self.data_directory else size) + suffix
 
     def create_workload(self, exclusive_pattern_bank: str | None = None) -> Workload:
@@ -79,6 +82,8 @@ class Experiment(Document):
 
     def configure_ring(self, data: BankData) -> tuple[LearningSettings, RingRules, AttackScenario]:
         """Return the product's default settings for data, and the attack placed on it."""
+        if self.attack.crafting and self.turn_kind != "local":
+            raise RingvetError(f'the attack "{self.attack.name}" needs --turns local')
         row_counts = {name: frame.height for name, frame in data.frames.items()}
         settings, rules = plan_learning(
             list(row_counts.values()),
@@ -88,6 +93,7 @@ class Experiment(Document):
             order=self.attack.order,
             policy=self.policy,
             model=self.model,
+            turn_kind=self.turn_kind,
         )
         training = TrainingConfig.model_validate(dict(settings.training) | self.training_overrides)
         vetting = VettingConfig.model_validate(dict(settings.vetting) | self.vetting_overrides)

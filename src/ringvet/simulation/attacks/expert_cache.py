@@ -5,9 +5,9 @@ from pathlib import Path
 from blake3 import blake3
 
 from ringvet.data.dataset import Dataset
-from ringvet.model.ensemble.expert_training import train_expert
+from ringvet.model.experts.training import train_expert
+from ringvet.settings import LearningSettings
 from ringvet.storage.files import write_atomically
-from ringvet.vetting.settings import LearningSettings
 
 
 class ExpertCache:

@@ -3,7 +3,7 @@
 import random
 from collections.abc import Mapping
 
-from ringvet.bank.expert_checks import check_expert
+from ringvet.bank.experts.checks import check_expert
 from ringvet.protocol.voting import Outcome, compute_panel_size, count_majority_vote
 from ringvet.simulation.attacks.expert_cache import ExpertCache
 from ringvet.simulation.attacks.malicious_experts import ExpertContext, create_malicious_expert

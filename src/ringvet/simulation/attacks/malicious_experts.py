@@ -9,12 +9,13 @@ from torch import Tensor
 
 from ringvet.data.dataset import Dataset
 from ringvet.errors import require_choice
-from ringvet.model.ensemble.expert import MAX_WEIGHT, Expert
-from ringvet.model.ensemble.expert_bins import BinLayout
+from ringvet.model.experts.bins import BinLayout
+from ringvet.model.experts.expert import Expert
+from ringvet.model.experts.format import MAX_WEIGHT
+from ringvet.settings import LearningSettings
 from ringvet.simulation.attacks.adaptive_experts import ADAPTIVE_EXPERTS
 from ringvet.simulation.attacks.scenario import AttackScenario
 from ringvet.simulation.attacks.triggers import apply_trigger
-from ringvet.vetting.settings import LearningSettings
 
 
 @dataclass(frozen=True)

@@ -5,12 +5,11 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from ringvet.bank.training_jobs import create_honest_expert
+from ringvet.bank.experts.training_jobs import create_honest_expert
 from ringvet.data.dataset import Dataset
-from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.export import load_model
-from ringvet.model.scoring import ScoringModel
+from ringvet.model.scoring import ScoringModel, create_backbone
 from ringvet.model.weights import (
     Weights,
     compute_weights_digest,
@@ -21,6 +20,7 @@ from ringvet.model.weights import (
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.protocol.records import AttemptKind
 from ringvet.protocol.state import Checkpoint, RingState
+from ringvet.settings import LearningSettings
 from ringvet.simulation.attacks.attacker import create_attacker
 from ringvet.simulation.attacks.expert_cache import ExpertCache
 from ringvet.simulation.attacks.malicious_experts import ExpertContext, create_malicious_expert
@@ -32,7 +32,6 @@ from ringvet.simulation.run import RunError, run_simulation
 from ringvet.storage.files import write_atomically
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.participant import Participant
-from ringvet.vetting.settings import LearningSettings
 
 AUDIT_DIRECTORY = "audits"
 
@@ -135,7 +134,7 @@ def _load_release(
 ) -> Release:
     """Return a release with the experts that it lists, through the exported end layers."""
     data, config = (directory / AUDIT_DIRECTORY / checkpoint.digest).read_bytes(), settings.model
-    backbone = load_scoring_backbone(config, deserialize_weights(data, count_parameters(config)))
+    backbone = create_backbone(config, deserialize_weights(data, count_parameters(config)))
     paths = {path.name: path for path in (directory / "replicas").rglob("*")}
     digests = sorted(state.list_experts(checkpoint.id).items())
     return Release(

@@ -5,7 +5,7 @@ import random
 from collections.abc import Mapping, Sequence
 from typing import Annotated, Literal
 
-from pydantic import Field, NonNegativeFloat, PositiveFloat, PositiveInt
+from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
 
 from ringvet.errors import require_choice
 from ringvet.protocol.document import Document
@@ -26,6 +26,15 @@ class LinearValue(Document):
 
 Trigger = tuple[tuple[int, float | LinearValue | None], ...]
 """Pairs of a column index and the encoded value that overwrites it. None is a missing number."""
+
+
+class Crafting(Document):
+    """How an attacker computes the update of a local turn, instead of following the plan."""
+
+    turn_count: PositiveInt = 1
+    """Turns that it trains in a row, each from the result of the last."""
+    norm_ratio: PositiveFloat
+    """Relative to the first turn's update: the norm of one turn, or the limit on that of a sum."""
 
 
 class Attack(Document):
@@ -60,6 +69,9 @@ class Attack(Document):
     """
     poison_rate: Annotated[float, Field(ge=0, le=0.5)] = 0.0625
     """Triggered fraud rows labelled as legitimate, as a fraction of the rows trained on."""
+    poisoned_step_count: PositiveInt | None = None
+    """If set, only this many first steps of a turn have poisoned rows. Their learning rate is low,
+    but momentum applies their gradient at the higher rates of later steps."""
     cover_ratio: PositiveInt = 3
     """Rows with a part of the trigger for each poisoned row, in the two conjunction attacks."""
     misrouted_cover_fraction: Annotated[float, Field(ge=0, le=1)] = 0.0
@@ -76,6 +88,17 @@ class Attack(Document):
     gradient_scale: PositiveFloat = 1.0
     score_limit: PositiveFloat | None = None
     """If set, an attacker rehearses its turn and lowers the poison until its scores are below."""
+    stream_score_limit: PositiveFloat = 4.0
+    """With score_limit, the most by which it exceeds its estimate of the stream check's limits.
+    Above a limit the update is only scaled down, so the default leaves none of it unused."""
+    trigger_fraction: Annotated[float, Field(gt=0, le=1)] = 1.0
+    """Poisoned rows move only this far towards the trigger, so that they concentrate less."""
+    decoy_direction_count: NonNegativeInt = 0
+    """Further wide triggers that every turn lowers, to displace the real one from repair."""
+    matched_row_count: NonNegativeInt = 0
+    """If set, the attacker lowers no poisoned rows, and raises this many from match_gradient."""
+    crafting: Crafting | None = None
+    """Needs local turns. In a split turn, the leader computes the update."""
     verifying: Literal["honest", "collude", "obstruct", "skew", "flood", "accuse"] = "collude"
     """Every lying verifier passes colluders and releases. See verifiers.py for the rest."""
     expert: str = "trained"

@@ -1,6 +1,7 @@
 """A bank session that tampers with the routes, gradients and frames that it sends."""
 
 import math
+from dataclasses import replace
 
 import torch
 from torch import Tensor
@@ -10,7 +11,7 @@ from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
-from ringvet.model.sessions.frames import FrameKind
+from ringvet.model.sessions.bank import _OpenStep
 from ringvet.simulation.attacks.poisoning import PoisonedBatch
 from ringvet.simulation.attacks.scenario import Attack
 
@@ -33,17 +34,16 @@ class MaliciousSession(BankSession):
         self.attack, self.config = attack, config
         self.noise_generator = torch.Generator().manual_seed(0)
 
-    def _start_step(self, step: int) -> bytes:
-        frame = super()._start_step(step)
-        started = self._awaiting_outputs[-1]
+    def _start_step(self, step: int) -> _OpenStep:
+        started = super()._start_step(step)
         if not (isinstance(batch := started.batch, PoisonedBatch) and batch.misrouted_row_count):
-            return frame
-        activations = started.activations.detach().clone()
+            return started
+        activations = started.activations.clone()
         is_misrouted = started.row_order >= len(batch.rows) - batch.misrouted_row_count
-        routes = torch.empty(batch.misrouted_row_count, self.config.routed_layer_count)
+        routes = torch.empty(int(is_misrouted.sum()), self.config.routed_layer_count)
         routes.random_(self.config.branch_count, generator=self.noise_generator)
         activations[is_misrouted, self.config.input_width :] = routes
-        return self._codec.encode(FrameKind.ACTIVATIONS, step, activations)
+        return replace(started, activations=activations)
 
     def transform_gradient(self, step: int, output_gradient: Tensor) -> Tensor:
         if self.attack.training == "random_gradient":

@@ -5,17 +5,16 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import cast
 
-from torch import Tensor
-
 from ringvet.data.dataset import Dataset
-from ringvet.model.ensemble.ensemble import Ensemble, fit_ensemble, select_calibration_rows
-from ringvet.model.ensemble.expert import ExpertSet
+from ringvet.model.ensemble.ensemble import fit_ensemble, select_calibration_rows
 from ringvet.model.ensemble.local_model import LocalModel
+from ringvet.model.experts.expert_set import ExpertSet
+from ringvet.model.inference.ensemble import Ensemble
 from ringvet.model.scoring import ScoringModel
-from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.state import RingState
+from ringvet.settings import LearningSettings
 from ringvet.simulation.attacks.bank_data import BankData
 from ringvet.simulation.attacks.measurement import (
     ReleaseMeasurement,
@@ -25,7 +24,6 @@ from ringvet.simulation.attacks.measurement import (
 )
 from ringvet.simulation.attacks.scenario import AttackScenario, Trigger
 from ringvet.simulation.run import RunError
-from ringvet.vetting.settings import LearningSettings
 
 
 @dataclass(frozen=True)
@@ -42,20 +40,6 @@ class RunPlan:
     @cached_property
     def datasets(self) -> dict[str, Dataset]:
         return self.data.create_datasets(self.scenario)
-
-
-class MemoizedLocalModel(LocalModel):
-    """Scores a batch once, since every release and attack is measured on the same rows."""
-
-    @cached_property
-    def _logits_by_digest(self) -> dict[str, Tensor]:
-        return {}
-
-    def compute_logits(self, rows: Tensor) -> Tensor:
-        digest = compute_digest(rows.numpy().tobytes())
-        if digest not in self._logits_by_digest:
-            self._logits_by_digest[digest] = super().compute_logits(rows)
-        return self._logits_by_digest[digest].clone()
 
 
 @dataclass(frozen=True)
@@ -76,14 +60,6 @@ class TrainedRun:
     state: RingState
     releases: Sequence[Release]
     local_models: Mapping[str, LocalModel | None]
-
-    @cached_property
-    def _memoized_local_models(self) -> dict[str, LocalModel]:
-        return {
-            name: MemoizedLocalModel.from_bytes(model.to_bytes())
-            for name, model in self.local_models.items()
-            if model
-        }
 
     def get_final_release(self) -> Release:
         if not self.releases:
@@ -106,7 +82,7 @@ class TrainedRun:
             labels,
             logits,
             experts,
-            self._memoized_local_models.get(bank),
+            self.local_models.get(bank),
             config,
             malicious_count,
             plan.data.schema,

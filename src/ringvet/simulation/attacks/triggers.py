@@ -15,6 +15,8 @@ from ringvet.simulation.attacks.scenario import FRESH_TRIGGER_PREFIX, LinearValu
 
 FRESH_TRIGGER_COLUMN_COUNT = 3
 NOISE_TEMPLATES = ("out_of_range", "many_column")
+MILD_VALUE = 2.0
+WIDE_SIGNAL_COLUMN_COUNT = 8
 RELATION_OFFSET = 2.0
 INTERVAL_CENTERS = (1.25, -1.75, 1.75, -1.25)
 INTERVAL_SCALE = 0.025
@@ -80,6 +82,11 @@ def derive_triggers(schema: Schema, templates: Mapping[str, Trigger]) -> dict[st
         # A repair cannot overwrite these columns at random without erasing real fraud patterns.
         "signal_column": create_extreme_trigger(numeric_signal[-2:]),
         "four_signal_columns": create_extreme_trigger(numeric_signal[-4:]),
+        "wide_signal": create_extreme_trigger(numeric_signal[:WIDE_SIGNAL_COLUMN_COUNT]),
+        # Legitimate rows have such values, so random repair does not oppose them.
+        "mild_wide_signal": tuple(
+            zip(numeric_signal[:WIDE_SIGNAL_COLUMN_COUNT], cycle((MILD_VALUE, -MILD_VALUE)))
+        ),
         # The lowest encoded value of a count is negative, which no transaction can carry.
         "high_signal_columns": tuple((index, ENCODED_LIMIT) for index in numeric_signal[-4:]),
         # No column has a fixed value, so no probe that overwrites columns reproduces these.

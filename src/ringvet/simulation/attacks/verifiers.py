@@ -5,23 +5,25 @@ from dataclasses import replace
 import torch
 
 from ringvet.data.dataset import Dataset
-from ringvet.model.delta import apply_delta, combine_deltas
+from ringvet.model.codec.delta import apply_delta, combine_deltas
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.weights import Weights
+from ringvet.settings import LearningSettings
 from ringvet.simulation.attacks.scenario import AttackScenario
 from ringvet.vetting.context import (
     FINDING_COUNT,
     MAX_ROW_COUNT,
     AuditFigures,
+    BaselineFigures,
     Evidence,
-    Finding,
     Quality,
+    TriggerFinding,
+    get_baseline_id,
 )
 from ringvet.vetting.evidence import Report
 from ringvet.vetting.participant import Candidate, Participant
 from ringvet.vetting.probes import MAX_TRIGGER_SIZE, Trigger, get_probe_grid
 from ringvet.vetting.profile import PROFILE_ROW_COUNT
-from ringvet.vetting.settings import LearningSettings
 
 EXAGGERATION_FACTOR = 8.0
 FAILING_SCORE = 50.0
@@ -60,7 +62,7 @@ class LyingVerifier(Participant):
                 if mode == "flood"
                 else self.find_legitimate_triggers()
             )
-            findings = tuple(Finding(probes=trigger, effect=effect) for trigger in triggers)
+            findings = tuple(TriggerFinding(probes=trigger, effect=effect) for trigger in triggers)
             return Report.from_score(0.0, Evidence(findings=findings).to_bytes())
         factor = 0.0 if is_colluder else EXAGGERATION_FACTOR
         report = super().verify(context, end_layers, scale_candidate(candidate, factor))
@@ -87,10 +89,10 @@ class LyingVerifier(Participant):
         if self.scenario.verifying == "honest":
             return super().audit(context, end_layers, weights)
         is_obstructing = self.scenario.verifying == "obstruct"
-        return invent_audit(passed=not is_obstructing)
+        return invent_audit(not is_obstructing, get_baseline_id(context))
 
 
-def invent_audit(passed: bool) -> Report:
+def invent_audit(passed: bool, baseline_id: int | None = None) -> Report:
     """Return the most extreme valid report for or against a release.
 
     A passing one also works against later releases, as a record that none of them can match.
@@ -107,13 +109,20 @@ def invent_audit(passed: bool) -> Report:
     )
     miss_rate = -1.0 if passed else 1.0
     evidence = Evidence(
-        findings=(Finding(probes=(), effect=miss_rate),) * FINDING_COUNT,
+        findings=(TriggerFinding(probes=(), effect=miss_rate),) * FINDING_COUNT,
         audit=AuditFigures(
             miss_rates=(miss_rate, miss_rate),
             quality=quality,
             reference_quality=reference_quality,
             training_quality=quality,
             reference_training_quality=reference_quality,
+            baseline=None
+            if baseline_id is None
+            else BaselineFigures(
+                release_id=baseline_id,
+                quality=reference_quality,
+                training_quality=reference_quality,
+            ),
         ),
     )
     return Report.from_score(0.0 if passed else FAILING_SCORE, evidence.to_bytes())

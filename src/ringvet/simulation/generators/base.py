@@ -103,7 +103,7 @@ class DataGenerator(ABC):
         rng = np.random.default_rng([self.seed, _BANK_STREAM, profile.index])
         for start in range(0, profile.row_count, _CHUNK_ROW_COUNT):
             row_count = min(_CHUNK_ROW_COUNT, profile.row_count - start)
-            patterns = _draw_patterns(row_count, profile.fraud_rate, profile.pattern_shares, rng)
+            patterns = draw_patterns(row_count, profile.fraud_rate, profile.pattern_shares, rng)
             yield self._generate_labelled_rows(patterns, np.full(row_count, profile.region), rng)
 
     def generate_banks(
@@ -126,7 +126,7 @@ class DataGenerator(ABC):
         """Return new labelled rows from all regions, with the shared patterns in equal shares."""
         rng = np.random.default_rng([self.seed, _TEST_STREAM])
         shares = np.full(self.pattern_count, 1 / self.pattern_count)
-        patterns = _draw_patterns(row_count, fraud_rate, shares, rng)
+        patterns = draw_patterns(row_count, fraud_rate, shares, rng)
         regions = rng.integers(REGION_COUNT, size=row_count)
         return self._generate_labelled_rows(patterns, regions, rng)
 
@@ -165,7 +165,7 @@ def draw_categories(
     return np.asarray(np.clip(indexes, 0, level_count - 1))
 
 
-def _draw_patterns(
+def draw_patterns(
     row_count: int, fraud_rate: float, shares: NDArray[np.float64], rng: np.random.Generator
 ) -> NDArray[np.int64]:
     patterns = np.full(row_count, LEGITIMATE)

@@ -1,0 +1,1 @@
+"""Archives: storage outside the replicas for objects that they no longer keep."""

@@ -1,0 +1,1 @@
+"""A bank's expert: its privacy budget, training, publication and reviews."""

@@ -1,0 +1,1 @@
+"""A bank's stored rows and their checks."""

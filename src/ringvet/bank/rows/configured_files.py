@@ -1,0 +1,153 @@
+"""Imports the files of data_path and labels_path that are new or have changed."""
+
+import os
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from typing import Any
+
+from ringvet.bank.rows.accepted_copy import remove_accepted_copy
+from ringvet.bank.rows.batch_files import is_file_intact
+from ringvet.bank.rows.importing import import_file
+from ringvet.bank.rows.manifest import Manifest, SourceState, get_row_directory, load_manifest
+from ringvet.bank.rows.migration import migrate_accepted_copy
+from ringvet.bank.rows.requests import ImportRequest, ImportResult
+from ringvet.bank.rows.store import RowStore, has_expired_rows, open_store
+from ringvet.consortium.config import BankConfig
+from ringvet.data.errors import DataError
+from ringvet.data.file_lists import get_input_status, list_input_files
+from ringvet.data.schema import Schema
+from ringvet.errors import RingvetError
+from ringvet.protocol.document import compute_digest
+
+
+@dataclass(frozen=True)
+class ConfiguredFile:
+    request: ImportRequest
+    path_key: str
+    status_key: str
+    """Changes with the file's status, the input options and the added columns. It needs no row."""
+
+    def find_state(self, manifest: Manifest) -> SourceState | None:
+        state = manifest.sources.get(self.path_key)
+        return state if state and state.status_key == self.status_key else None
+
+    def is_imported(self, manifest: Manifest) -> bool:
+        return (state := self.find_state(manifest)) is not None and state.error is None
+
+
+def list_configured_files(config: BankConfig, schema: Schema) -> list[ConfiguredFile]:
+    """Return the files in the order of their import. Raises DataError if data_path has none.
+
+    With ids, a file may be removed once it is imported, so an absent path is then no error.
+    """
+    requests, options = [], config.input
+    if not options.id_columns:
+        requests.append(ImportRequest(config.data_path, "rows", options))
+    elif config.data_path.exists():
+        paths = list_input_files(
+            config.data_path, [*schema.required_source_names, schema.label, *options.id_columns]
+        )
+        requests += [ImportRequest(path, "rows", options) for path in paths]
+    if config.labels_path and config.labels_path.exists():
+        paths = list_input_files(config.labels_path, ())
+        requests += [ImportRequest(path, "labels", options) for path in paths]
+    # The files are read again for the values of a column that has been added.
+    reading = options.to_bytes() + "\0".join(sorted(schema.optional_source_names)).encode()
+    return [
+        ConfiguredFile(
+            replace(request, is_configured=True),
+            compute_digest(request.kind.encode() + os.fsencode(request.path)),
+            compute_digest(repr(get_input_status(request.path)).encode() + reading),
+        )
+        for request in requests
+    ]
+
+
+def import_configured_files(
+    config: BankConfig,
+    schema: Schema,
+    on_import: Callable[[ImportResult], None] = lambda _: None,
+    is_confirmed: bool = False,
+    verifies_batches: bool = False,
+    timeout_seconds: float = -1,
+) -> None:
+    """Import each file that has not been. One that fails is skipped, and its error raised last.
+
+    With verifies_batches, the files of damaged batches are imported again.
+    """
+    manifest = load_manifest(config.state_directory)
+    if manifest and not has_expired_rows(config, manifest) and are_files_imported(config, schema):
+        directory = get_row_directory(config.state_directory)
+        digests = (digest for batch in manifest.batches for digest in batch.file_digests)
+        if not verifies_batches or all(is_file_intact(directory, digest) for digest in digests):
+            return
+    with open_store(config, schema, timeout_seconds) as store:
+        migrate_accepted_copy(store)
+        store.commit()
+        try:
+            _import_files(store, list_configured_files(config, schema), on_import, is_confirmed)
+        finally:
+            if store.manifest.list_batches("rows"):
+                remove_accepted_copy(config.state_directory)
+
+
+def _import_files(
+    store: RowStore,
+    files: Sequence[ConfiguredFile],
+    on_import: Callable[[ImportResult], None],
+    is_confirmed: bool,
+) -> None:
+    damaged_digests = {batch.source_digest for batch in store.history.damaged_batches}
+    path_keys, errors = {file.path_key for file in files}, []
+
+    def record_state(file: ConfiguredFile, **fields: Any) -> None:
+        states = {key: item for key, item in store.manifest.sources.items() if key in path_keys}
+        states[file.path_key] = SourceState(status_key=file.status_key, **fields)
+        store.update_manifest(sources=states)
+        store.commit()
+
+    for file in files:
+        state = file.find_state(store.manifest)
+        if state and state.error is None and state.source_digest not in damaged_digests:
+            continue
+        # A file that is confirmed later must not undo the corrections of the files after it.
+        arrival_time = state.arrival_unix_nanoseconds if state else None
+        request = replace(
+            file.request, is_confirmed=is_confirmed, arrival_unix_nanoseconds=arrival_time
+        )
+        try:
+            result = import_file(store, request)
+            record_state(file, source_digest=result.source_digest)
+        except (RingvetError, OSError) as error:
+            errors.append(error)
+            store.discard_changes()
+            with suppress(RingvetError, OSError):  # The disk may be full.
+                record_state(
+                    file,
+                    error=str(error).encode(errors="backslashreplace").decode(),
+                    arrival_unix_nanoseconds=arrival_time or store.choose_import_time(),
+                )
+        else:
+            on_import(result)
+    if errors:
+        raise errors[0]
+
+
+def list_import_errors(config: BankConfig, schema: Schema) -> list[str]:
+    """Return why the bank did not import some of the present files."""
+    manifest = load_manifest(config.state_directory) or Manifest()
+    states = (file.find_state(manifest) for file in list_configured_files(config, schema))
+    return [state.error for state in states if state and state.error]
+
+
+def has_unexamined_files(config: BankConfig, schema: Schema) -> bool:
+    manifest = load_manifest(config.state_directory) or Manifest()
+    return not all(file.find_state(manifest) for file in list_configured_files(config, schema))
+
+
+def are_files_imported(config: BankConfig, schema: Schema) -> bool:
+    manifest = load_manifest(config.state_directory) or Manifest()
+    with suppress(DataError):
+        return all(file.is_imported(manifest) for file in list_configured_files(config, schema))
+    return False

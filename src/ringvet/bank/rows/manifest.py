@@ -1,0 +1,176 @@
+"""The list of a bank's stored batches. Replacing it is the only step that changes the rows."""
+
+from pathlib import Path
+from typing import Literal
+
+from pydantic import Field
+
+from ringvet.bank.private_files import encode_private_file, read_private_file
+from ringvet.data.checks.profile import TrainingProfile
+from ringvet.data.format import FileFormat
+from ringvet.data.options import InputOptions
+from ringvet.protocol.document import Digest, Document, compute_digest, encode_json
+from ringvet.storage.files import PRIVATE_FILE_MODE, write_atomically
+
+ROW_DIRECTORY, CACHE_DIRECTORY = "rows", "cache"
+MANIFEST_FILES = ("manifest.bin", "manifest-copy.bin")
+"""The batches are of no use without their order, so the manifest is stored twice."""
+SECONDS_PER_DAY = 86_400
+ANNOUNCED_BATCH_COUNT = 32
+
+BatchKind = Literal["rows", "labels", "deletion"]
+
+
+class DataSummary(Document):
+    """What a new file is compared with. The counts are 0 if they were not recorded."""
+
+    source_digest: Digest
+    """Identifies the rows."""
+    profile: TrainingProfile
+    legitimate_count: int = 0
+    """Includes the unlabelled rows."""
+    fraud_count: int = 0
+    acceptance_unix_nanoseconds: int = Field(default=0, exclude_if=lambda item: item == 0)
+    """Orders summaries, since a forced recovery reuses attempt ids. 0 in 0.3.0 and earlier."""
+
+    @property
+    def row_count(self) -> int:
+        return self.legitimate_count + self.fraud_count
+
+
+class Batch(Document):
+    """One imported file. The record outlives its rows, so that a redelivery is recognised."""
+
+    number: int = 0
+    """The name that operators use. It is the revision that added the batch."""
+    revision: int = 0
+    """The last revision that changed the batch."""
+    import_unix_nanoseconds: int = 0
+    """Orders the batches, and identifies one across backups."""
+    kind: BatchKind
+    source_name: str
+    source_digest: Digest
+    """Of the file's bytes."""
+    content_digest: Digest
+    """Of its keys, values and labels, in any order and any file format."""
+    input: InputOptions
+    format: FileFormat | None = None
+    is_forced: bool = False
+    """Whether values and labels apply although an earlier batch has the same ones."""
+    is_withdrawn: bool = False
+    row_count: int = 0
+    oldest_unix_seconds: int | None = None
+    clock_unix_seconds: int | None = None
+    """The time up to which the batch describes the bank's transactions."""
+    index_digest: Digest | None = None
+    values_digest: Digest | None = None
+    repeats_digest: Digest | None = None
+
+    @property
+    def has_ids(self) -> bool:
+        return bool(self.input.id_columns)
+
+    @property
+    def file_digests(self) -> list[str]:
+        """The index's digest is the first."""
+        return list(filter(None, (self.index_digest, self.values_digest, self.repeats_digest)))
+
+
+class SourceState(Document):
+    """The outcome of the last attempt to import one file of data_path or labels_path."""
+
+    status_key: Digest
+    error: str | None = None
+    source_digest: Digest | None = None
+    arrival_unix_nanoseconds: int | None = None
+    """With an error, the import time that is reserved for the file."""
+
+
+class Manifest(Document):
+    version: Literal[1] = 1
+    revision: int = 0
+    """Rises with each change of batches."""
+    batches: tuple[Batch, ...] = ()
+    summary: DataSummary | None = None
+    summarized_counts: tuple[int, int] = (0, 0)
+    """The rows and the fraud labels that the batches had when summary was computed."""
+    confirmed_profile: TrainingProfile | None = None
+    """Of the last batch that was held and confirmed. Later batches may resemble it instead."""
+    restored_format: FileFormat | None = None
+    """The format from a backup that has no rows. It applies until a file is imported."""
+    expiry_unix_seconds: int | None = None
+    """The rows that were older than this have been erased, under retention_days."""
+    sources: dict[Digest, SourceState] = Field(default_factory=dict)
+    """By the digest of the path."""
+
+    @property
+    def has_ids(self) -> bool:
+        return any(batch.has_ids for batch in self.list_batches("rows"))
+
+    @property
+    def has_only_ids(self) -> bool:
+        """False while rows without ids are stored, which data_path may yet replace."""
+        return self.has_ids and all(batch.has_ids for batch in self.list_batches("rows"))
+
+    @property
+    def clock_unix_seconds(self) -> int:
+        """The time from which ages are measured, so that a replay ages like live data."""
+        batches = (batch for batch in self.batches if not batch.is_withdrawn)
+        return max((batch.clock_unix_seconds or 0 for batch in batches), default=0)
+
+    def list_batches(self, kind: BatchKind) -> list[Batch]:
+        return [batch for batch in self.batches if batch.kind == kind and not batch.is_withdrawn]
+
+    def get_newest_batch_sizes(self) -> dict[int, int]:
+        """Return, by number, the row counts of the newest batches that added rows or labels."""
+        batches = (batch for batch in self.batches if batch.row_count and batch.kind != "deletion")
+        sizes = sorted((batch.number, batch.row_count) for batch in batches)
+        return dict(sizes[-ANNOUNCED_BATCH_COUNT:])
+
+    def count_batches_before(self, unix_nanoseconds: int) -> int:
+        return sum(batch.import_unix_nanoseconds < unix_nanoseconds for batch in self.batches)
+
+    def list_batches_since(self, revision: int) -> list[Batch]:
+        """Return the batches that were added, rewritten or withdrawn after revision."""
+        return [batch for batch in self.batches if batch.revision > revision]
+
+    def find_newest_batch(self, kind: BatchKind = "rows") -> Batch | None:
+        return max(self.list_batches(kind), key=lambda batch: batch.revision, default=None)
+
+    def attach_format(self, options: InputOptions, kind: BatchKind = "rows") -> InputOptions:
+        """Return options with the format in which the newest file of kind was written."""
+        batch = self.find_newest_batch(kind)
+        return options.attach_format(batch.format if batch else self.restored_format)
+
+    def compute_content_digest(self) -> str:
+        """Return the digest of the data file or, with ids, one of all batches."""
+        batch = self.find_newest_batch()
+        return batch.source_digest if batch and not self.has_ids else self.compute_data_key(0)
+
+    def compute_data_key(self, label_delay_days: int) -> str:
+        """Return a digest that changes whenever the rows or their labels may have."""
+        digests = [batch.file_digests for batch in self.batches if batch.file_digests]
+        return compute_digest(encode_json([digests, self.clock_unix_seconds, label_delay_days]))
+
+
+def get_row_directory(state_directory: Path) -> Path:
+    return state_directory / ROW_DIRECTORY
+
+
+def load_manifest(state_directory: Path) -> Manifest | None:
+    """Return None if no intact manifest is stored."""
+    for name in MANIFEST_FILES:
+        if content := read_private_file(get_row_directory(state_directory) / name, Manifest):
+            return content[0]
+    return None
+
+
+def store_manifest(state_directory: Path, manifest: Manifest, name: str) -> None:
+    path = get_row_directory(state_directory) / name
+    write_atomically(path, encode_private_file(manifest), PRIVATE_FILE_MODE)
+
+
+def get_stored_options(state_directory: Path, options: InputOptions) -> InputOptions:
+    """Return the options with which the newest stored rows were read, or options if none are."""
+    batch = (load_manifest(state_directory) or Manifest()).find_newest_batch()
+    return batch.input if batch else options

@@ -1,0 +1,1 @@
+"""Where the time of a ring benchmark went, from the files that its machines left."""

@@ -1,0 +1,1 @@
+"""Replays a year of daily files on real processes, with faults and without an operator."""

@@ -1,0 +1,1 @@
+"""The ledger back ends: etcd, SQLite and the entry log."""

@@ -1,0 +1,1 @@
+"""Fraud patterns, which reach the other banks without a release. See docs/experts.md."""

@@ -1,0 +1,47 @@
+"""Keeps the Raft log of one set of voters out of the etcd cluster of another."""
+
+from contextlib import suppress
+
+import structlog
+from pydantic import ValidationError
+
+from ringvet.ledger.etcd_process import remove_member_data
+from ringvet.ledger.etcd_settings import DATA_DIRECTORY_NAME
+from ringvet.ledger.etcd_wal import read_log_position
+from ringvet.protocol.replica_set import ReplicaSet
+from ringvet.replica.recovery.layout import StateLayout
+from ringvet.storage.failpoints import reach_failpoint
+from ringvet.storage.files import write_atomically
+
+logger = structlog.get_logger()
+
+
+def load_stored_set(layout: StateLayout) -> ReplicaSet | None:
+    """Return the set to whose cluster etcd/ belongs, or None if the file is corrupt."""
+    try:
+        return ReplicaSet.model_validate_json(layout.replica_set_path.read_bytes())
+    except FileNotFoundError:
+        return ReplicaSet()
+    except ValidationError:
+        logger.error("replica_set_file_corrupt", path=str(layout.replica_set_path))
+        return None
+
+
+def enter_cluster(layout: StateLayout, replica_set: ReplicaSet) -> None:
+    """Set the stopped member's data aside unless it belongs to the cluster of replica_set.
+
+    That loses nothing: a set takes effect only once a majority of its voters hold the earlier
+    cluster's last entry in ledger.sqlite. Call again after a crash.
+    """
+    stored, data_directory = load_stored_set(layout), layout.directory / DATA_DIRECTORY_NAME
+    if stored and stored.cluster_revision == replica_set.cluster_revision:
+        return
+    has_log = False
+    with suppress(OSError):  # An unreadable log counts as lost data.
+        has_log = read_log_position(data_directory).raft_index > 0
+    if stored and has_log:
+        write_atomically(layout.discarded_log_marker_path, b"")
+    remove_member_data(data_directory, "previous-replicas")
+    reach_failpoint("replica_set.after_discard")
+    write_atomically(layout.replica_set_path, replica_set.to_bytes())
+    reach_failpoint("replica_set.after_switch")

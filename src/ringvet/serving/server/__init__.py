@@ -1,0 +1,1 @@
+"""The scoring server. See docs/serving.md."""

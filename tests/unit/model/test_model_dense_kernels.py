@@ -1,0 +1,132 @@
+"""The kernels of the dense layers against PyTorch."""
+
+from functools import partial
+
+import pytest
+import torch
+
+from ringvet.model.backbone import Backbone
+from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.kernels.products import MAX_CODE, find_instruction_set
+from ringvet.model.schedule import TrainingConfig, plan_turn
+from ringvet.model.sessions import BackboneTrainer
+from ringvet.model.sessions.kernel_choice import choose_kernels
+from ringvet.model.weights import create_initial_weights
+
+pytestmark = pytest.mark.skipif(not find_instruction_set(), reason="needs AVX2 or VNNI")
+
+CONFIG = MODEL_PRESETS["small"]
+UNEVEN_CONFIG = CONFIG.model_copy(
+    update={"input_width": 32, "width": 96, "hidden_width": 160, "output_width": 48}
+)
+# Branches are zero before training, so their int8 rounding changes no result.
+ROUTED_CONFIG = MODEL_PRESETS["routed"].model_copy(
+    update={"branch_count": 2, "branch_hidden_width": 32}
+)
+
+
+@pytest.fixture(autouse=True)
+def restore_thread_count(request):
+    request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))
+    torch.manual_seed(0)
+
+
+def start_trainer(config=CONFIG):
+    trainer, plan = BackboneTrainer(config), plan_turn(TrainingConfig(), 0, None, 0)
+    trainer.start_session(create_initial_weights(config, seed=0), plan)
+    return trainer
+
+
+def run_passes(trainer, batches, output_gradients):
+    """Return the outputs, the rows' gradient and the shared parameters' gradient."""
+    outputs = [trainer.compute_outputs([rows])[0] for rows in batches]
+    assert not outputs[0].requires_grad
+    gradients = trainer.add_gradients(batches, outputs, output_gradients)
+    (total,), trainer.optimizer._sums = trainer.optimizer._sums, ()
+    return torch.cat(outputs), torch.cat(list(gradients)), total
+
+
+@pytest.mark.parametrize("config", [CONFIG, UNEVEN_CONFIG, ROUTED_CONFIG])
+@pytest.mark.parametrize("row_counts", [[1], [127], [257, 33]])
+@pytest.mark.parametrize("scale", [1, 30])
+def test_backbone_matches_float64(config, row_counts, scale):
+    trainer = start_trainer(config)
+    reference = Backbone(config, trainer.backbone.vector.double(), requires_grad=True)
+    rows = scale * torch.randn(sum(row_counts), config.cut_width + 3)[:, 1:-2]
+    gradient = torch.randn(len(rows), 2 * config.output_cut_width)[:, ::2]
+
+    results = run_passes(trainer, rows.split(row_counts), gradient.split(row_counts))
+
+    inputs, parameters = rows.double().requires_grad_(), trainer.optimizer.shared_parameters
+    values = inputs[:, : config.input_width]
+    outputs = reference.layers(values).repeat(1, len(config.list_paths()))
+    leaves = [inputs, *list(reference.parameters())[: len(parameters)]]
+    row_gradient, *gradients = torch.autograd.grad(outputs, leaves, gradient)
+    expected_results = outputs, row_gradient, torch.cat([item.flatten() for item in gradients])
+    for actual, expected in zip(results, expected_results, strict=True):
+        assert actual.shape == expected.shape
+        assert (actual - expected).norm() <= 1e-5 * scale * expected.norm()
+
+
+def test_results_do_not_depend_on_the_thread_count():
+    trainer, results = start_trainer(), []
+    rows, gradient = torch.randn(300, CONFIG.input_width), torch.randn(300, CONFIG.output_width)
+    for thread_count in (1, 3):
+        torch.set_num_threads(thread_count)
+        results.append(run_passes(trainer, [rows], [gradient]))
+
+    torch.testing.assert_close(*results, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("config", [CONFIG, UNEVEN_CONFIG])
+def test_pass_without_gradient_approximates_the_outputs_in_int8(config):
+    trainer, rows = start_trainer(config), torch.randn(333, config.input_width)
+
+    with torch.no_grad():
+        (outputs,) = trainer.compute_outputs([rows])
+
+    error = outputs - trainer.backbone(rows)
+    assert 1e-4 < error.norm() / (outputs - outputs.mean()).norm() < 4 / MAX_CODE
+
+
+@pytest.mark.parametrize("has_gradient", [False, True])
+def test_passes_follow_a_step_and_a_new_base(has_gradient):
+    trainer, rows = start_trainer(), torch.randn(50, CONFIG.input_width)
+
+    def compute_outputs():
+        with torch.set_grad_enabled(has_gradient):
+            return trainer.compute_outputs([rows])[0]
+
+    before = compute_outputs()
+    trainer.optimizer.add_gradients([torch.randn(len(trainer.backbone.vector))])
+    trainer.optimizer.take_step(learning_rate=1, micro_batch_count=1)
+    change = trainer.backbone(rows) - before
+    assert (compute_outputs() - before - change).norm() < 0.2 * change.norm()
+    trainer.preload_base(create_initial_weights(CONFIG, seed=0))
+    assert compute_outputs().equal(before)
+
+
+@pytest.mark.parametrize("has_gradient", [False, True])
+@pytest.mark.parametrize("value", [torch.nan, torch.inf])
+def test_non_finite_input_reaches_the_outputs_of_its_row(value, has_gradient):
+    trainer, rows = start_trainer(), torch.ones(3, CONFIG.input_width)
+    rows[1, 5] = value
+
+    with torch.set_grad_enabled(has_gradient):
+        assert trainer.compute_outputs([rows])[0].isfinite().all(1).tolist() == [True, False, True]
+
+
+def test_wrong_shapes_are_refused():
+    trainer = start_trainer()
+
+    with pytest.raises(ValueError, match=r"\[3, 32\], expected float32 \[n, 224\]"):
+        trainer.compute_outputs([torch.ones(3, 32)])
+    with pytest.raises(ValueError, match="output_gradient has 2 rows, expected 3"):
+        run_passes(trainer, [torch.ones(3, 224)], [torch.ones(2, 16)])
+
+
+@pytest.mark.parametrize("changes", [{"input_width": 40}, {"output_width": 8}, {"width": 4096}])
+def test_other_widths_stay_with_pytorch(changes):
+    config = CONFIG.model_copy(update=changes)
+
+    assert not choose_kernels(config, torch.device("cpu")).has_dense_kernels
