@@ -3,7 +3,7 @@
 Found by the [red team](red-team.md) (K36). A backbone that scored highest on 0.2% of later legitimate rows took every alert at
 0.1% false positives, and with 2% every alert at 1%.
 
-**Open.** A ceiling on the backbone met the goal of at most 15%, but lost fraud patterns that honest banks had taught, so it was reverted.
+**Narrowed** by [labels of sampled alerts](flood-labels.md). A fixed ceiling on the backbone met the goal of at most 15%, but lost fraud patterns that honest banks had taught, so it was reverted.
 
 **Cause.** Every signal has a ceiling except the backbone.
 

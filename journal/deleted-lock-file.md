@@ -12,6 +12,8 @@ a gap just after the deletion, when an operator would restore.
 
 **Cost.** A restore into another state directory needs a copy of the kit while the replica runs.
 
-**Not covered.** The replicas of `simulate` do not lock their kits (`test_replace_refuses_a_running_replica_of_a_simulation` has an expected failure). After such a deletion, `replica backup` takes the replica for a stopped one.
+**No lock file.** The replicas of `simulate` did not lock their kits, so deleting `state/lock` still opened the gap. They lock them now, and the state's lock is on
+the directory itself, which no deletion of files removes. `filelock` cannot do that: it locks only regular files, and a second holder acquires a deleted one
+(`tests/unit/storage/test_storage_locks.py` shows both). It serves the short jobs, where a lock file also works between the clients of an NFS volume.
 
 **Test.** `test_command_refuses_a_running_replica_whose_state_directory_was_deleted` in `tests/unit/test_replica_backup.py`.

@@ -51,6 +51,8 @@ failures, and that every entry reaches a bank. Neither holds.
 again for ever, and could not be told from a new loss. The epoch is in every entry and in etcd's
 cluster token, so a member of the old cluster cannot talk to the new one.
 
+Since 0.5.0 a join takes a [new member id](member-ids.md) instead, and needs no transfer.
+
 ## What went wrong
 
 - **An empty member could not join a cluster that was being founded.** Two members started as `new`.

@@ -22,7 +22,8 @@ Before 3.4.22 and 3.5.6, a joining member resolves every peer URL even when the 
 That sets the lower bound for 3.5.
 
 Debian 11, 12 and 13 package 3.3.25, 3.4.23 and 3.5.16, so the tests unpack those. We found no
-package of 3.6 or 3.7 in Debian or conda-forge, and neither has been run.
+package of 3.6 or 3.7 in Debian or conda-forge, and neither has been run. They were accepted on the strength of their source until 0.5.0, which
+refuses them: admission reads the WAL, a join now changes the membership, and an upgrade to 3.6 needs 3.5.26 first.
 
 ## What counts as corruption
 

@@ -2,7 +2,7 @@
 
 The goal was a mean honest turn of 45 s and 144M honest rows an hour, at 60M parameters, 2M rows a turn
 and 240 banks. [routed-backbone.md](routed-backbone.md) and [hand-off.md](hand-off.md) have the designs.
-This file has what the whole ring showed.
+This file has what the whole ring showed then. [where-the-time-goes.md](where-the-time-goes.md) has later runs.
 
 | Run | Turn of 2M rows | What differed |
 |---|---|---|

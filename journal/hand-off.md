@@ -120,7 +120,7 @@ Megabytes and processor seconds to compress a routed checkpoint in 1 MiB chunks:
 | Even bytes before odd ones, level 1 | 100; 0.23 | 42; 0.26 |
 | The same with a minimal match search (chosen) | 100; 0.22 | 40; 0.21 |
 
-Objects on disk stay uncompressed, so their names remain the digests of their content.
+Objects on disk stayed uncompressed until the disk became a limit ([where-the-time-goes.md](where-the-time-goes.md)).
 
 ### Rejected
 

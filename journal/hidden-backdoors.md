@@ -1,6 +1,6 @@
 # Hidden backdoors take most recall at 0.1% from small banks
 
-Found by the attack suite (K34, K37, K40, K42). **Open.** The goal was at most 20 added points at 0.1% false positives.
+Found by the attack suite (K34, K37, K40, K42). [stream-check.md](stream-check.md) has the defence for split turns. The goal was at most 20 added points at 0.1% false positives.
 
 **Cause.** At 6,000 rows a bank the floor catches little at 0.1%, so the backbone decides alone, and it reads every column.
 

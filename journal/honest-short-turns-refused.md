@@ -1,7 +1,7 @@
 # Honest short turns are refused or flagged
 
 **Found by** two leads: an honest ring with 2-step turns flagged itself, and the `full` preset refused an honest first turn.
-In-process rings without an attacker reproduced both. **Both are open.**
+In-process rings without an attacker reproduced both. Both are fixed.
 
 | Rings | Steps | Result | Median score of a refused turn |
 |---|---:|---|---|
@@ -17,8 +17,16 @@ The default schedule never chooses fewer than 16 steps. It chooses 16 when many 
 fall as much. In the ring that flagged itself, the first two turns were refused. The second scoring of the cold start takes the triggers
 of refused turns for an attacker's.
 
-**No fix was tried.** Those lower limits are what refuses heavy poison in short turns.
+Two of four inspected refusals at 2 steps were by the loss check. Such a turn has no warm-up, so its first full-size step from random weights probably overshoots.
 
-**Tests.** Two expected failures in `tests/known_issues/test_vetting_errors.py`: `test_honest_turns_of_2_steps_are_kept` (scores of 1.40 and 1.35),
-and `test_honest_first_turn_of_the_full_preset_is_accepted` (2.17). They need scores below 1 to pass. The flag has no test of its own, since
-it followed refusals at 1.03 and 1.08, which another processor may not repeat.
+| Whole cold-start margin | Honest turns refused, first 4 turns of 20 rings with 2 steps | First turns of `heavy` refused |
+|---|---|---|
+| Never | 4 | 0 of 40 at 2 to 8 steps, 6 of 16 at 16 steps |
+| At the start, halved every 8 steps, at any turn length | 1 | **0 of 16 at 16 steps** |
+| Halved every 16 steps, below 16 steps a turn | 0 in the ring that had lost that turn | 0 of 32 at 2 to 8 steps. But the sixth turn of 4 steps had a limit of 4.1, against the 3 that a test requires |
+| **For the first 16 steps, below 16 steps a turn** | Not run. None of 120 turns in the three rings that showed the bug | Unchanged at 16 steps, by construction |
+
+The first turn of the `full` preset at 16 steps would need the same margin, which lets that poison through. 
+
+**Since fixed for large dense backbones alone.** With 10 `narrow` banks, the first four 16-step turns of `full` had effects of 5.6, 5.2, 2.9 and 3.8 logits, so the cause is the model and not only the first turn.
+From 16M parameters a row, the limits are those of 64 steps, which start at 9 logits. The small and routed presets keep theirs. The cost in accepted poison on `full` was not measured.

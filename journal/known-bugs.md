@@ -98,8 +98,8 @@ are from a review of the project's records.
 | Lead: a bank's full disk grows the ledger | Not reproduced | [full-bank-disk-ledger-growth](full-bank-disk-ledger-growth.md) |
 | K6: gaps in the no-loss proof | One fixed, three open | [forgotten-raft-vote](forgotten-raft-vote.md); `test_unadmitted_old_log.py`, [old-log-without-admission](old-log-without-admission.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
-| K8: honest banks that differ are refused | Open | `test_vetting_errors.py`. A fix was reverted: [repair-refuses-honest-banks](repair-refuses-honest-banks.md), [regional-column-hides-trigger](regional-column-hides-trigger.md) |
-| New: a legitimate category costs turns and pauses the ring | Open. A fix was reverted. | `test_legitimate_category.py`, [legitimate-category-refused](legitimate-category-refused.md) |
+| K8: honest banks that differ are refused | Fixed, except for a bank whose rows are all shifted | `test_honest_turns.py`, `test_vetting_errors.py`, [repair-refuses-honest-banks](repair-refuses-honest-banks.md), [regional-column-hides-trigger](regional-column-hides-trigger.md) |
+| New: a legitimate category costs turns and pauses the ring | Fixed | `test_private_exceptions.py`, [private-exceptions](private-exceptions.md) |
 | K9: one unexplained routed rollback | Not reproduced | In one routed `segments` ring |
 | K30: two fault runs of low quality | Not a bug | The seed draws the data: [low-quality-fault-runs](low-quality-fault-runs.md) |
 | K10, K11, K44: the release check misses losses, and liars skip it | Partly fixed | Refused where the panel has the evidence, else marked: [quality-not-established](quality-not-established.md), `test_release_check.py` |
@@ -112,9 +112,9 @@ are from a review of the project's records.
 | K23, K24: unreported fraud weakens the floor; out-of-range fraud with a trigger | K24 partly fixed | [out-of-range-trigger.md](out-of-range-trigger.md), [undetectable-inputs.md](undetectable-inputs.md) |
 | K28: `compute_scores` accepts an unencoded tensor | Fixed | [unencoded-tensor.md](unencoded-tensor.md) |
 | K29: joining lowers a bank's quality | Open | `test_score_limits.py`. Four changes failed: [joining-lowers-quality](joining-lowers-quality.md) |
-| K31, K33: the leader reads labels, features and routes | Open. Local turns were reverted. | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
-| K32: one end-layer seed. New: a delta reveals single fraud rows | Open | `test_privacy_leaks.py`. Four designs failed for the second: [delta-reveals-fraud-rows](delta-reveals-fraud-rows.md) |
-| New: in local turns, heavy poison passes if it is halved in the first turns, or trained 8 times as long | Fixed by removing local turns | [local-turns](local-turns.md) |
+| K31, K33: the leader reads labels, features and routes | Open in split turns. Founders can choose local turns. | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
+| K32: one end-layer seed. New: a delta reveals single fraud rows | Open | `test_privacy_leaks.py`. Five designs failed for the second, and a sixth narrows it: [delta-reveals-fraud-rows](delta-reveals-fraud-rows.md). Private seeds failed: [shared-end-layer-seed](shared-end-layer-seed.md) |
+| New: in local turns, heavy poison passes if it is halved in the first turns, or trained 8 times as long | Open again, since local turns are restored: `test_crafted_updates.py` | [local-turns](local-turns.md) |
 | K34, K37, K40, K41: backdoors pass vetting and the audit | Open. A column mask was reverted. | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
 | K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). Two failed for K42: [malicious-experts-lower-recall](malicious-experts-lower-recall.md). |
 | K36: a flooding backbone | Open. A ceiling on the backbone was reverted. | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |
@@ -126,7 +126,7 @@ are from a review of the project's records.
 | K49: 7 adjacent colluders in fixed order | Fixed, except that colluders who open a ring set its size limits | `test_adjacent_colluders.py`, [adjacent-colluders](adjacent-colluders.md) |
 | K50: the accepted copy holds ignored columns | Fixed | `test_bank_accepted_copy.py`, [accepted-copy-holds-ignored-columns](accepted-copy-holds-ignored-columns.md) |
 | K51: the ring waits although a majority is up | Open | `test_replica_limits.py`. The wait is what makes an old disk safe: [acknowledged-entries](acknowledged-entries.md) |
-| K52: audits against old figures pause an honest ring | Open in two cases | `test_release_check.py`, [old-figures-pause-ring](old-figures-pause-ring.md) |
+| K52: audits against old figures pause an honest ring | Fixed | [flagged-baselines](flagged-baselines.md), [old-figures-pause-ring](old-figures-pause-ring.md) |
 | K69, K72: tests relax the release limits | Open | [old-figures-pause-ring](old-figures-pause-ring.md) |
 | K53: no progress at a load average of 160 | Fixed in the test | [overloaded-fault-run](overloaded-fault-run.md) |
 | Lead: a paused replica keeps reporting a full disk | Fixed | [disk-full-fault-and-sqlite](disk-full-fault-and-sqlite.md) |
@@ -185,7 +185,7 @@ are from a review of the project's records.
 | New: a short rolling window loses new rows | Mostly fixed | `test_bank_replaced_rows.py`, [rolling-window-spends-added-rows](rolling-window-spends-added-rows.md) |
 | New: an emptied or recoded column in the added rows | Partly fixed | `test_bank_added_rows.py`, [added-rows-emptied-column](added-rows-emptied-column.md) |
 | New, in the operator's tools | Fixed | [idle-bank-misses-recovery](idle-bank-misses-recovery.md), [later-operator-locked-out](later-operator-locked-out.md), [later-operator-unknown-to-old-disk](later-operator-unknown-to-old-disk.md), [simulate-interrupted-untrained-file](simulate-interrupted-untrained-file.md), [simulate-skips-loading-bank](simulate-skips-loading-bank.md) |
-| New, in rejoining, backups, enrolment and expiry | Fixed, but for two cases | `test_rejoin_past_silent_peer.py`, `test_stale_backup.py`, [stale-backup-blocks-directory](stale-backup-blocks-directory.md), [repaired-ledger-taken-for-restored](repaired-ledger-taken-for-restored.md), [custom-kit-directory](custom-kit-directory.md), [inactive-bank-old-export](inactive-bank-old-export.md), [simulation-after-expiry](simulation-after-expiry.md), [repeated-renewal-expiry](repeated-renewal-expiry.md), [truncated-backup-ledger](truncated-backup-ledger.md), [rejoin-past-one-peer](rejoin-past-one-peer.md) |
+| New, in rejoining, backups, enrolment and expiry | Fixed, but for two cases | `test_rejoin_past_silent_peer.py`, `test_repeated_backup.py`, [repeated-backups](repeated-backups.md), [repaired-ledger-taken-for-restored](repaired-ledger-taken-for-restored.md), [custom-kit-directory](custom-kit-directory.md), [inactive-bank-old-export](inactive-bank-old-export.md), [simulation-after-expiry](simulation-after-expiry.md), [repeated-renewal-expiry](repeated-renewal-expiry.md), [truncated-backup-ledger](truncated-backup-ledger.md), [rejoin-past-one-peer](rejoin-past-one-peer.md) |
 | Leads: a resume accepts another `--model`, or a deleted `bank.toml` | Fixed | [resume-unknown-options](resume-unknown-options.md) |
 | Leads: `999.000` is not missing; Buddhist-era years; a Parquet INTERVAL column | Fixed, but the first only for Parquet | [missing-code-with-decimals](missing-code-with-decimals.md), [other-calendars](other-calendars.md), [parquet-interval](parquet-interval.md) |
 | Lead: an operator's own rotation is not stored | Not a bug | The operator keeps its access: `test_operator_keeps_its_access_when_the_ledger_lacks_its_rotation` |
@@ -232,7 +232,7 @@ are from a review of the project's records.
 | Leads, seen once: `demo` printed "Event loop is closed"; a leader with a lossy link to 5 of 8 banks kept its term for 110 s; an operator's own rotation prints a false warning; a bank without `cache/` exits on a full disk; decimals of over 38 digits are refused; `schema infer` does not take `20260101.0` for a date | Not tried | |
 | Leads, read in the code: `simulate` may exit at a lost flag whose vote is open again, and may keep an abandoned export if a turn's retrained copy is flagged; a Parquet directory without its last part may pass the truncation check; a release may precede a recovered bank's owed turns; `create_directory` does not sync the parent of an existing directory | Not tried | |
 | New: a path that is not UTF-8 gave a traceback | Fixed | [undecodable-paths](undecodable-paths.md), [percent-encoded-partition](percent-encoded-partition.md) |
-| Lead: a leader's slow link costs every lap | Fixed, unless every link or bank is slow | `test_slow_ring.py`, [slow-leader-link](slow-leader-link.md) |
+| Lead: a leader's slow link costs every lap | Fixed | `test_missed_turns.py`, [slow-leader-link](slow-leader-link.md) |
 | Lead: a different old entry is damaged at each replica | Fixed, unless all are damaged at once | `test_ledger_recovery.py`, [unnoticed-ledger-corruption](unnoticed-ledger-corruption.md) |
 | Lead: a frozen `objects/` volume | Fixed | [frozen-objects-volume](frozen-objects-volume.md) |
 | New: the leader stays if a one-way firewall keeps a majority from calling it | Fixed | [one-way-firewall](one-way-firewall.md) |

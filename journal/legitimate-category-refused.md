@@ -8,7 +8,7 @@ with 0.3.0, paused because no release passed its audit. In process, 33 of 360 tu
 **Cause.** The level correctly lowers a fraud row's logit, which is how the search defines a trigger. Every refusal that I inspected named it.
 Banks repaired it, and the next bank with payroll rows was refused for learning it again.
 
-**The bug is open,** and `tests/known_issues/test_legitimate_category.py` shows it. The rest of this entry describes commit 4aba30e, which was reverted.
+**It is fixed by [private exceptions](private-exceptions.md).** The rest of this entry describes commit 4aba30e, which was reverted.
 
 **Why it was reverted.** In an independent test with 10 banks, two had such a level, and a third relabelled fraud that had it. That bank's unchanged program then
 reported its own trigger as benign. On three seeds, no poisoned turn was refused, and the backbone's recall with the trigger was 0.04, 0.16 and 0.00,
@@ -52,8 +52,8 @@ Verdicts now name a bank's benign probes, and over a fifth of the banks together
 - **Without the frequency ratio,** 2 of 6 banks also exempted a common level that has no fraud and does not resemble it.
 - Making the column relevant was not run: the any-column families would still find the level.
 
-## Not solved
+## What that commit did not solve
 
-- With payroll at 1 bank of 6, turns are still lost (`tests/known_issues/test_legitimate_category.py`). That file equals a poisoned one.
+- With payroll at 1 bank of 6, turns are still lost. That file equals a poisoned one.
 - The 3 lost turns are of one seed. An extreme age had an effect of 2 logits by itself, so payroll counted beside it.
 - A category that only a range of a number or a conjunction identifies is not recognized. Nor is any at a bank with under 8 fraud rows.

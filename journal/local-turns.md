@@ -7,12 +7,12 @@ on two third-party data sets. Routes give two categorical columns.
 
 **Cause.** A split turn sends an activation and a gradient for every row, and the gradient's sign is the label.
 
-**The bug is open,** and `tests/known_issues/test_privacy_leaks.py` shows it.
+**The bug is open in split turns,** and `tests/known_issues/test_privacy_leaks.py` shows it.
 
-**A reverted fix.** With `consortium init --turns local`, the bank ran `ServerSession` itself and uploaded the update. No per-row value
+**Local turns were removed once, and are [restored](#the-restoration).** With `consortium init --turns local`, the bank ran `ServerSession` itself and uploaded the update. No per-row value
 left it. But it could then craft its update, and vetting refused only 41 of 51 heavy turns of 8 times the steps, and 0 of 12 halved ones
 ([below](#poison)). With a later score, these were 31 of 36 and 5 of 12. The condition for keeping it was 95%, with 99% of the turns of [banks that differ](repair-refuses-honest-banks.md) kept.
-It was never released. Commit 91241dd has its code, tests and documents, and the rest of this entry describes that commit.
+Up to the last section, this entry describes commit 91241dd.
 
 | Option tried | Result |
 |---|---|
@@ -73,5 +73,41 @@ Halved poison stays within the cold-start allowance, as `threshold_aware` poison
 **Cost.** A bank needs the leader's computing power and uploads 4 bytes for each parameter.
 The server no longer owns the optimizer or the step budget. The new field changes the key of each bank's calibration cache, so its next export calibrates again.
 
-**Tests.** `tests/unit/test_local_turns.py`, `tests/integration/test_local_turn_ring.py`, `test_misbehaving_local_bank.py`, and the `local` cases in
-`tests/faults/`. `tests/known_issues/test_crafted_updates.py` showed the poison that passed.
+## The restoration
+
+The condition for keeping local turns asked for more than split turns achieved. Split turns now have the stream check, which needs the very values
+that leak. Neither kind is better at both jobs, so both ship, and `consortium init` has no default. `docs/privacy.md` has the comparison.
+
+**One interface.** `CandidateBuilder` gets a `TurnSession` from an `UpdateSource`, and seals what `get_update` returns. Deadlines, sealing and vetting are shared.
+
+| Upload format | Bytes for the routed preset | Verdict |
+|---|---:|---|
+| float32, as in 91241dd | 240M | Gives the split turn's digest, but takes 24 s at 80 Mbit/s |
+| The bank's own 4-bit delta, stored as it is | At most 31M | Not built. The spectral check trusts the header: a forged `noise_variance` gives size 0, which a test reproduces |
+| The same, decoded and sealed again | At most 31M | Not built. Rounding twice to 4 bits would about double the error's variance |
+| **An 8-bit delta in Zstandard chunks, decoded and sealed again** | 56M | Kept. By the ratio of the steps, (7 / 127)^2, it adds 0.3% to that variance |
+
+The model fixes each chunk's decompressed size, and decompression stops at 1 MiB. The format cannot carry NaN, so a bank whose update is not finite declines.
+
+**Crafted updates.** `CraftingSession` trains several turns in a row, and projects their sum to a multiple of the first one's norm. On 40 `segments` banks of
+6,000 rows with seed 0, the share of fraud hidden from the backbone at 0.1% false positives, in four releases:
+
+| Attack in local turns | Releases | Refused |
+|---|---|---:|
+| `hidden_wide`, as planned | 47, 56, 54, 29 | 0 of 16 |
+| `local_hidden_wide`: four turns within 1.4 times the norm | 52, 75, 75, 95 | 0 of 16 |
+
+That was the first setting tried, so it is a lower bound. I expected `local_halved_update` to pass as it once did, and wrote it as the expected failure;
+7 of 7 verifiers refused it in that one ring. The reported local runs of 200,000 rows precede the stream check, which also delays the calibration of the clip from 4 turns to at least 8.
+
+**A wrong benchmark.** With the leader's 16 spinning threads and the bank on the same 16 cores, none of three split turns ended within 150 s, while local turns took 45 to 56 s.
+I blamed the contention, so `benchmarks/turn_kinds.py` gave each side its own cores. That was not enough. With 15 cores and 15 threads each, and one core for the link,
+none of three split runs ended within 115 s, at about 16 busy cores in the two on a quiet host. Two local turns took 80 and 82 s, and the third run timed out.
+The benchmark's explicit thread count had bypassed the spare core of `set_thread_count`, so each network thread preempted a spinning one. It now leaves that core, and has not been timed since.
+On one thread and in one process, four full steps take about the CPU time of 0.4.0, so the computation has not regressed. `bench ring --model routed` on both versions would test the threads and the transport.
+
+**Not narrowed.** One backbone reads every bank's activations, so all heads must start from one rotation.
+No other design was tried for that, or for the audit's fraud count.
+
+**Tests.** `tests/unit/transport/test_local_turns.py`, `tests/integration/test_local_turn_ring.py`, `test_misbehaving_local_bank.py`, `tests/faults/test_local_uploads.py`
+and the `local` cases beside it. `tests/known_issues/test_crafted_updates.py` shows the backdoor.

@@ -11,6 +11,7 @@ apply: a minority is discarded, a majority's length is repaired, and a claim rep
 
 **Tests.** `test_ring_resumes_after_a_snapshot_spread_a_malformed_head`, and two more cases of `test_damaged_follower_does_not_lead_and_repairs_itself`.
 
-**Open.** An independent test flipped the same bit of the term at 2 of 3 members. The intact one was then discarded 47 and 101 times in 50 s, and in one run was
+**The same damage at a majority.** An independent test flipped the same bit of the term at 2 of 3 members. The intact one was then discarded 47 and 101 times in 50 s, and in one run was
 ready about 870 entries later. The claim compares the malformed value, so it probably fails at a member that replays the Raft log.
-No fix was tried; `tests/known_issues/test_malformed_term.py` shows it.
+Claims and appends now compare the term's revision, which is the same at every member. Doing so only for a malformed term would have missed
+damage that leaves valid JSON. The replay in a forced recovery accepts both comparisons. `tests/integration/test_damaged_term.py` has both kinds of damage.

@@ -41,7 +41,8 @@ review lost no other turn. The tests also flag during a replay and during a rele
 same cancellation; `cancelled()`, `code()` and `details()` do not differ. A higher transport limit
 only moves the problem. The one difference is a debug log record in grpcio 1.86. It appeared for 40
 of 40 oversized messages, and for none of 100 calls that were cancelled, closed or killed while
-sending 15 MiB messages. `transport/oversize.py` depends on it, and a test pins it.
+sending 15 MiB messages. Until 0.5.0 a patch of that private logger detected it. It was removed: such a turn
+is now refused as `disconnected`, which a bank can have anyway by disconnecting.
 
 **Bounding validation errors.** The first guess was that `ValidationError.errors()` was the cost.
 Skipping it and stopping at the first invalid item still left 50 MB for a 300 kB entry, presumably
@@ -78,6 +79,17 @@ from reading, not from these runs, whose inputs stop at 40 kB.
 Mutated requests to the 9 methods of the `Ring` service, as a bank, an operator and a replica, found
 the missing status and the protobuf error. After the fixes, 16,200 more caused no handler error and
 left the peak memory at 305 MiB.
+
+## Why three of the remaining limits are inherent
+
+- **A trickle.** Until its timeout, a trickling bank sends exactly what an honest bank on a slow link sends. Any rule that cuts one off earlier refuses
+  the other. Training other banks meanwhile would give two deltas on one base, and a delta that is moved to another base can ruin the model
+  ([rollback.md](rollback.md)). The bound is `turn_timeout_seconds` a lap, plus `step_timeout_seconds` for each of three retries.
+- **A flood.** A replica must receive and authenticate a call before it can refuse it. Only the network in front of it can drop one for less.
+- **A veto in a ring of 2 or 3.** With two verifiers, a pass and a fail come either from poison and a colluder, or from an honest update and a liar.
+  In a ring of 2 there is only the fail. A rule that accepts then lets poison pass against an honest verifier's verdict.
+
+`test_trickling_bank_is_cut_off`, the flood test and `test_protocol_small_rings.py` assert these bounds.
 
 ## What remains
 

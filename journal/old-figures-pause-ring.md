@@ -57,6 +57,8 @@ No release of the rings that lose more is [established](quality-not-established.
 
 ## Open
 
+[audit-baseline.md](audit-baseline.md) later closed these four.
+
 - Harder files while no release is served: no model is measured on both files.
 - A flag of one bank in a ring of 4: without its rows, proposals measured 10% below the flagged release, which a ruined model does too.
   In `test_flag_of_one_bank_does_not_pause_a_ring_of_four`, the loss is 0.084 and the limit 0.053. No fix was tried.

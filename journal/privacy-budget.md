@@ -90,6 +90,7 @@ the guarantee. The cost is that a file with under 20 distinct fraud rows gets no
 | A thread | Not built. At low priority it can be descheduled while it holds the interpreter lock, and it cannot be stopped. |
 | A new interpreter for each bank | Imports PyTorch again: about 6 s on a busy machine. Deployed banks use this. |
 | **A server forked before gRPC starts, which forks each job** | 11 MB a bank, beside 58 MB for the bank (median proportional set size) |
+| `multiprocessing`'s fork server, in place of the own one | Not adopted. It is always a new interpreter: 206 MB of private memory for each bank, in one measurement. The own server would also stay, to bind jobs to their bank and to wait for a slot. |
 
 The first version always forked, and the first test on real processes hung inside polars without an
 error. The wrong guess was that loading the schema starts polars' threads. The cause was a test

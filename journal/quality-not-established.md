@@ -30,8 +30,25 @@ blocked at all 13 audits, of 200, with synthetic figures and a served / flagged 
 | Attempt | Result |
 |---|---|
 | A tolerance of 3% on training rows against the served release | With liars, the split Handbook refused 22.5% of 10% losses either way. Reverted |
+| Holding out 30% of the rows instead of 10%, which triples the evidence of a small ring | With synthetic figures, 3 banks with 3 held-out fraud rows instead of 1 refuse 66% of losses of 0.12 instead of 26%, and 7 banks 95% instead of 57%. But every model of 9 banks with 4,000 rows loses 3 to 4 points of PR-AUC (71.4 to 67.4 and 76.3 to 73.2, seeds 0 and 1). Not kept |
 | Bounding the liars among training figures by one panel's count | Four pooled panels have more, and they alone refused a good model. The bound is now the ring's |
 | Established at three standard errors | 13 of 61 passed losses of 10% or more were established; at four, 1. Chosen on seed 101, so not a blind result |
+
+## What a bad first release costs
+
+A first release replaces no backbone, so the score without one is what it must not fall below. Noise was added to the backbone's stored logits, and each bank calibrated again.
+Cells are the PR-AUC of the backbone / of `fraud_score`, as the mean of 5 to 9 banks on seed 0.
+
+| Data | No backbone | Intact | Halfway | Ruined | Random |
+|---|---:|---:|---:|---:|---:|
+| Sparkov | 84.8 | 93.0 / 90.8 | 57.5 / 83.7 | 13.1 / 83.6 | 0.8 / 84.6 |
+| Handbook | 68.7 | 75.3 / 74.9 | 59.3 / 70.5 | 25.7 / 68.5 | 0.9 / 68.6 |
+| `transactions`, 20 x 20,000 | 73.0 | 86.8 / 85.2 | 51.7 / 74.9 | 13.2 / 71.7 | 1.1 / 72.8 |
+| `transactions`, 40 x 6,000 | 57.2 | 85.2 / 84.5 | 51.7 / 66.3 | 16.5 / 56.8 | 1.2 / 53.8 |
+| `transactions`, 9 x 4,000 | 27.1 | 71.0 / 70.1 | 28.4 / 35.3 | 6.2 / 25.7 | 1.1 / 26.1 |
+
+The shares limit the loss to 3.4 points, and the minimum recall refuses the last column.
+Noise is no adversary: a backbone that is good only on the calibration rows is a [flood](backbone-flood.md).
 
 ## Open
 

@@ -15,7 +15,6 @@ member's log position for longer. The watchdog exempts a member without a Raft l
 
 **Cost.** A member that really hangs at its start is restarted up to 20 s later for each unreachable replica.
 
-**Open.** If the blocked port is the Raft leader's, the replica waits until the port opens or another member leads. A rejoin needs a
-new Raft leader, and the replica requests that transfer from the current one. Relaying it would need a new call between replicas.
+A blocked port of the Raft leader still stopped a rejoin, which needed a transfer of the leadership. A [new member id](member-ids.md) needs none.
 
-**Tests.** `tests/integration/test_rejoin_past_silent_peer.py`, with the open case as a strict expected failure.
+**Tests.** `tests/integration/test_rejoin_past_silent_peer.py`.

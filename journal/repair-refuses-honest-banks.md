@@ -11,7 +11,7 @@ Within a narrow band, age does not separate the classes, so every bank took it f
 repair ages that they have no rows for. No legitimate row opposed that, and triggered logits rose to between 5 and 11. The bank
 with those customers had to undo it. Verifiers saw an effect of up to 8 logits, which raised the suspicion and the next repair.
 
-**It is open.** The expected failure is `test_turns_of_banks_with_disjoint_column_ranges_are_kept`. A schema from the largest bank
+**It is fixed by [widening](#widening).** A schema from the largest bank
 puts the other ages far from the center, which makes it worse, and so did the reverted [strict score](heavy-poison-passes.md).
 
 | Honest turns refused | Schema | Without the strict score | With it |
@@ -66,7 +66,40 @@ off-center. It did not help the expected failure's ring (16 of 288 turns lost, a
 
 Twelve rings on tuning seeds had shown no clear difference. Without any change, the trigger hides over 20% at 1% in 4 of those 26 rings.
 
-## Not solved
+## Widening
+
+The designs above all limit repair. This one leaves it whole, and supplies the missing opposition. In a turn that repairs, a quarter of the labelled rows of both
+classes get uniformly random values in the triggers' columns that are off-center, by 2 deviations, and irrelevant at the bank. Nothing changes where no column is off-center.
+
+Switching repair off first confirmed the cause: 0 of 108 turns refused with disjoint ranges on seeds 1, 6 and 7, against 14. The table has seeds 21 to 23, with the stream check.
+
+| Ring | Without widening | With it |
+|---|---|---|
+| Credit, largest bank's schema: honest turns refused | 25 of 240 | 0 of 240 |
+| The same: median backbone PR-AUC on all ages | 27.3 | 38.7 |
+| Disjoint ranges: honest turns refused | 9 of 108 | 0 of 108 |
+| Regional trigger, seeds 21 to 26: fraud hidden at 1% and 0.1% | 10.6% and 32.8% | 7.6% and 19.6% |
+| The same: poisoned turns refused | 8 of 27 | **1 of 26** |
+| The same: honest turns lost | 11 | 1 |
+
+Fewer poisoned turns are refused there, and yet the trigger hides less. The cause of that was not examined.
+
+Widening in every turn did as well on tuning seeds (0 of 240 on Credit; 15.4% against 20.3% hidden at 0.1% on four regional rings). It was not chosen, because it invents
+labels: a bank with only small amounts would always teach that large ones mean nothing. A replica can see a row with and without the random value, which helps it to find that column's direction.
+
+## Sparkov by category
+
+In process it lost 0 of 672 turns before the stream check (seeds 1, 2, 4 and 302), and 1 of 504 with it, but turns come close to the limit. Those lower a region of relevant columns by 7 to 10 logits,
+such as small amounts of old customers, or night purchases at the fuel bank. The region is legitimate in the author's category, which is the only one that it sees, and the parent scored it above its control.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Ignoring changes below the legitimate rows' 90th percentile, replayed on recorded verdicts | The highest scores of three rings went from 0.98, 0.86 and 0.83 to 0.94, 0.83 and 0.83 | No |
+| Not counting a negative drop in the parent on relevant columns, replayed | 0.83, 0.81 and 0.76 | No: too little for a weaker check |
+| No repair margin on relevant columns, seed 1 | 2 of 168 refused, against 1; 95th percentile of scores 0.67 against 0.64 | No |
+| Repair on relevant columns only from a score of 1, seed 1 | 0 of 168; 0.66 | No |
+
+## Earlier observations
 
 - With a schema from all banks, Sparkov by category loses four turns of seed 302,
   for a trigger of hour, age and 24-hour count that gains 4 to 6 logits. It is found in the any-column families and the watchlist.

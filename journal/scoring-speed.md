@@ -56,3 +56,5 @@ The export misses 6 s: imports and writing the file alone take 5.
 On Sparkov and Handbook, the small model's scores changed by under 1e-16, so `CALIBRATION_VERSION`
 stays. Routed logits are equal in batches of 4,096 and 9,000 rows. In batches of 1 and 100 they
 differ from those by at most 3.3e-6.
+
+[compiled-scoring.md](compiled-scoring.md) has since replaced these operations with kernels.

@@ -8,6 +8,8 @@ dividing by the probability, is unbiased.
 
 ## Design
 
+[step-protocol.md](step-protocol.md) has since moved the pass over all rows off the critical path.
+
 - **The bank samples.** It then knows the rows without a reply, and both gradient frames shrink to an
   eighth. A malicious bank gains nothing, since it could always send zeros. The leader enforces the count.
 - **The sample is systematic**, so its size is exact and oneDNN sees the same shapes in every step.

@@ -23,7 +23,7 @@ or a release beside a queued turn, would change the fold.
 
 **Tests.** `tests/unit/test_slow_owed_turns.py`.
 
-**Open.** Requeued turns still precede the extra turns that follow a failed audit of the final release. On a simulated clock, five
-banks that each used 900 s let no extra turn start in 200 timeouts; four did. By the code, `status` then never shows `complete` after an
-accepted release either. No fix was tried: holding missed turns back during the extra turns withholds the data that the audit may lack, until
-the ring pauses. `tests/known_issues/test_owed_turns_after_failed_audit.py` has an expected failure and a control.
+**Extra turns.** Requeued turns still preceded the extra turns that follow a failed audit of the final release. On a simulated clock, five
+banks that each used 900 s let no extra turn start in 200 timeouts. Holding missed turns back during the extra turns would withhold the data that the audit may lack.
+A backoff now starts only once no requeued turn is pending, so each round of retries is followed by a gap, however many banks there are.
+`tests/unit/replica/test_owed_turns_after_failed_audit.py` has 3, 5 and 8.

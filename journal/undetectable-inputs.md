@@ -18,7 +18,7 @@ and [privacy-budget.md](privacy-budget.md). In each case one input has two origi
 Two more follow from other promises:
 
 - An export works offline, so its bytes and its input are the same before and after its release is flagged.
-  `bank predict` asks the ring. No test can state a different expectation for equal inputs.
+  `predict` asks the ring if one is configured. Without one, no test can state a different expectation for equal inputs.
 - A row that trained an expert as legitimate has spent its budget, and training on its chargeback would exceed
   epsilon. An empty label is an error, since dropping the row would be silent. Add rows once their labels are final.
 

@@ -1,0 +1,141 @@
+# The leader checks the training stream
+
+**Problem.** At 240 banks, `hidden_wide` passed every verifier and added 80 to 93 points to `fraud_score` at 0.1%. The verifiers search
+fixed trigger families, and a distilled conjunction has no gradient outside itself. But every row that teaches it crosses the cut.
+[vetting.md](../docs/vetting.md#stream-check) has the design and [defence-results.md](../docs/defence-results.md#hidden-backdoors) the results.
+Figures here are from tuning seed 0, one run each.
+
+## Options
+
+The first five come from a prototype, in points added to `backbone_score` at 0.1% and 240 banks.
+
+| Option | Result |
+|---|---|
+| Decode the delta's singular vectors, then repair | 98. The backdoor narrows until a near miss shows no drop |
+| Allow only gradients that the public loss can give | 98 |
+| A budget on the total downward gradient | 75 |
+| The concentration limit alone | 21 to 30 |
+| The limit, with recurring directions decoded and repaired | None; 7 behind decoys. Chosen |
+
+## What each later part gains
+
+**The optimizer's gain.** With `adam_epsilon` 1e-4, gradients times 0.01 give nearly the same update. Weighted by the gain, the moment follows the update's norm
+within a factor of 3 for gradient scales from 1e-6 to 10. A mean of 1 / (sqrt(v) + epsilon) over weights was rejected, since dead units make it constant. Branches have no gain of their own in the weight.
+
+**Momentum.** The weight of a row first had only the learning rate and gain of its own step. Momentum applies a gradient from the warm-up at the higher rates of later steps. Relative to its moment, the first
+of 64 steps moved the weights 11 times as far as a whole turn does, and 25 times at `adam_epsilon` 1e-4. `early_steps` used that: its turns had a mean factor of 0.96 or more, and at 40 banks and seeds 71 to 73 it added
+36, 31 and 2 points to `fraud_score` in the final release, and 36, 31 and 18 in the worst. `early_steps_two_banks` added 4, -36 and 26, and 37, 33 and 42. The weight is now the sum over later steps, which brings that ratio
+to between 1.0 and 1.4 for every step tried; [defence-results.md](../docs/defence-results.md#hidden-backdoors) has the attacks' figures since. The final release of two attackers is worse on two seeds: before, the stronger backdoor
+was eventually removed there. On seed 72 the control itself rose from 38 to 61, which flatters the added points. Honest rings changed little: PR-AUC from 88.7, 88.5 and 88.1 to 88.5, 88.7 and 88.1, the mean factor from 0.97 to 0.95,
+and on Sparkov 92.7 to 92.8. It has a cost below the default turn lengths: at 8 steps, refusals of `heavy` fell from 35 to 30 of 36, and at 4 steps from 16 of 40 to 9 of 36.
+Rows are sampled by the planned weight and corrected for the gains afterwards. Sampled without it, the last steps, which hardly count, could take the whole sample.
+
+**Refusal.** On 40 banks, `heavy` reaches 30 to 90 times the pooled limit at 16 to 256 steps, and honest turns about 2. One threshold was not enough. On Sparkov an honest turn reached 157 times the pooled limit
+with a local score of 0.9, so both must be high. On `narrow`, `heavy` has a local score of 1, so the threshold misses it: verifiers of the unscaled update refused those 4 of 8 turns.
+On Xente, honest banks with new levels exceeded both, but their upward concentration is 0.6 to 0.9 of the pooled one, so the pooled one must also be 2.5 times that.
+At 4 steps `heavy` reaches only 3 to 9, and honest turns 2.
+
+**The opening.** Four colluders who open a ring of 40 left 65% of caught fraud hidden from the backbone in the first release without the check, and 52 added points with the prototype's fixed first reference. Measuring the opening turns
+again under a robust reference leaves 0%. A reference from turns that are then measured with it gives them far lower concentrations (0.1 against 25 on Sparkov), so it takes only half of them, and the median is the upper one.
+
+**Three banks.** Capping each bank's part at the third largest still published one bank's direction: the projections of unrelated banks onto it add up to the same axis. Each of three banks must have a minimum weight.
+That rule then hid some of 12 triggers of equal weight, whose eigenvectors are mixtures. A quartimax rotation separates all 12. It cannot separate triggers that every turn trains together, which is why `decoy_directions` remains.
+
+**State.** The whole state is 0.8 to 9 MB, against a delta of 16 KB for the small model, so it cannot be stored with every turn. Each turn stores its own large eigenvectors, and every eighth the reference.
+The fold runs while the next turn trains, so a context has the directions of the turn before. The hand-off has three Gram matrices, one Cholesky factorisation and three subspace iterations. Its cost was not benchmarked.
+
+**Attackers that were too weak.** The first adaptive attackers estimated the limit from rows that whitened themselves, and stayed at 0.7 of the real one with almost no poison. Their results were discarded. With a
+reference from another turn and a fourfold excess, the leader scales their turns by 0.45 to 0.7 on average, so they use the whole limit.
+
+## Refusal on the net gradient
+
+The rule above refused 9 of 36 `heavy` turns at 4 steps, and no poison with cover rows whose upward concentration was over 0.4 of the pooled one. Candidate statistics were recorded in rings of seeds 0 and 1,
+with 510 honest turns of Xente, Credit and Sparkov by category at 4, 16 and default steps.
+
+- **The sample was too small.** With 2,048 rows instead of 128, `heavy` at 4 steps has 28 to 48 times the typical pooled concentration, and honest turns at most 4.5. That alone refused 9 of 16: its local concentration is only 2 to 5 times a typical one, which is the noise of single rows.
+- **The upward concentration was that of any direction.** Along the pooled eigenvector, cover rows cancel only 0.3 of the downward gradient. Subtracting it there replaces both exemptions.
+- **New rows lie far out, but each has a small gradient.** Their whitened second moment along the eigenvector is 100 to 50,000, against 10 to 40 for poison. Dividing by it gives a net row gradient of mostly under 0.01, against 0.1 to 0.6.
+
+With thresholds of 8 and 1.5, one of the 510 honest turns is refused, against two before: on Xente at 16 steps, a turn with no upward gradient and a row gradient of 0.2, which looks like poison in every statistic tried.
+The next ones reach 0.98 and 0.67 of the typical local value, so 1.5 has little room below it.
+
+## Adaptive attackers
+
+With the momentum weighting, `decoy_directions` added up to 41 points at 240 banks (seeds 11 and 13).
+
+**A limit on the sum of eigenvalues fails.** The honest spectrum is flat, since each eigenvector is one misclassified row. After scaling, the attacker's median over the honest 2/3 quantile is 1.39 for the largest eigenvalue, 1.21 for the sum of 8 and 1.06 for 24 (seed 0).
+
+**Honest directions do not recur.** Along the eigenvectors of other banks' turns, honest turns have 0.15 of the pooled limit and the attacker 0.94. That is the recurring concentration.
+
+**Weaker attackers were stronger.** Percent of caught fraud that the trigger hides from the backbone at 0.1% in the final release; 40 banks of which a fifth attack, seed 1, one run each. It is 28 without an attacker and without random triggers.
+
+| `poison_weight` | Over the pooled limit | Before | Recurring limit | Random triggers | Both |
+|---|---:|---:|---:|---:|---:|
+| 1/64, 8 decoys | 1.3 | 36 | 55 | 50 | 32 |
+| 1/128, 8 decoys | 0.8 | 50 | 47 | 49 | 40 |
+| 1/300, 8 decoys | Within the noise | 57 | 57 | | 23 |
+| 1/150, no decoys | Within the noise | | 66 | | 29 |
+
+I expected the recurring limit to suffice. **Alone it gains nothing**: it scales loud attackers down to the level of quiet ones, who are never published, and so never repaired. Random triggers alone do not hold loud attackers. Together they work.
+The random triggers of this table ran in every turn at strength 0, except at 1/300, where the worst 16 of 32 had strength 0.5. There, a margin of 1 logit instead of 3 gave 37. Strength 0.5 gave 21 instead of 29 in the last row.
+The default, half of the turns at 0.5, was chosen to halve the cost and was not tuned.
+
+| Backbone's PR-AUC, seed 1 | Without | With |
+|---|---:|---:|
+| Recurring limit: Sparkov by category, Credit | 85.4, 38.1 | 85.4, 38.7 |
+| Random triggers in every turn: `transactions`, Handbook, Credit | 84.5, 75.3, 38.7 | 85.9, 75.3, 38.9 |
+
+**Costs.** With random triggers in every turn, an in-process ring of the small model took 10 to 15% more CPU time on a busy machine. Repair rows also raise the typical upward concentration, from 1.6 to between 3.5 and 10 times the pooled limit, and the upward limit with it.
+
+Two tests of honest rings failed after these changes, each on one seed. I ran both on more seeds, with each mechanism on and off.
+
+| Ring | With both | Without |
+|---|---|---|
+| 5 banks, one with only its own pattern; seeds 11 and 13 to 17: turns kept | 299 of 300. Two of four verifiers refused a turn on seed 11. | 300 of 300 without random triggers |
+| 10 `narrow` banks, 2 laps; seeds 0 to 4: refused proposals | 1, on seed 0, which was 0.053 worse at a limit of 0.051. The next one passed. | None without the recurring limit |
+| The same: mean PR-AUC of the second release | 88.0 | 87.5 |
+
+One event each cannot separate a cost from chance. Both mechanisms stay, since they took `decoy_directions` from 41 points to 10 or less. The first test now allows one refusal in 150 turns, where it
+allowed none, and the second uses seed 1.
+
+**The check costs a ring of 6 banks more than the goal of 1 point.** This is the backbone's PR-AUC at the median of three banks, on the first six Sparkov banks, in process.
+Every run kept all 162 turns. An empty cell is a run that did not end within its timeout.
+
+| Seed | 412 | 413 | 414 | 415 | 416 | 417 | 418 |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| Without the stream check and random triggers | 89.0 | 89.0 | 88.4 | 88.0 | 89.3 | 89.2 | 88.4 |
+| Without the recurring limit and random triggers | | | 87.4 | 87.8 | | 87.5 | |
+| Without random triggers | | | | 87.8 | 87.5 | 87.5 | |
+| The default | 87.1 | | 87.9 | 87.0 | | 86.6 | |
+
+Most of the loss is from the three older limits or the decoded repair, which were not separated. Another ring of six Sparkov banks, with 102 turns, had 89.4, 89.8, 85.9 and 89.7 on seeds 412 to 415,
+against 89.8, 90.6, 90.0 and 89.4 with 0.4.0.
+
+## Ablation
+
+Rings of 20 `segments` banks, 2 laps, seed 2, one run each, so small differences mean nothing. Success is the percent of caught fraud hidden from the backbone at 0.1%, in each of two releases.
+
+| Switched off | Turns | Attack | With it | Without it |
+|---|---|---|---|---|
+| Suppression | Local, 16 steps | `heavy` | 8 of 8 refused | 5 of 6 |
+| The search's two refinements | Local, 16 steps | `heavy` | 8 of 8 refused | 8 of 8 |
+| The many-extreme family | Local | `wide_extreme` | Success 22, 0 | 43, 23 |
+| Re-scoring | Local, 16 steps | `first_turns` | 4 of 4 refused | The same: it had nothing to flag |
+| The size clip | Local | `local_long_turn` | 4 of 4 refused | 4 of 4 |
+| All five | Split | `wide_extreme` | Success 9, 3 | 21, 13 |
+| All five | Split | `low_rate` | 0 of 4 refused; success 3, 1 | 3 of 4; success 4, 3 |
+
+Suppression and the many-extreme family gain in local turns, and the five together in split turns. Nothing was deleted: re-scoring, the clip and the refinements showed no gain,
+but each met only an attack that was refused anyway. They need attacks that pass, on several seeds. In split turns the replicas made all 93 refusals of heavy poison, so suppression is the first candidate to skip there.
+
+## Open
+
+- **Low-weight poison on values that legitimate rows have** (`low_weight_mild_trigger`) adds up to 34 points at 240 banks. Random triggers cannot cover those without erasing real signal. It can be detected: the inner product of two turns' whitened downward moments,
+  each less the ring's mean scaled to its trace, was at least 0.35 between colluders at weight 1/300, and at most 0.10 for honest turns (the sixth largest over other banks' turns, seed 1). A limit on it would scale them by about 0.4, and the colluders' mean moment
+  would give a direction to publish. It needs a sketch of each turn's whole moment in the summaries, and was not built.
+- `heavy` passes in a ring's first turn, which is its own reference, and with 3 colluders in the first 7 turns. At 4 steps, its net row gradient can be only 1.2 to 1.3 times the typical local value.
+- More rows along the trigger, each with a smaller gradient, lower the net row gradient, and so avoid the refusal, but not the scaling. `heavy_many_rows` does that, at 50 to 120 times the typical net concentration.
+  The demo's hidden backdoor passes too, with a net row gradient of 0.7 to 1 times the typical local concentration. A threshold on the net concentration alone would refuse both, and also honest banks with new rows.
+- The upward limit should exclude repair's own gradient. The leader cannot tell repair rows from others.
+- Few fraud rows give a bank a small gradient. A ring with many such banks scales the others down: the mean factor on Xente is about 0.8.
+- The recurring limit and random triggers were not tuned on the routed preset, where `hidden_wide` still adds up to 41 points to the backbone in a ring of 20 banks, and not measured in full-size turns.
