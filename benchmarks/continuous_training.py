@@ -16,6 +16,7 @@ import polars as pl
 import torch
 
 from ringvet.data.dataset import Dataset, RowIdentities, SelectedRows, encode_frame
+from ringvet.data.revisions import create_data_revision
 from ringvet.logs import configure_logging
 from ringvet.model.backbone import load_scoring_backbone
 from ringvet.model.scoring import ScoringModel
@@ -157,7 +158,7 @@ def replay_days(options):
         counts = np.bincount(histories[name].revisions, minlength=revision + 1)
         # An attacker claims the longest turn.
         sizes = {
-            number: 10**9 if name in attackers else int(counts[number])
+            create_data_revision(number): 10**9 if name in attackers else int(counts[number])
             for number in range(1, revision + 1)
         }
         participant.batch_row_counts, participant.lap = sizes, turn_counts[name]

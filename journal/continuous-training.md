@@ -26,6 +26,9 @@ A rollback also lowers the lap count to the last retrained lap; otherwise a flag
 **On real processes,** 10 banks and 3 replicas appended nothing in 30 idle seconds. A bank used at most 1% of a core, and each replica and etcd member 5 to 14%, followers included. With an
 interval of 6 s, one import led to 5 turns and a release in 16 s. The ring also became idle again after its leader was killed within a lap, and after a flag.
 
+A claim first named a batch by its number. A bank that restored an old backup reused numbers, so an import could equal its last turn's and start no lap. The claim now adds 20 bits
+of the import time. The time alone would not do, since a held file keeps its earlier time, and a digest of the file would let a replica confirm a guess of a small one.
+
 ## False claims
 
 With `has_full_laps = false` (`--partial-laps`) and `c` claimants, a lap has `max(c, min(N / 2, 10 c))` of the `N` banks. A tenth of the banks then expect at most a fifth of any lap, which is the share that the
@@ -112,7 +115,6 @@ I expected the average to be the whole lag. It is not: in a ring of 10 banks the
   owner's turn down: to 0.03 and 0.02 in one Sparkov ring, whose banks have levels of their own. Experts are the path for new patterns.
 - A bank without new rows still trains in each lap, and one that always claims starts a lap every 21 hours. Rounds that span several laps, with one turn for each bank and the claimants first,
   would keep the bound at 240 turns a day for spread imports. They need a queue that outlasts a lap. The year above had one lap a day, and was not run with four.
-- A claim compares batch numbers, which a restored bank can reuse. A fix needs an identifier of the batch in the claim and in the completion.
 - Leakage was measured for one turn. An attacker who pools a bank's deltas over a year was not built, and the backbone has no privacy budget.
 - A rollback trains every undone lap beyond the next with all banks, even if it had ten turns. Planning it by turns would leave owed turns in laps that no longer exist.
 - In a partial lap the next trainer joins only one turn ahead, and does its window check during that turn. The hand-off was not timed with a large model.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ringvet.data.revisions import create_data_revision
 from ringvet.simulation.attacks.experiment import Experiment
 from ringvet.simulation.in_process import InProcessRing
 from ringvet.vetting.participant import Participant
@@ -26,7 +27,7 @@ def ring():
 
 def import_rows(ring, revision):
     for participant in ring.participants.values():
-        participant.batch_row_counts = {revision: 1}
+        participant.batch_row_counts = {create_data_revision(revision): 1}
     if ring.state.release:
         ring.start_lap()
     ring.run()

@@ -7,6 +7,7 @@ import polars as pl
 
 from ringvet.consortium.settings import choose_default_settings
 from ringvet.data.options import InputOptions
+from ringvet.data.revisions import get_batch_number
 from ringvet.protocol.continuous import get_trained_revision
 from ringvet.protocol.records import AttemptOpened, LapStarted
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
@@ -38,7 +39,9 @@ def wait_until_trained(cluster, revisions):
     deadline = time.monotonic() + live.TIMEOUT_SECONDS
     while True:
         state = live.get_state(cluster)
-        trained = {bank: get_trained_revision(state, bank) for bank in revisions}
+        trained = {
+            bank: get_batch_number(get_trained_revision(state, bank) or 0) for bank in revisions
+        }
         if trained == revisions and state.is_complete():
             return state
         assert time.monotonic() < deadline, trained

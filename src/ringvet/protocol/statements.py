@@ -114,7 +114,7 @@ class Completion(Statement):
     """The attempt whose end layers the bank started from. None is the consortium's seed."""
     end_layer_checksum: Checksum | None = Field(default=None, exclude_if=lambda item: item is None)
     """Of the stored end layers, from ledger version 4 on. A forced recovery reuses attempt ids."""
-    data_revision: Annotated[int, Field(ge=0, lt=2**32)] | None = Field(
+    data_revision: Annotated[int, Field(ge=0, lt=2**53)] | None = Field(
         default=None, exclude_if=lambda item: item is None
     )
-    """The number of the newest batch of the rows that the turn trained on."""
+    """Identifies the newest batch of the rows that the turn trained on."""

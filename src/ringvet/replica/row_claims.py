@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 class RowClaim:
     row_count: int
     batch_row_counts: Mapping[int, int] = field(default_factory=dict)
-    """By number, the sizes of the bank's newest batches of rows or labels."""
+    """By data revision, the sizes of the bank's newest batches of rows or labels."""
 
     @property
     def revision(self) -> int | None:
@@ -19,4 +19,4 @@ class RowClaim:
         if trained_revision is None or trained_revision not in self.batch_row_counts:
             return self.row_count
         items = self.batch_row_counts.items()
-        return sum(row_count for number, row_count in items if number > trained_revision)
+        return sum(row_count for revision, row_count in items if revision > trained_revision)

@@ -173,7 +173,7 @@ class FollowRequest(_message.Message):
 
     @_builtins.property
     def batch_row_counts(self) -> _containers.ScalarMap[_builtins.int, _builtins.int]:
-        """By number, the sizes of the bank's newest batches of rows or labels."""
+        """By data revision, the sizes of the bank's newest batches of rows or labels."""
 
     def __init__(
         self,

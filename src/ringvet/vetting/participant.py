@@ -12,6 +12,7 @@ from torch import Tensor
 from ringvet.data.dataset import Dataset
 from ringvet.data.encoding import list_filled_columns
 from ringvet.data.level_counts import LevelCounts
+from ringvet.data.revisions import get_batch_number
 from ringvet.errors import RingvetError
 from ringvet.model.backbone import load_backbone
 from ringvet.model.batches import BatchSource, LabelledBatchSource, count_new_row_copies
@@ -213,7 +214,7 @@ class Participant:
         """Return noisy_dataset, with the rows after plan.trained_revision repeated."""
         if plan.trained_revision is None:
             return self.noisy_dataset
-        indexes = self.shared_dataset.find_rows_after(plan.trained_revision)
+        indexes = self.shared_dataset.find_rows_after(get_batch_number(plan.trained_revision))
         count = count_new_row_copies(self.shared_dataset, list(map(len, indexes)))
         return self.noisy_dataset.repeat_rows(indexes, count) if count > 1 else self.noisy_dataset
 

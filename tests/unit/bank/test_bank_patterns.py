@@ -30,6 +30,7 @@ from ringvet.model.experts.format import extract_patterns
 from ringvet.model.experts.privacy import GaussianMechanism
 from ringvet.model.experts.rows import LEGITIMATE_SHARE
 from ringvet.model.patterns.surge import COUNT_SHARE
+from tests.known_issues.marks import BROKEN_PROMISE
 from tests.support.bank_rows import SCHEMA, SETTINGS, StoredBank, generate_days
 
 LAYOUT = BinLayout(SCHEMA.level_counts)
@@ -333,6 +334,30 @@ def test_expert_leaves_a_fraud_row_the_share_of_a_count_whose_record_was_lost(tm
 
     assert bank.count_used_rows("counted") == 0
     assert bank.datasets[1].fraud_shares == pytest.approx([1 - COUNT_SHARE] * 20)
+
+
+@pytest.mark.parametrize("restore_count", [1, pytest.param(2, marks=BROKEN_PROMISE)])
+def test_row_that_is_counted_again_after_each_restore_stays_within_its_budget(
+    tmp_path, restore_count
+):
+    bank, count_share = Bank(tmp_path), 0.0
+    shutil.copytree(bank.config.state_directory, tmp_path / "backup")
+    bank.import_rows(wave := create_wave(20, 20), is_confirmed=True)
+    for index in range(restore_count + 1):
+        if index:
+            shutil.rmtree(bank.config.state_directory)
+            shutil.copytree(tmp_path / "backup", bank.config.state_directory)
+            bank.import_rows(wave, is_confirmed=True)
+        bank.update_expert()
+        assert (bank.latest.generation, bank.count_used_rows("counted")) == (1, 20)
+        count_share += COUNT_SHARE
+
+    legitimate = generate_days(21, 15).with_columns(fraud=pl.lit(0, pl.Int64))
+    bank.import_rows(legitimate, is_confirmed=True)
+    bank.update_expert()
+
+    total_share = count_share + bank.datasets[1].fraud_shares.max()
+    assert total_share <= 1 + 1e-6, "promise: a row spends at most its privacy budget"
 
 
 def test_old_entries_lose_their_experts_and_keep_what_they_spent(tmp_path, monkeypatch):

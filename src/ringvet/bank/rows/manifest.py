@@ -9,6 +9,7 @@ from ringvet.bank.private_files import encode_private_file, read_private_file
 from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.format import FileFormat
 from ringvet.data.options import InputOptions
+from ringvet.data.revisions import create_data_revision
 from ringvet.protocol.document import Digest, Document, compute_digest, encode_json
 from ringvet.storage.files import PRIVATE_FILE_MODE, write_atomically
 
@@ -122,9 +123,12 @@ class Manifest(Document):
         return [batch for batch in self.batches if batch.kind == kind and not batch.is_withdrawn]
 
     def get_newest_batch_sizes(self) -> dict[int, int]:
-        """Return, by number, the row counts of the newest batches that added rows or labels."""
+        """Return, by data revision, the row counts of the newest batches of rows or labels."""
         batches = (batch for batch in self.batches if batch.row_count and batch.kind != "deletion")
-        sizes = sorted((batch.number, batch.row_count) for batch in batches)
+        sizes = sorted(
+            (create_data_revision(batch.number, batch.import_unix_nanoseconds), batch.row_count)
+            for batch in batches
+        )
         return dict(sizes[-ANNOUNCED_BATCH_COUNT:])
 
     def count_batches_before(self, unix_nanoseconds: int) -> int:
