@@ -1,4 +1,4 @@
-"""Measure how often the release check refuses a worse model: the tables in docs/releases.md.
+"""Measure how often the release check refuses a worse model: the tables in docs/results.md.
 
 DATA_DIRECTORY has sparkov/ and handbook/, each with banks/*.parquet and test.parquet.
 CACHE_DIRECTORY stores every bank's figures. Empty it after a change to training or measurement.

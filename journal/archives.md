@@ -67,3 +67,21 @@ The backlog was archived at about 5 ms of CPU a checkpoint, across two kills of 
   about a minute of the leader's CPU, by extrapolation. The fold's index of turns by bank could answer it, but does not know which are in the lineage.
 - A backup is never pruned. Start a new directory to drop what has been archived since.
 - A bank's spent-budget entries grow with each expert, and its rows without `retention_days`.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/storage.md#archives) has the outline.
+
+| Check | When | Then |
+|---|---|---|
+| Each target's id, and the files of the newest and a random checkpoint and segment | Every 5 s | A target that fails, is new or lacks a file is incomplete. `status` warns, and with fewer than two complete targets nothing is deleted. |
+| Which files an incomplete target lacks | At once, 8 at a time | They are copied from another target, the ledger's segments first. |
+| The content of every copy | In a loop, at `recheck_bytes_per_second` | A corrupt copy is replaced. An object that no target and no replica has is lost, or rebuilt if it is a keyframe. |
+
+A replica that is behind takes a peer's list instead of those entries. It first verifies two copies of any entries that it gives up for it.
+
+A repeated backup copies the new entries and objects, starting from the fold snapshot. It also checks, and replaces if damaged,
+the hash chain of `ledger.jsonl` after its archived segments, the experts, the objects that rebuild the tip and the served releases, and any object of the newest 4,096 checkpoints whose change time moved, or of all if a file was deleted.
+It reads the other objects that are not archived once in 7 days, or with `--verify`. If one is silently damaged and every disk is lost before then, the restored
+ring runs, and a rollback to just after that turn must go back further.
+`ledger.jsonl` always has every entry. A restore overwrites a damaged segment in it with the archives' copy.

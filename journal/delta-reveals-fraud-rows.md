@@ -49,7 +49,7 @@ These are seed 0, with `bench/privacy_delta.py`, whose attacker makes four guess
 | As one of 100, full weight | 63.6 | | | | | |
 
 The limit is a share of the batch, not a count: a turn of 2M rows draws 500,000 fraud rows, and any useful count would stop large banks from oversampling.
-`docs/privacy.md` has the figures on other seeds, where the gain is smaller. It is smaller still on a young backbone: with 10 banks, a bank's only row was
+`docs/privacy.md` at 25e42fe has the figures on other seeds, where the gain is smaller. It is smaller still on a young backbone: with 10 banks, a bank's only row was
 reconstructed in 4 and 2 of 8 turns after one lap, and in 7 and 4 after three.
 
 ## Noise on the update, and sums of updates

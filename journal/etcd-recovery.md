@@ -89,3 +89,21 @@ Since 0.5.0 a join takes a [new member id](member-ids.md) instead, and needs no 
 A member that receives a snapshot serves clients only 6.2 s later: its request to publish itself
 appears to be applied inside the snapshot, and it waits out etcd's timeout before it retries. This
 delays that replica's readiness and nothing else.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/storage.md#starting-safely) has the outline.
+
+Each member evaluates that comparison on its own database. So a replica trusts the length and the term, including its
+own claim to lead, only once a majority of the members report the same. A member that a majority contradicts is
+set aside and copied again. If only two of three are up and they differ, both wait for the third. One whose length does
+not fit its own entries is set aside at once, so that it cannot send the third a snapshot. If a snapshot has already
+spread too high a length, the replicas correct it (`etcd_length_repaired`): an append gives its entry and the length one etcd
+revision, and a majority must find the same intact entry at that revision. Without such an entry, the ring waits for `replica recover`.
+
+A replica does not report its log while its member is a Raft candidate, which may hold a vote that another disk has lost. If the
+election stays open for five election timeouts, it restarts the member with its data (`etcd_restarting`).
+
+A replica restarts a member that has made no progress for 7.5 to 15 s, but only if the other members
+have a quorum without it, or if it has no log yet. Time during which the replica was paused, had
+paused its member, or could not write `ledger.sqlite`, does not count.

@@ -107,3 +107,53 @@ it published that replacement with every withdrawn detector in it.
 The bank closes the submission with an empty generation, which the fold already allowed. A bank without its
 record first repeats the ledger's submission, so an expert that did reach the replicas is still reviewed.
 The rows stay spent: after a lost disk, the bank cannot know that no byte left it.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/protocol.md#experts) has the outline.
+
+One review is open at a time. These records may stand between any two others, also while the ring is
+paused or complete. The leader holds each back for up to a second, so that it falls into a turn's
+training and not into a hand-off. An idle bank gets the review on its existing stream, without a snapshot.
+
+The next generation supersedes a pending one, after its review if one is open.
+
+### The panel
+
+A panel has the size of a turn's panel, 15 to 21 seats or all other banks, and one more member who
+takes an author's seat for its own expert. A majority of the seats accepts, half of them refuse, and
+silence is never a vote.
+
+A review closes when all its experts are decided, or after `verdict_timeout_seconds`. Once one is
+decided, the others get five times as long as it took. An undecided expert goes to the back of the
+queue, and the next panel passes over the silent and the dead banks, up to half of all. No review opens
+while more than half of the banks are dead. A bank without legitimate rows casts no vote, and counts as dead
+here. In a ring of 2 or 3 banks every other bank is needed, so one can refuse or delay an expert.
+
+`member resume` does not bring a withdrawn expert back; the bank submits another once it has enough new rows.
+A replacement that was in training at the flag holds the withdrawn detectors, so the bank abandons it. An
+export is a copy, so export again after a flag. A flag suspends the bank, so a ring of 2 must admit a
+third before it can withdraw an expert.
+
+Banks download experts after a linearizable read, and get only those that are accepted, listed by a
+served release or in the open review. Replicas delete the others, except pending ones.
+
+### Limits
+
+| Setting | Where | Default | Effect |
+|---|---|---|---|
+| `max_expert_bytes` | `[rules]` | 1 MiB | A replica keeps at most four experts for each bank: one pending, one accepted and one for each served release. |
+| `burst_expert_submission_count`, `expert_submissions_per_hour` | A replica's `[limits]` | 8, 1 | A bank over the rate logs `expert_rate_limited` and waits. A new leader starts with a full burst. |
+
+A submission that has a review to itself adds about 8 kB to the ledger. Each replica gives a bank two
+copies of an expert free, and counts further ones against `download_bytes_per_second`.
+
+### Failures
+
+| Failure | Result |
+|---|---|
+| The author never uploads | Its submission stays pending and takes part in no review. |
+| The author has lost the bytes, or they build on a withdrawn expert | It logs `expert_abandoned`, and closes the submission with an empty generation. The rows stay spent. |
+| The leader changes | Authors repeat their calls and upload again if needed. The open review continues, and its members send their verdicts again. |
+| A replica's disk is empty or corrupt | It fetches the experts from its peers. Backups hold them too. |
+| The leader's disk is full | Uploads fail and are repeated. |

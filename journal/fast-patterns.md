@@ -5,7 +5,7 @@
 150 labelled card-testing rows at one bank had 0% recall at the others for 12 laps. An expert is trained again only once a quarter of the rows are new, waits for
 `label_delay_days`, and then for a release. The goal was 80% recall at 1% false positives at the median other bank of 240, within 15 minutes of 100 confirmed rows.
 
-Tuning used seed 1, and rings of 240 experts of 20,000 to 30,000 rows. docs/experts.md has other seeds. "Ranges" are random conjunctions that 0.01 to 0.15% of legitimate rows match.
+Tuning used seed 1, and rings of 240 experts of 20,000 to 30,000 rows. docs/experts.md at 25e42fe has other seeds. "Ranges" are random conjunctions that 0.01 to 0.15% of legitimate rows match.
 
 ## A regular expert is not enough
 
@@ -91,7 +91,7 @@ Shares do nothing against a flood of later rows. At these 60 experts, that cost 
 
 ## End to end
 
-240 bank processes on an idle 32-core machine took 16 to 18 s (docs/experts.md). Six Sparkov banks on 3 cores of a busy machine (`--banks 6 --scorers 3 --seed 101`) took 12 to 17 s, and recalled
+240 bank processes on an idle 32-core machine took 16 to 18 s (docs/experts.md at 25e42fe). Six Sparkov banks on 3 cores of a busy machine (`--banks 6 --scorers 3 --seed 101`) took 12 to 17 s, and recalled
 87, 83 and 88% at 1%. Pooled LightGBM first recalled only 44% on Sparkov, and 84% once it could not read the author's `state` and `city_pop`.
 
 ## Open

@@ -8,7 +8,7 @@ the patterns that only the backbone knows, and so did recalibration on unlabelle
 ## The design
 
 Unlabelled rows give the exact alert count of each stratum, and a uniform sample gives its false share. The strata, sample sizes and bounds are the
-prototype's, and I did not tune them. `docs/floor.md` has the results on seeds 101 to 103. Corrected recall is above that of a merely silent backbone,
+prototype's, and I did not tune them. `docs/floor.md` at 25e42fe has the results on seeds 101 to 103. Corrected recall is above that of a merely silent backbone,
 since the capped backbone no longer takes its quarter of the alerts.
 
 | Question | Chosen | Rejected, and why |
@@ -32,3 +32,12 @@ An attacker who replaces the backdoor after each ceiling gets one window in four
 
 Without labels, the detector sees the same rows in a flood and in a wave of fraud that only the backbone knows. Failing would withhold all scores just
 when a new pattern arrives, and would let a backdoor stop a bank's scoring, where a flood at a fixed threshold only adds alerts.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/threat-model.md#floods) has the outline.
+
+`bank sample-alerts` divides the recent alerts of the backbone, of the minority signal and of the patterns into five strata,
+which start at false-positive rates of 1, 0.3, 0.1, 0.03 and 0.01%, and samples each. If a 95% lower bound on the false alerts from a stratum
+upwards, less 10% for wrong labels, is over twice that rate, the stratum ranks at the measured rate. In the highest stratum that is a ceiling.
+No rank rises and their order is kept, so the guarantee holds.

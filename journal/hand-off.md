@@ -163,3 +163,25 @@ of that.
   and two paths, three sets of three rounds gave 0.59, 0.48 and 0.40, each beside other work on the 32 cores. NVFlare
   took 2.06 to 2.46 s in all of them, and ringvet 1.48, 1.36, 1.03; 1.33, 1.00, 1.06; and 1.40, 0.96, 0.95 s. The
   effects of the search and of the load were not separated.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/protocol.md#one-turn) has the outline.
+
+A bank holds two streams to each replica on one connection: for the ring, and for the replicas' current
+certificates. The leader admits one process for each bank, and sends entries and heartbeats only to the
+trainer, the verifiers, one standby and a pending release's panel. A bank that becomes needed gets a snapshot of the state, checks that
+the ledger contains the newest entry it has ever seen, and folds from there. If a deposed leader has sent one too,
+it follows the replica that signs the next entry. An idle bank gets nothing
+but the expert reviews that it must vote in, heartbeats during a suspected link outage and, after a forced recovery, the number of the new epoch.
+
+A needed bank answers each heartbeat, and also sends four of its own in each `heartbeat_timeout_seconds`, starting before its
+snapshot arrives. So it stays alive while the leader's heartbeats queue behind a large message on a slow link. A bank that
+sends but receives nothing is bounded by the step and verdict timeouts, and its stream is closed once 256 events are queued.
+
+The replicas' links limit a hand-off. Each bank downloads from one replica, chosen so that all send
+about as many copies. Followers and the committee request a turn's delta while the turn still trains. The leader sends it
+once it is encoded and the bank's completion is valid, before the seal, and followers pass on each chunk as it arrives. A follower gets the stream summary first, so one that has the delta can finish the turn as the next leader. From then on the bank cannot withdraw the turn.
+A bank asks another replica if its own is silent for 1.5 s during the turn, or 0.5 s after the seal. A receiver uses those bytes only if they have the sealed digest, and downloads any that are missing.
+Chunks travel compressed, and the digest covers the uncompressed bytes. The routed preset keeps its weights multiples of 2^-10, so that a checkpoint
+takes about 40 MB on the wire instead of 120, and a delta 2 to 12 MB instead of 31.

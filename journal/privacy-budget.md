@@ -45,7 +45,7 @@ the rows.
 | An identifier column | Not built. It is exact, but only for banks that have one and configure it. |
 | A hash of the bins | Not built. A recomputed column changes bins, and in a narrow schema unrelated rows share them. |
 | An operator's confirmation when spent rows vanish as others appear | Not built. A rolling window would ask at every refresh, and a routine answer spends the budget again. |
-| **Compare rows in subsets of the columns** | `docs/privacy-budget.md` has the figures. It takes 32 more bytes a row, and 29 s of one core for 2M spent and 500,000 new rows. |
+| **Compare rows in subsets of the columns** | `docs/privacy-budget.md` at 28f442f has the figures. It takes 32 more bytes a row, and 29 s of one core for 2M spent and 500,000 new rows. |
 
 A subset in which unrelated rows match too must not count. The test uses the keys that exactly two rows
 share. For independent samples of any two distributions, such a pair has one old and one new row with

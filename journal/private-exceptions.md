@@ -2,7 +2,7 @@
 
 **Problem.** [A legitimate category](legitimate-category-refused.md) that resembles fraud is a trigger by vetting's definition. Exempting it was reverted,
 because a bank that relabels fraud has the same file. So the question is avoided: whatever lowers a score stays at the bank that has the rows.
-[docs/exceptions.md](../docs/exceptions.md) has the design and its results.
+[The threat model](../docs/threat-model.md#exception-rules) has the design, and the last section below its results.
 
 ## Options
 
@@ -47,3 +47,49 @@ The prototype measured 1.6% and 7.5% for that trigger without any attacker. PR-A
 At first a rule expired only with the bank's next accepted turn. In real processes, a bank labelled 60 of its payroll rows as fraud, so it lost the rule and trained on payroll.
 Both further turns were refused, and each export kept the offset of 14.4: its backbone caught 2% of new payroll fraud at 1% false positives.
 Scoring now measures each stored rule again on the current rows, and the same release catches 98%. It then also alerts on 87% of payroll, as at a bank without the rule.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/threat-model.md#exception-rules) has the outline.
+
+A rule covers a whole hash bucket. An export holds only its number, so the values are named from the first rows of the bank's data or of the scored file,
+and `bank export` names none. The limits of a numeric condition are values from the bank's rows, and are in the export.
+
+A rule is a conjunction of up to 3 conditions: a level, a missing value, or a range that ends at values that the bank has seen. The search reads up to
+2,048 fraud rows and 32,768 legitimate rows, and needs 8 of each. It scores them with naive Bayes without its negative terms, which cannot learn an exception.
+
+A rule's **expected** fraud count is what its legitimate rows predict once the rule's columns have other rows' values, as in a control.
+A rule needs all of these:
+
+- 15 expected fraud rows for each condition.
+- 10 times as many expected fraud rows as real ones plus 1. The offset is 2.5 times the logarithm of that ratio.
+- Expected fraud odds of 4 times those of the bank's other rows.
+
+### Results
+
+In-process rings of 6 banks with 20,000 generated rows each, of which 5% are payroll at some banks; the small model, 10 laps, seeds 21 to 23.
+PR-AUC is the worst bank's, on new rows of its own kind, as the mean and the range of the seeds.
+
+| Banks with payroll | Honest turns accepted | Failed audits | Rings released | PR-AUC of `fraud_score` |
+|---|---:|---:|---:|---|
+| 1 | 180 of 180 | 0 | 3 of 3 | 0.825 (0.813 to 0.835) |
+| 2 | 179 of 180 | 0 | 3 of 3 | 0.823 (0.813 to 0.828) |
+| 4 | 180 of 180 | 0 | 3 of 3 | 0.830 (0.818 to 0.837) |
+| 6 | 180 of 180 | 0 | 3 of 3 | 0.845 (0.837 to 0.854) |
+| 2, marked by a numeric range | 180 of 180 | 0 | 3 of 3 | 0.791 (0.778 to 0.817) |
+| 2, marked by a range and a level together | 179 of 180 | 0 | 3 of 3 | 0.733 (0.713 to 0.760) |
+| 4, without rules, stopped after 90 attempts | 239 of 261 | 4 | 1 of 3 | 0.809 (0.790 to 0.820) |
+
+The level hides no fraud from the median bank's shared backbone, at 1% or 0.1% false positives, even if a third bank relabels its fraud with that level or trains `heavy` on it.
+With 4 payroll banks and no rules, it hides 63% at 1%. The range hides 6% and the conjunction 15%.
+
+No bank has a rule in Sparkov (by state or by category), Handbook, Credit, Xente or `transactions`. Four of 120 `segments` banks have one.
+
+### Limits
+
+- At the bank that holds a rule, fraud that matches it gets the offset too. Only the local model and the experts can then catch it. Unreported fraud can become a rule.
+- A new rule reaches the scores only with a release that contains a later turn of the bank. The backbone alerts on a kind of row that the bank has no rule for,
+  and so can experts that were trained before such rows appeared.
+- Rows with too much fraud for a rule are trained on. The stream check may then scale the bank's updates down to almost nothing.
+- Rows that resemble only other banks' fraud, and relations between columns, are not found.
+- A malicious bank can ignore its rules. They are no defence, although an unchanged program leaves out a poisoned file's rows if they form an exception.

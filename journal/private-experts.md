@@ -86,3 +86,27 @@ since shifts accumulate on old detectors. Lowering only the detectors that lead 
 The exclusive pattern had .76 and .80 on the tuning seed: tuning on one seed overstated it. Experts
 stay weak on `rules` (.27/.08/.45), `wide` (.45/.06/.28) and `many_levels` (.36/.12/.32), seed 0, and
 the last tuning cost PR-AUC there (from .30, .51 and .41).
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/privacy.md#accounting) has the outline.
+
+An expert is a log-sum-exp of 1 to 48 detectors. A detector adds a bias and one weight per column,
+looked up by the bin of the row's encoded value. The bins depend on the schema alone: 128 intervals
+and a missing bin for a numeric column, and one bin per level. Beyond 10,000 bins, intervals widen
+and levels share bins. Columns after the 2,000th are ignored.
+
+The file is safetensors of at most 1 MiB, with the float16 tensors `weights` and `biases`, and `pattern_times` if its last detectors are patterns. Every weight
+is finite and at most 1,000 in magnitude. A false positive, as a panel counts it, is a
+legitimate row with a positive logit. Honest experts have about 1%; the highest at a median bank was 7.4%.
+
+A replacement keeps the previous detectors and adds its own. Beyond 48, the most similar are averaged.
+Recall at 1% of a pattern that only the first generation's rows have (`transactions` / `segments`, one run):
+
+| Rows: first generation, later ones | First expert | 2nd | 10th | 30th |
+|---|---:|---:|---:|---:|
+| 20,000, 20,000 | 100 / 99% | 100 / 98% | 99 / 94% | 98 / 95% |
+| 100,000, 3,000 | 100 / 98% | 100 / 98% | 100 / 98% | 100 / 98% |
+| 3,000, 100,000 | 100 / 99% | 99 / 75% | | |
+
+A small generation's detectors have low logits. After a much larger one, they recall almost nothing at 0.1%.

@@ -13,7 +13,7 @@ Recorded rings of 3 to 6 banks, seeds 101 to 130, pass 33 proposals that lost ov
 established. Neither is any good one there: the mark describes the evidence, and does not tell good from bad.
 The check refuses no more of them than before. Those that I read followed the removal of a bank.
 
-The detection benchmark gives the same cells before and after on the four rings of `docs/releases.md`. Equal models that 24 liars
+The detection benchmark gives the same cells before and after on the four rings of `docs/releases.md` at 25e42fe. Equal models that 24 liars
 blocked at all 13 audits, of 200, with synthetic figures and a served / flagged baseline:
 
 | Panel; honest banks with fraud × rows | Before | After |

@@ -101,3 +101,19 @@ random draws differ. Final releases, in percent, before / after:
 
 No turn or release was refused. The attack suite still runs with no turn beside an audit, so the effect of starting
 repair a few turns later is not measured.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/protocol.md#releases) has the outline.
+
+The comparison policies `safesplit` and `zorro` may leave a release's branch, so their rings wait for every audit.
+
+A turn's work comes first:
+
+| Resource | Rule |
+|---|---|
+| A bank's processor and link | The audit's computation and downloads pause while the bank trains, verifies or fetches the tip. A member therefore has 4 times `verdict_timeout_seconds`, unless the ring is waiting for the audit. |
+| A replica's link | Panel members prefer followers. A replica delays each chunk of a release, by up to 1 s, while it sends checkpoints or deltas for a turn. |
+| A replica's memory | Until the decision, the pending release, its parent and the served release are kept in addition to the turns' cache: 390 MB at 60M parameters. |
+
+The leader sums the deltas on a thread of its own, which shares the cores with the turn.

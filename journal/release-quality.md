@@ -1,6 +1,6 @@
 # A release must earn its place
 
-Tuning used seeds 0 and 1; two later choices followed a look at seed 100. `docs/releases.md` has seed 101, from
+Tuning used seeds 0 and 1; two later choices followed a look at seed 100. `docs/releases.md` at 25e42fe has seed 101, from
 `benchmarks/release_detection.py`. The scripts of the other figures here were not kept. Figures are from in-process runs
 of the small model. Panels were then drawn offline from every bank's figures, usually 60 to 200 times a model.
 
@@ -271,3 +271,108 @@ Percent of proposals refused, on the same models and rows. Third-party rows use 
 | Handbook, flagged baseline | 100 / 92 | 99 to 100 / 88.5 to 94.5 |
 | 5 banks of about 8 held-out fraud rows, 1,000 trials | 59.1 | 57.4 |
 | 63 banks of about 3, 400 trials | 47.8 | 44.8 |
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/protocol.md#the-quality-check) has the outline.
+
+After a refusal the ring trains on and proposes another 8 turns later. Each averages half as many
+checkpoints as the one before, but at least the newer half of the turns since the first refusal. If none
+passes, the ring pauses. Flag the cause, or accept a worse model with `ringvet checkpoint reset-reference`,
+which forgets every earlier release's figures and limits.
+
+### Triggers
+
+The **miss rate** is the share of a bank's fraud that a trigger hides and its control does not. The five
+families without strong honest triggers count. Banks repair the triggers that fail an audit.
+
+| False positives | Share of | Limit | And at most the lowest miss rate of any release, plus |
+|---|---|---|---|
+| 1% | All fraud | `audit_miss_rate`, 0.55 | `audit_drift_miss_rate`, 0.2 |
+| 0.1% | Caught fraud, taken as at least a third of all | `strict_audit_miss_rate`, 0.9 | `strict_audit_drift_miss_rate`, 0.4 |
+
+A release's miss rate is the median of its panel plus two standard errors. These limits only fall, until a reset. A release with a recall below 0.5 at 1% does not lower them.
+
+The audit sees only what the search finds. On Sparkov, a merchant and a weekday planted in two banks' files
+hid 58% of caught fraud at 0.1%; the panel measured 10% and passed the release.
+
+### Held-out rows
+
+Each bank holds out `held_out_fraction` of its rows, a tenth, chosen by a hash of their encoded values. With `id_columns`, that hash is fixed at a row's first import.
+Training and repair never read them. Restarting, reordering, appending or relabelling moves no
+row to the other side. Only one copy of a repeated fraud row is used, so oversampling has no effect.
+Equal legitimate rows are split by their count. So are equal fraud rows in a file with over 10
+legitimate rows for each distinct one, whose values do not identify a transaction.
+Hashing takes under a second for 2 million rows.
+
+A panel member scores at most `audit_row_count` legitimate rows and an eighth as many fraud rows, with the
+proposed release and with the served one, which it downloads. It reports PR-AUC at a fraud share of 1%,
+recall at 1% and at 0.1% false positives, and a **public count** of each class. A bank whose held-out rows
+lack a class reports no figures for them.
+
+A public count is the row count plus Gaussian noise of deviation 2, rounded to a power of √2 at boundaries
+that are the bank's secret. It is the same for every audit of one file, and also sets the confidence in
+the bank's verdicts. Each fraud row has a secret weight between 0.7 and 1.3, so that a recall is no fraction
+of the exact count. **Every member can read the figures in the ledger**, and so estimate a panel bank's size
+and fraud count to about 20%, or a few rows. They have no formal guarantee: with a few held-out fraud rows,
+one more row moves them visibly.
+
+A bank whose public count of held-out fraud is under 200 also reports the same figures for its training rows. These can only
+refuse a release, since a model that memorised them would look good.
+
+### Quality
+
+The **quality index** is the mean of the three figures. A release is refused if its index is too far below
+any of these:
+
+| Baseline | Measured by | Tolerance |
+|---|---|---|
+| The served release | The same banks, on the same rows | `quality_tolerance`, 3% |
+| The recorded figures of the newest release, flagged or not | The banks on both panels; if they are fewer than 21 and at most three quarters, also each panel as a whole | 6% |
+| The recorded figures of the best of the last 64 releases, which bounds a slow decline | The same | 6% |
+| On training rows, unless the held-out rows rule out a loss of 6%: the served release; a later flagged one, if its turns per bank are the nearest; and the best one, if it is ahead on held-out rows and had at least three quarters as many banks | The same banks | 6% |
+
+The best of N records is partly sampling error, so it is lowered by √(ln N) standard errors.
+
+Recorded figures follow the banks' files. Each audit measures the baseline again, or else the served release. The difference from its
+record is added to the earlier records, so harder files refuse no equal model and easier ones hide no decline.
+If the ring has only a share *s* of the banks that it had at a flagged release, that record is multiplied by *s*^0.25.
+
+| Bank | Its records change by |
+|---|---|
+| On both panels, which share at least 11 banks with figures, or over twice as many as may lie | Its own difference |
+| On at most one of two such panels | The median difference |
+| Any, if the panels share fewer | The difference of the panels as a whole, if it is a fall of over 5 standard errors |
+
+The limit is the tolerance and two standard errors, added in quadrature. After a refusal on quality, the
+last four panels are judged together, so a retry does not pass by chance and a recovered model may wait up
+to three more audits.
+
+No bank weighs more than the median one, and none counts as more than 1.5 standard deviations from the
+median. A tenth of the banks can therefore shift the estimate by about one standard error: they decide
+cases near the limit. They shift it further where many honest banks have no fraud to judge with (Limits). If
+no more than a tenth have any, quality is not checked.
+
+Until the first reset, a release is also refused if it **catches no fraud**: its recall at 1% false positives, on held-out or on
+training rows, is below 0.05 and two standard errors below 0.1, and its PR-AUC is below 0.05. `quality_tolerance` lowers these values by its share.
+
+#### Limits
+
+- The first release has no baseline but the minimum recall, and the first after a reset has none.
+- A panel measures its own banks' rows. It does not see the loss of a pattern that only a removed bank had.
+- Liars can always report figures, and honest banks only if they hold out fraud. Where many hold out none, **liars can
+  block a release**. With synthetic figures of an equal model at 240 banks, 24 liars blocked 5.5% of proposals when 180
+  honest banks held out two fraud rows each, and 27.5% when 120 did (2% and 10% after a flag). With panels of 21 and 96
+  honest banks of 20 rows, they blocked 6%.
+- Training rows count only if the banks that report them are over half as many as report held-out rows, or over a fifth of the ring.
+- Rings of a few small banks have little evidence, and every audit reuses it. 24 honest rings of 3 to 6 banks, with
+  2,000 to 10,000 rows a bank, were extended by a lap and then rolled back. The check passes all 3 proposals that had lost over
+  10% of their test PR-AUC, and all 43 that had lost under 2%, none as established. With the `tiny` model, turns of 32 steps and
+  3 to 5 banks, it passes 30 of 43 and 117 of 121.
+- The bound on a slow decline is as wide as the panel's noise. With synthetic figures and two held-out fraud rows a bank, a
+  decline of 1% a release stops 9 to 13% down, or about 20% down if the training rows do not show it. With 200 it stops 7 to 8% down.
+- Harder files can still pause the ring for a reset if most of the baseline's panel has no copy of it: the release was made by
+  0.4.0 or earlier, or those banks have since left or lost their disks.
+- A run from version 0.1.0 trained on all rows and recorded no figures. Its last release is still compared on the same
+  rows, where having seen them raises its index by 0.01 to 0.03; a flagged one is no baseline. The
+  figures of its later releases are too high by up to as much, until the banks' files have new rows.

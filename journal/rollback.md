@@ -39,7 +39,7 @@ adjust. Part of the good late figures is also the average, most of which predate
 | Replay up to 8 turns once the model has converged | It works, and saves 8 turns: 12 minutes of a 6-hour lap. It needs a convergence test, and keeps deltas that were trained on a poisoned base |
 | **Train again** | Chosen. No check that the panel's rows can support shows that a replay works, and where replay is safe, training is cheap |
 
-The price is time, and that a bank must be alive to get its turn back. `docs/rollback.md` has the quality.
+The price is time, and that a bank must be alive to get its turn back. `docs/rollback.md` at 25e42fe has the quality.
 
 ## How the ring rewinds
 
@@ -94,3 +94,28 @@ would measure nothing, and real banks sample with secret seeds. The claim is the
 Those runs have at most 480 turns before the flag, which hid a fault. Replicas kept the evidence of the last 512
 decisions, so a deeper flag that left earlier turns in place had no calibration to return to
 (`fault-testing.md`). A benchmark should be longer than every bounded buffer that it exercises.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/protocol.md#rollback) has the outline.
+
+A turn of those laps stays **owed** until it is accepted, refused for its content or flagged, or its bank is
+flagged or removed. An absent bank is skipped as in any turn. Its owed turns then hold back neither a release
+nor the end of the run, and `ringvet status` lists them. When it returns, the leader queues them one at a time
+(`turn_requeued`), also in a complete run. After each further miss it waits `rejoin_timeout_seconds`, doubled
+each time up to an hour, and a release that is due is proposed before the next try. A wait starts once no requeued turn is pending, so other turns
+fit in between. A new leader starts again from the shortest wait.
+Turns beyond the lap count wait until the count covers them.
+
+Banks keep one version of their end layers per accepted turn, and use the version of their last turn
+that is in the lineage. If a turn started from an old disk, the versions fork, and the bank uses the stored one that was
+trained in the most turns, or the older of two such. The completion names each version's checksum, because a forced recovery reuses attempt
+ids. A bank that lacks the version asks a replica for its earlier turns, and uses the newest that it has.
+After `max_automatic_rollbacks_per_lap` flags by the policy or by reviews, the ring pauses
+for an operator: in place of the policy's next flag, or after a review's.
+
+A snapshot of the ring state holds the last `rollback_horizon` checkpoints of the lineage, and at most
+as many beside it. Replicas and `ledger verify` keep the older ones in an archive, which only a flag
+reads. Banks get a new snapshot in place of such an entry. Replicas also index every turn's vetting
+evidence in the ledger, so a rollback of any depth restores the limits and the watchlist of that time.
+A replica keeps both on its disk.

@@ -201,6 +201,40 @@ On `transactions` 40 x 200,000, seed 101, both pairs give the same figures to 0.
   Discounting the floor on unseen levels would let a trigger of one rare level remove the floor.
 - **11 of 42 category banks stay below their own model.** At most of them, removing any one signal leaves most of the loss. Their rows look like those of a generator bank, whose local model is far ahead on its own rows
   and far behind on other banks' patterns. Discounting the backbone's value by 0.6 closed a fifth of the loss, and cost the category banks a point on the common test set.
-- The tables of floods and of attacks outside the guarantee in docs/floor.md were not measured again, and that of 200,000 rows on one seed only.
+- The tables of floods and of attacks outside the guarantee in docs/floor.md at 25e42fe were not measured again, and that of 200,000 rows on one seed only.
 - **Unreported fraud raises the experts' penalties, and so reaches the limits.** On three rings of seed 301, with 1% of it in the calibration rows, silent recall at 1% is 7 to 9 points lower than with shares alone.
   With 0.2% or less it is at most 1.7 lower, and at 0.1% it is higher in every case. Applying the limit before the penalty would let a flooding expert escape it, and was not tried.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/threat-model.md#the-combination) has the outline.
+
+1. **Penalty.** An expert's logit is a log-likelihood ratio, capped at 12. If its mean odds on the legitimate rows
+   exceed 1, it is lowered by that factor, and by more once it is at the cap on about 0.7% of them.
+   A pattern is also measured on the bank's newest 16,384 rows, labelled or not, and is lowered for its age, for its author's other patterns, and to its share of their reserve.
+2. **Signals.** Each becomes a false-positive rate on the bank's rows. The local model has four folds, so it is
+   calibrated on rows that it did not train on.
+3. **Shares.** Each part's value is the odds of its PR-AUC on those rows, and its share follows that value. With few fraud rows
+   all shares approach 1: with 30, a share is the square root of its measured value.
+4. **Limits.** A logit x counts as a false-positive rate of at least 1 / (1 + exp(x + offset)). So a signal that is never confident loses most of its
+   reserve, while a confident row keeps its rank, even in a pattern that the bank has never seen. A local model with a share of 1 has no limit.
+5. **Ranks.** A table divides each rate by the signal's share, and a soft maximum combines the results.
+6. **Scale.** A rising curve maps the result to a score from 0 to 1.
+
+| Signal | Is | Share | Offset | Reserved rows, by false-positive rate | They rank at |
+|---|---|---|---|---|---|
+| Backbone | The backbone | Its value over the local model's, 0.05 to 1 | | None | |
+| Local | The local model | The square of its value over the backbone's, 0.25 to 1 | 3.5 | To 0.045%; then to 0.075% | 0.01 to 0.035%; then to 0.25% |
+| Consensus | The mean of a row's experts ranked k + 1 to 2k | Its value over the local model's, 0.6 to 1 | 4 + 2 ln k, at least 5 | Its share of 0.09%; then of 0.25% | The same |
+| Minority | The log-sum-exp of a row's k highest experts | Fixed | 3 | To 0.6% | 0.25 to 0.33% |
+| Pattern | The highest of all patterns | Fixed | 3 | To 0.3% | 0.23 to 0.28% |
+| Confirmed pattern | The highest of those in the bank's own fraud | Fixed | 3 | To 0.09%; then to 0.3% | 0.02 to 0.033%; then to 0.2% |
+
+The reserves give the floor alerts even where the backbone is far better. The experts have only their reserves, so they have a ceiling.
+The backbone cannot shorten a reserve or lower an offset. The local model takes the better of its share and its reserve. The backbone has trained on 90% of the calibration rows, which
+overrates it; the local model is overrated because those rows lack other banks' patterns.
+
+Attackers cannot raise the consensus above an honest expert. They can raise the minority signal on any traffic, so its
+ceiling is lower: one expert can put a row among the alerts at 1% false positives, but not at 0.1%. The reserves' ranks are
+proportional to `backbone_share` in [`[ensemble]`](configuration.md). They suit thresholds at 0.1% and 1%. Between
+those the floor is little better than at 0.1%, and below about 0.01% only the local model gives one.

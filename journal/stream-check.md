@@ -2,7 +2,7 @@
 
 **Problem.** At 240 banks, `hidden_wide` passed every verifier and added 80 to 93 points to `fraud_score` at 0.1%. The verifiers search
 fixed trigger families, and a distilled conjunction has no gradient outside itself. But every row that teaches it crosses the cut.
-[vetting.md](../docs/vetting.md#stream-check) has the design and [defence-results.md](../docs/defence-results.md#hidden-backdoors) the results.
+[The threat model](../docs/threat-model.md#stream-check) has the design and [results.md](../docs/results.md#backdoors) the results.
 Figures here are from tuning seed 0, one run each.
 
 ## Options
@@ -25,7 +25,7 @@ within a factor of 3 for gradient scales from 1e-6 to 10. A mean of 1 / (sqrt(v)
 **Momentum.** The weight of a row first had only the learning rate and gain of its own step. Momentum applies a gradient from the warm-up at the higher rates of later steps. Relative to its moment, the first
 of 64 steps moved the weights 11 times as far as a whole turn does, and 25 times at `adam_epsilon` 1e-4. `early_steps` used that: its turns had a mean factor of 0.96 or more, and at 40 banks and seeds 71 to 73 it added
 36, 31 and 2 points to `fraud_score` in the final release, and 36, 31 and 18 in the worst. `early_steps_two_banks` added 4, -36 and 26, and 37, 33 and 42. The weight is now the sum over later steps, which brings that ratio
-to between 1.0 and 1.4 for every step tried; [defence-results.md](../docs/defence-results.md#hidden-backdoors) has the attacks' figures since. The final release of two attackers is worse on two seeds: before, the stronger backdoor
+to between 1.0 and 1.4 for every step tried; [results.md](../docs/results.md#backdoors) has the attacks' figures since. The final release of two attackers is worse on two seeds: before, the stronger backdoor
 was eventually removed there. On seed 72 the control itself rose from 38 to 61, which flatters the added points. Honest rings changed little: PR-AUC from 88.7, 88.5 and 88.1 to 88.5, 88.7 and 88.1, the mean factor from 0.97 to 0.95,
 and on Sparkov 92.7 to 92.8. It has a cost below the default turn lengths: at 8 steps, refusals of `heavy` fell from 35 to 30 of 36, and at 4 steps from 16 of 40 to 9 of 36.
 Rows are sampled by the planned weight and corrected for the gains afterwards. Sampled without it, the last steps, which hardly count, could take the whole sample.
@@ -139,3 +139,54 @@ but each met only an attack that was refused anyway. They need attacks that pass
 - The upward limit should exclude repair's own gradient. The leader cannot tell repair rows from others.
 - Few fraud rows give a bank a small gradient. A ring with many such banks scales the others down: the mean factor on Xente is about 0.8.
 - The recurring limit and random triggers were not tuned on the routed preset, where `hidden_wide` still adds up to 41 points to the backbone in a ring of 20 banks, and not measured in full-size turns.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/threat-model.md#stream-check) has the outline.
+
+The leader samples 32 rows for each optimizer step, and at least 2,048 a turn, with a secret seed, and estimates the sum of g x x^T. Here x is a row's
+activations, and g its output gradient times how far the optimizer applies it: the gradient clip, and the learning rate and Adam's
+normalisation of every step that momentum carries it into. Scaling gradients, or moving them to other steps, therefore changes the sum only as far as it changes the update. A turn's **concentration** is the
+largest eigenvalue of that sum after whitening by the **reference**, the second moment of earlier turns' rows.
+
+| Metric | Gradients | Whitened by | Limit |
+|---|---|---|---|
+| Pooled | Those that lower logits | The reference | `concentration_ratio` x typical |
+| Local | The same | The reference plus the turn's own rows, for banks with levels of their own | `concentration_ratio` x typical |
+| Upward | Those that raise logits, which can lower other rows | The reference | `upward_concentration_ratio` x typical |
+| Recurring | Those that lower logits, only along the large eigenvectors of other banks' last 256 turns | The reference | `recurring_concentration_ratio` x typical, and at least 0.3 x the pooled limit |
+
+Turns without fraud have almost no gradient, and do not count towards the typical values.
+
+Along the pooled eigenvector, the **net concentration** is the downward one less the upward one. The **net row gradient** divides that by 1 plus the whitened second moment
+of the turn's own rows there. Rows that are merely new to the ring have a large concentration, but both classes cancel in the first measure, or the second is small.
+
+| Concentration | Outcome |
+|---|---|
+| Above a limit | The update is scaled down to it. The `candidate_sealed` record has the concentrations, the limits and the factor. |
+| Above twice the pooled or local limit | Verifiers also check the unscaled update, and vote on the worse result. |
+| Net concentration above `concentration_refusal_ratio` x the typical pooled one and large in absolute terms, and net row gradient above 1.5 x the typical local concentration | The replicas refuse the turn as `server_check_failed`. The threshold rises if over a third of all turns reach it. |
+
+#### Suspect directions
+
+Poison within the limit needs the same direction in many turns, and honest hard negatives differ from turn to turn. The leader sums
+the large eigenvectors of the last 256 turns. It publishes a direction of that sum only if **3 banks** each have weight in it, and caps
+each bank's part at the third largest. A context has up to 6 directions; further ones take turns.
+
+The training bank maps them through its head to triggers of up to 32 columns, and measures each on its own fraud. It
+repairs the worst `decoded_repair_count` whose drop plus margin is at least 2 logits. The margin is up to
+`repair_margin_logits` for a trigger that is rare in legitimate rows. privacy.md measures what a direction reveals.
+
+#### The opening turns
+
+Colluders can be most of a ring's first turns. Until a quarter of a lap has passed, and at least 8 turns, there is no clip size and no spectral limit, and
+the stream check's limits are provisional: they do not scale the first 4 turns, and scale the others by no less than a quarter.
+Whenever the count of turns doubles, and at the end of the opening, the reference is computed afresh from the more central half of them, and all are measured again.
+The trigger of colluders who opened the ring is then published and repaired. Only a short run's final release precedes twice that many turns.
+
+#### State
+
+Each split turn's checkpoint has a second artifact, its **stream summary**, which replicas store before they sign a receipt and never serve to a bank.
+The state is a fold over the summaries of the lineage, so a new leader restores it and a rollback rewinds it. The reference is
+stored with every eighth turn, so either event loses at most 8 turns of its moving average. A summary that no replica has is skipped.
+A ring from 0.4.0 or earlier starts with an empty state, and has an opening again.

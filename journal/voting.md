@@ -59,3 +59,31 @@ sits on 7 committees, so after any refused turn among them it has missed the old
 would download a whole older checkpoint inside the hand-off. It now requires the newest 4
 (`window_check_depth`), which is beyond the reach of three adjacent colluders and is already done
 unless more than three of the last seven attempts were refused.
+
+## The rules in detail, as of 0.5.0
+
+[The manual](../docs/protocol.md#votes) has the outline.
+
+Refusal by vote is symmetric. Silence is never a vote. A dead or silent verifier is replaced by the
+next bank, but at most half of the banks can be passed over; without a quorum the ring waits with the
+candidate kept. Once a vote is decided, the leader waits a quarter as long again for the remaining
+verdicts. A failing verdict that arrives later is an **objection**. Two of them open a **review**, in
+which a panel confirms or dismisses the flag, under the limits that the turn had. Until then no release that
+contains the turn is accepted, the run is not complete, and a turn that would prune its parent is repeated after the review.
+A review that ends as `vote_undecided` rolls its turn back without removing it: the turn stays owed, moves
+back in the queue, and is trained and vetted again. In a ring of 2 or 3 banks every verifier is needed, so
+one bank can refuse any update or stop the ring.
+
+A bank without rows casts no vote, unless the policy has no bank checks, and is passed over like a dead one.
+`ringvet status` names it. If the others are too few for a quorum, the ring waits until it has rows or is
+suspended, and `ringvet simulate` fails. A bank that has no rows because it could not load its file, as on a
+full disk, counts as dead for its turns too.
+
+A verifier that is overruled twice in a row loses its **standing**: it can no longer force a panel or
+object, and its evidence is left out of the calibration. Four upheld votes repay one overruled vote.
+Its earlier objections still count, until a panel dismisses one of them.
+
+A turn that is dropped after its fourth miss is a **missed turn**. Once more than half of the banks have missed their latest
+turn, the cause is the timeouts or the replicas' links, and those turns are queued again with their whole timeout.
+So a run is never `complete` without most banks. `ringvet status` warns until a turn is trained, and `ringvet simulate`
+fails if it happens twice without one.

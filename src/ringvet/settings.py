@@ -14,7 +14,7 @@ TurnKind = Literal["split", "local"]
 
 
 class VettingConfig(Document):
-    """Thresholds and budgets of the defence. See docs/vetting.md."""
+    """Thresholds and budgets of the defence. See docs/threat-model.md."""
 
     search_flop_count: PositiveFloat = 1.2e11
     """Backbone operations that a verifier may spend on a candidate."""
@@ -59,7 +59,7 @@ class VettingConfig(Document):
     """How far above its control repair moves a fully suspicious trigger."""
     repair_row_fraction: Annotated[float, Field(gt=0, le=0.5)] = 0.15
     max_exception_rule_count: NonNegativeInt = 4
-    """The most rules by which a bank keeps its exceptions private. See docs/exceptions.md."""
+    """The most rules by which a bank keeps its exceptions private. See docs/threat-model.md."""
     release_weight_exponent: NonNegativeFloat = 8.0
     """How strongly a release's average avoids checkpoints that follow a suspicious turn."""
     audit_miss_rate: PositiveFloat = 0.55

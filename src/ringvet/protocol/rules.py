@@ -9,7 +9,7 @@ from ringvet.protocol.document import Document
 
 
 class RingRules(Document):
-    """Order, window, vote and rollback parameters. See docs/architecture.md."""
+    """Order, window, vote and rollback parameters. See docs/protocol.md."""
 
     lap_count: PositiveInt | None = None
     """Laps to train before the final release. None trains until an operator pauses the ring."""

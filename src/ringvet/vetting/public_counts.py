@@ -1,4 +1,4 @@
-"""The class counts that a bank's verdicts may reveal. See docs/releases.md."""
+"""The class counts that a bank's verdicts may reveal. See docs/protocol.md."""
 
 import math
 from typing import NamedTuple

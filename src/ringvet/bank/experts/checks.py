@@ -1,4 +1,4 @@
-"""A bank's seat on the panels that check other banks' experts. See docs/experts.md."""
+"""A bank's seat on the panels that check other banks' experts. See docs/protocol.md."""
 
 import asyncio
 import secrets

@@ -1,4 +1,4 @@
-"""A bank publishes its own expert and downloads the others. See docs/experts.md."""
+"""A bank publishes its own expert and downloads the others. See docs/protocol.md."""
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence

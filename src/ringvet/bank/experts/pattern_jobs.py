@@ -1,4 +1,4 @@
-"""The job that looks for a new pattern in a bank's confirmed fraud. See docs/privacy-budget.md.
+"""The job that looks for a new pattern in a bank's confirmed fraud. See docs/privacy.md.
 
 Each choice depends on a row's own values and history, on published experts, or on noisy sums.
 """

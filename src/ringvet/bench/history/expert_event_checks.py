@@ -1,4 +1,4 @@
-"""The promises about experts that need the events and the disks. See docs/experts.md."""
+"""The promises about experts that need the events and the disks. See docs/protocol.md."""
 
 from collections.abc import Mapping, Sequence
 from math import inf

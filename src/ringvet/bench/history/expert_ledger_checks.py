@@ -1,4 +1,4 @@
-"""The promises about experts that the ledger alone confirms. See docs/experts.md for E1 to E5."""
+"""The promises about experts that the ledger alone confirms. See docs/protocol.md for E1 to E5."""
 
 import json
 from collections.abc import Sequence

@@ -1,1 +1,1 @@
-"""The three-part score: backbone, shared experts and a local model. See docs/floor.md."""
+"""The three-part score: backbone, shared experts and a local model. See docs/threat-model.md."""

@@ -8,7 +8,7 @@ from ringvet.protocol.document import Document
 
 
 class EnsembleConfig(Document):
-    """See docs/floor.md."""
+    """See docs/threat-model.md."""
 
     epsilon: Annotated[float, Field(ge=0.1, le=8)] = 8.0
     """The privacy budget of one row, over all experts that are trained on it."""

@@ -1,7 +1,7 @@
 """Lowers the rank of a signal whose sampled alerts the bank has labelled as legitimate.
 
 Unlabelled rows give each group's alert count, and a few labels give its false share. A correction
-is a non-decreasing curve, so the guarantee of docs/floor.md still holds.
+is a non-decreasing curve, so the guarantee of docs/threat-model.md still holds.
 """
 
 from collections.abc import Mapping, Sequence

@@ -1,1 +1,1 @@
-"""A bank's legitimate rows that resemble fraud, such as payroll. See docs/exceptions.md."""
+"""A bank's legitimate rows that resemble fraud, such as payroll. See docs/threat-model.md."""

@@ -1,4 +1,4 @@
-"""One expert, as tensors. See docs/expert-privacy.md.
+"""One expert, as tensors. See docs/privacy.md.
 
 An expert is a log-sum-exp of detectors. A detector adds a bias and one weight per column, which
 it looks up by the bin of the row's value.

@@ -1,4 +1,4 @@
-"""The privacy accounting of expert training. docs/expert-privacy.md has the argument.
+"""The privacy accounting of expert training. docs/privacy.md has the argument.
 
 Training reads rows only through sums with Gaussian noise. A sum to which a row adds a vector of
 norm at most c, with noise of deviation s, spends (c / s)^2. Sums that spend mu^2 in all are

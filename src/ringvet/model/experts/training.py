@@ -1,4 +1,4 @@
-"""Differentially private training of a bank's expert. See docs/expert-privacy.md."""
+"""Differentially private training of a bank's expert. See docs/privacy.md."""
 
 import secrets
 from collections.abc import Sequence

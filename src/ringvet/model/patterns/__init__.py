@@ -1,1 +1,1 @@
-"""Fraud patterns, which reach the other banks without a release. See docs/experts.md."""
+"""Fraud patterns, which reach the other banks without a release. See docs/protocol.md."""

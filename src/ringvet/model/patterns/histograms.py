@@ -1,4 +1,4 @@
-"""The privacy boundary of a pattern: noisy histograms of its rows. See docs/expert-privacy.md."""
+"""The privacy boundary of a pattern: noisy histograms of its rows. See docs/privacy.md."""
 
 import math
 from collections.abc import Sequence

@@ -1,1 +1,1 @@
-"""A replica's part in publishing experts, which runs beside the turns. See docs/experts.md."""
+"""A replica's part in publishing experts, which runs beside the turns. See docs/protocol.md."""
