@@ -1,7 +1,7 @@
 """Copies of the releases that a bank audited, which a later audit may ask it to measure again.
 
 Replicas serve neither old nor flagged releases. A copy is only ever measured, and its loss only
-leaves the release's recorded figures as the baseline. See journal/audit-baseline.md.
+leaves the release's recorded figures as the baseline.
 """
 
 from contextlib import suppress

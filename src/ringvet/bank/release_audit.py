@@ -1,4 +1,7 @@
-"""Audits releases beside the bank's turns and verdicts. See journal/release-beside-training.md."""
+"""Audits releases beside the bank's turns and verdicts.
+
+An audit downloads two releases, which can take a minute, and no turn depends on its result.
+"""
 
 from ringvet.bank.audited_releases import AuditedReleases
 from ringvet.bank.download_source import choose_audit_source

@@ -1,7 +1,7 @@
 """Finds the process at the other end of a loopback connection. Linux only.
 
 psutil reads the whole of /proc/net/tcp for this. On a busy machine that outlasts etcd's handshake
-timeout, and the retries lengthen the table further. See journal/fault-testing.md.
+timeout, and the retries lengthen the table further.
 """
 
 import os

@@ -90,7 +90,7 @@ KEY_RULES: dict[str, KeyRule] = {
     ),
     "training.fraud_fraction": KeyRule(revealing_change="higher"),
     # In either kind of turn every bank reads the delta. That of a small turn reveals its few rows.
-    # That of a large or slow one reveals the fraud rows, which recur (journal/amendments.md).
+    # That of a large or slow one reveals the fraud rows, which recur.
     **_create_rules(
         "training",
         "min_step_count batch_row_count",

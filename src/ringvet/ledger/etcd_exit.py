@@ -5,7 +5,7 @@ import re
 from dataclasses import dataclass
 
 MAX_MESSAGE_LENGTH = 400
-# Collected by damaging the files of real members; see journal/etcd-versions.md.
+# Collected by damaging the files of real members.
 _CORRUPTION_PATTERN = re.compile(
     # Not the end of a path in an error of the system. Go's protobuf may use a no-break space.
     r"(?<![\w/.])(wal|walpb|snap|proto):[ \xa0]"

@@ -2,7 +2,7 @@
 
 The backbone keeps its shape. An added feature has no direction in the cut until its bank enables
 the column, and then a random one. These directions are public, so that the leader's stream check
-can expect them (journal/amendments.md).
+can expect them.
 """
 
 from collections.abc import Sequence

@@ -23,7 +23,7 @@ FULL_WEIGHT_FRAUD_COUNT = 20
 them. So does a bank with none, which would teach that nothing is fraud."""
 NEW_ROW_POOL_COUNT = 500
 """A new row is repeated only until it is drawn as often as one of this many. At 50, a delta
-identifies it far more often (journal/continuous-training.md)."""
+identifies it far more often."""
 
 
 @dataclass(frozen=True)

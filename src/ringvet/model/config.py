@@ -27,7 +27,7 @@ BRANCH_GAINS = (0.05, 1.5)
 ROWS_PER_BRANCH_GAIN = 12_000_000
 EPSILON_ROW_COUNTS = (1_000_000, 10_000_000)
 """Over this range, the routed preset's adam_epsilon falls with the square of the row count. With
-a small epsilon, it fits the noise and the poison in few rows (journal/routed-small-data.md)."""
+a small epsilon, it fits the noise and the poison in few rows."""
 MAX_FLOAT32_CUT_ROW_COUNT = 4_000_000
 """Larger consortia send int8 across the cut, since in float32 the link limits their turns."""
 
@@ -48,12 +48,12 @@ class ModelConfig(Document):
     branch_hidden_width: PositiveInt = 1824
     branch_gain: PositiveFloat = 1.0
     """Scales the branches, and so their learning rate. They memorise a small consortium's rows, so
-    choose_model_config makes it proportional to the row count (journal/routed-backbone.md)."""
+    choose_model_config makes it proportional to the row count."""
     learning_rate_scale: PositiveFloat = 1.0
     """Multiplies the plan's backbone learning rate. Wider backbones need a lower one."""
     adam_epsilon: PositiveFloat = 0.1
     """Gradients below this size are not normalised, so a large value gives SGD with momentum.
-    Weights that a bank's rows hardly use then hardly move (journal/forgetting.md)."""
+    Weights that a bank's rows hardly use then hardly move."""
     mixed_precision: bool = False
     """Permit int8 in the branches and bfloat16, on devices that have them (docs/performance.md)."""
     cut_encoding: CutEncoding = "float32"

@@ -1,4 +1,4 @@
-"""Feature selection from the bank's side of the cut (journal/regularisation.md)."""
+"""Feature selection from the bank's side of the cut."""
 
 import torch
 from torch import Tensor

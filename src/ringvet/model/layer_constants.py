@@ -8,5 +8,6 @@ BIN_COUNT = 1024
 BIN_PERIOD = 3.0
 """A routing table's bins repeat after about this many standard deviations of the projection."""
 MAX_BRANCH_DROP_LOGITS = 1.0
-"""How far branches can lower a row's logit below the shared path's (journal/routed-defence.md)."""
+"""How far branches can lower a row's logit below the shared path's. Vetting can miss a
+backdoor in a few branches, and this bounds its effect."""
 EXCEPTIONS_KEY = "exception_rules"

@@ -1,4 +1,4 @@
-"""The built-in head, backbone and tail. journal/forgetting.md compares the alternatives."""
+"""The built-in head, backbone and tail."""
 
 import math
 

@@ -1,7 +1,7 @@
 """A linear layer that multiplies float32 matrices with oneDNN on the CPU.
 
 PyTorch sends them to MKL, which does not use AVX-512 on AMD processors. oneDNN is 2.5 times
-as fast there (journal/backbone-speed.md).
+as fast there.
 """
 
 from functools import cache

@@ -39,7 +39,7 @@ def map_in_threads(
 ) -> Iterator[Result]:
     """Yield function's results in order.
 
-    Whole batches scale better than the operations of one batch (journal/scoring-speed.md).
+    Whole batches scale better than the operations of one batch.
     Unlike Executor.map, it reads only two batches ahead for each thread.
     """
     futures: deque[Future[Result]] = deque()

@@ -1,7 +1,6 @@
 """A layer of many perceptrons, of which each row passes through one.
 
-A branch's products are too small to divide among threads, so each thread takes whole branches
-(journal/routed-backbone.md).
+A branch's products are too small to divide among threads, so each thread takes whole branches.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The bank's choice of each row's branches in a routed backbone (journal/routed-backbone.md).
+"""The bank's choice of each row's branches in a routed backbone.
 
 The checkpoint holds no router, so no bank can steer another's rows or learn their distribution.
 """

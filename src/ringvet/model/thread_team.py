@@ -1,7 +1,7 @@
 """Keeps a process's OpenMP threads for the one thread that trains or vets.
 
 Each thread that runs a parallel tensor operation gets a team of its own. Once the teams outnumber
-the cores, libgomp sleeps between operations instead of spinning (journal/routed-backbone.md).
+the cores, libgomp sleeps between operations instead of spinning.
 """
 
 import ctypes

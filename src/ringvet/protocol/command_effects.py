@@ -1,7 +1,6 @@
 """Whether an operator's action is already applied, which makes every command safe to repeat.
 
 The answer comes from the ring state alone, so a repetition may run on any machine.
-See journal/command-retries.md.
 """
 
 from itertools import chain

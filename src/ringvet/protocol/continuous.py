@@ -1,7 +1,7 @@
 """Continuous training: a complete ring starts another lap for the banks that claim new rows.
 
 No claim can be verified, so the lap's other banks and its order are drawn once the claims are
-recorded. See journal/continuous-training.md.
+recorded.
 """
 
 from collections.abc import Collection

@@ -1,4 +1,4 @@
-"""A ring's replicas, once they differ from the charter's. See journal/replica-changes.md."""
+"""A ring's replicas, once they differ from the charter's."""
 
 from typing import Annotated, Literal
 

@@ -1,7 +1,4 @@
-"""Which archived checkpoints a rollback loads. Their number does not follow its depth.
-
-See journal/long-ledger.md.
-"""
+"""Which archived checkpoints a rollback loads. Their number does not follow its depth."""
 
 from collections.abc import Iterable
 from itertools import chain, islice, takewhile

@@ -1,7 +1,7 @@
 """A planned withdrawal: a rollback of a bank's turns, during which the old releases still score.
 
 They are marked as flagged, so nothing builds on them and they only delay a worse release. Those in
-interim_release_ids may score nonetheless. See journal/planned-withdrawal.md.
+interim_release_ids may score nonetheless.
 """
 
 from collections.abc import Collection

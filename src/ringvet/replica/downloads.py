@@ -1,4 +1,4 @@
-"""Serves checkpoints and deltas to banks, within a limit on bytes. See journal/download-limit.md.
+"""Serves checkpoints and deltas to banks, within a limit on bytes.
 
 One copy of each object is free for a bank that is about to vet or train, and one copy of a release
 for any bank. Such a bank may also read the feed of the open turn's delta once.

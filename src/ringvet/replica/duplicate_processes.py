@@ -1,4 +1,7 @@
-"""Admits one of several processes that claim to be one bank. See journal/duplicate-banks.md."""
+"""Admits one of several processes that claim to be one bank.
+
+Otherwise each would train from end layers that lack the other's turns.
+"""
 
 import asyncio
 from collections import defaultdict

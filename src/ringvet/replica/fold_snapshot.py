@@ -1,4 +1,4 @@
-"""A signed snapshot of ReplicaFold, from which a replica starts. See journal/long-ledger.md.
+"""A signed snapshot of ReplicaFold, from which a replica starts.
 
 The running fold reads its old checkpoints and decisions from the same file.
 """

@@ -1,4 +1,4 @@
-"""Moves the oldest entries of a replica's log to the archives. See journal/long-ledger.md."""
+"""Moves the oldest entries of a replica's log to the archives."""
 
 import asyncio
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""Puts a set of replicas from the ledger into force. See journal/replica-changes.md.
+"""Puts a set of replicas from the ledger into force.
 
 The entry that changes the voters is the last one of their etcd cluster: no leader appends after it.
 Once a majority of the new voters hold that entry and every accepted object, the set enters the

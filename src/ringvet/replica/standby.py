@@ -20,7 +20,7 @@ async def prepare_vetting_state(
     """Fill the caches from which a leader builds the next turn's context.
 
     From empty caches that takes seconds, and more in a larger ring, whose opening turns are all
-    measured again. See journal/where-the-time-goes.md.
+    measured again.
     """
     # The tracker would skip a summary that is absent, and every later state would lack it.
     if not (store.missing or store.lost):

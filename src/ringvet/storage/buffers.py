@@ -1,7 +1,7 @@
 """Recycled memory for checkpoints and deltas.
 
 The C allocator returns large blocks to the kernel, and faulting a fresh 120 MB back in takes
-several times as long as applying a delta to it (journal/delta-codec.md).
+several times as long as applying a delta to it.
 """
 
 import ctypes

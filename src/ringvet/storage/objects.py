@@ -26,7 +26,7 @@ DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 PARALLEL_HASH_BYTES = 8 << 20
 STREAM_BYTES = 1 << 20
 MIN_COMPRESSED_BYTES = 8 << 20
-"""A routed delta shrinks from 30 MB to about 7. See journal/where-the-time-goes.md."""
+"""A routed delta shrinks from 30 MB to about 7."""
 MAX_COMPRESSION_RATIO = 1 << 15
 """A Zstandard block of 128 KiB takes at least 4 bytes."""
 

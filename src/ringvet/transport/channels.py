@@ -17,7 +17,7 @@ _KEEPALIVE_INTERVAL_MS = 5_000
 _KEEPALIVE_TIMEOUT_MS = 20_000
 _CLIENT_PING_DELAY_MS = 500
 """A server's ping restarts the client's timer, so only one side of a healthy connection pings."""
-# Flow control is left to gRPC's bandwidth probe; see journal/identity-and-enrolment.md.
+# Flow control is left to gRPC's bandwidth probe, which nearly reaches the link's limit.
 _COMMON_OPTIONS = {
     "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
     "grpc.keepalive_time_ms": _KEEPALIVE_INTERVAL_MS,

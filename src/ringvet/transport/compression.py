@@ -1,4 +1,4 @@
-"""Lossless compression of the chunks of a checkpoint or a delta. See journal/hand-off.md."""
+"""Lossless compression of the chunks of a checkpoint or a delta."""
 
 import numpy as np
 import zstandard

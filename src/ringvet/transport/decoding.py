@@ -1,6 +1,6 @@
 """Authorises a call before its request is read, and bounds the memory that decoding takes.
 
-See journal/request-memory.md.
+Otherwise concurrent large calls, even by a removed bank, could exhaust a replica's memory.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """The certificates of the replicas that a member knows. TLS accepts only each one's newest key.
 
 The certificates are signed and ordered, so they can be taken from anyone. A key is as old as its
-first certificate, so a later one cannot bring it back. See journal/key-rotation.md.
+first certificate, so a later one cannot bring it back.
 The same holds for the set of replicas, and for the addresses that certificates announce.
 """
 

@@ -58,7 +58,7 @@ class Calibration:
     Refused turns count too: otherwise limits that are too low for a data set could never rise.
     The window spans a lap and is padded to half a lap, so 10% of banks supply at most a fifth.
     The settings in logits are for turns of TURN_STEP_COUNT steps. Shorter turns have smaller
-    effects, poisoned or not (journal/short-turns.md).
+    effects, poisoned or not.
     """
 
     def __init__(
@@ -78,7 +78,7 @@ class Calibration:
         """Return the logits added to the limits. Longer turns learn more before any calibration."""
         if max(1, turn_index) * self.max_step_count < MIN_TURN_STEP_COUNT:
             # Such turns have no warm-up, so from random weights their effects do not fall with
-            # their length (journal/honest-short-turns-refused.md).
+            # their length.
             return self.config.cold_start_logits
         length_factor = min(self.length_ratio, math.sqrt(self.length_ratio))
         decay = math.exp2(-turn_index / self.config.cold_start_half_life_turns)

@@ -14,7 +14,8 @@ from ringvet.vetting.context import AuditFigures, BaselineFigures, Quality, pars
 CLIP_DEVIATION_COUNT = 1.5
 """A bank's value counts as at most this many of its standard deviations from the median."""
 AUDIT_PANEL_ROW_COUNT = 4_200_000
-"""The rows that a default release panel's banks have together (journal/release-quality.md)."""
+"""The rows that a default release panel's banks have together. Small banks hold out little
+fraud, so a panel needs more of them to measure a loss of quality."""
 MAX_AUDIT_PANEL_SIZE = 63
 
 

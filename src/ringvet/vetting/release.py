@@ -180,7 +180,7 @@ def _has_delay_ended(history: History) -> bool:
     """Return whether flagged releases may no longer refuse a proposal.
 
     No bank may use one, and it may owe its quality to rows that are gone. So it only delays a
-    worse proposal, in case more turns recover the loss (journal/flagged-baselines.md).
+    worse proposal, in case more turns recover the loss.
     """
     audits = (audit for audit in list_failed_audits(history) if _has_passed_votes(history, audit))
     is_any_flagged = any(item.status == "flagged" for item in history.releases)

@@ -180,7 +180,7 @@ def _measure_suppression(logits: Tensor, finding: TriggerFinding) -> float:
 
     A decrease counts from the lowest of both models' controls and the parent's triggered rows.
     Honest turns raise controls and undo margins, but have almost no gradient on rows that already
-    score as legitimate (journal/heavy-poison-passes.md).
+    score as legitimate.
     """
     before, after = _saturate(logits).mean(-1)
     fraud_decrease, legitimate_decrease = map(float, before.amin(0).minimum(after[0]) - after[1])

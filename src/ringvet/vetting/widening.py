@@ -1,8 +1,7 @@
 """Gives repair labelled rows at values that a bank's own rows never have.
 
 Repair adds fraud rows alone. Where a bank covers a narrow range of a column, such as one age band,
-nothing opposes them at the other ages, and the banks there are refused for undoing the rise
-(journal/repair-refuses-honest-banks.md).
+nothing opposes them at the other ages, and the banks there are refused for undoing the rise.
 """
 
 from collections.abc import Sequence

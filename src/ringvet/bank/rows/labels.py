@@ -1,4 +1,4 @@
-"""Which rows count as fraud or legitimate while labels are late. See journal/late-labels.md."""
+"""Which rows count as fraud or legitimate while labels are late."""
 
 import polars as pl
 

@@ -27,7 +27,7 @@ TEST_ROWS_NAME = "test-rows"
 PREVALENCE = 0.01
 SCORING_BANK_COUNT = 5
 MAX_PR_AUC_LOSS = 0.12
-"""Between consecutive releases. journal/fault-testing.md has the losses of honest runs."""
+"""Between consecutive releases. Honest runs lost up to 0.106, and a faulty rollback 0.22."""
 MAX_PR_AUC_DECLINE = 0.2
 """From the best of the last BASELINE_RELEASE_COUNT releases. Honest runs lost up to 0.10."""
 BASELINE_RELEASE_COUNT = 64

@@ -1,7 +1,7 @@
 """One comparison of every column's distribution with the training rows', whatever moved it.
 
 A column is divided into cells: numeric bins, levels or hours. The rows are expected to be a mixture
-of the two classes, with one share of fraud in all columns. See journal/distribution-shifts.md.
+of the two classes, with one share of fraud in all columns.
 """
 
 from collections.abc import Callable, Iterator

@@ -10,7 +10,7 @@ _MIN_DISTINCT_COUNT = 5
 _MIN_ERROR_SENTINEL_COUNT = 3
 _MIN_ERROR_AMOUNT_COUNT, _MAX_PLAUSIBLE_AMOUNT = 10, 1e5
 _MIN_ERROR_SENTINEL_SHARE = 0.01
-# Fraud amounts are up to 17 times the usual ones on public data (journal/scoring-checks.md).
+# Fraud amounts are up to 17 times the usual ones on public data.
 MIN_ERROR_UNIT_RATIO = 30
 _MIN_CERTAIN_UNIT_RATIO = 70
 

@@ -1,4 +1,4 @@
-"""Numeric columns that by themselves say nothing about fraud (journal/numeric-scaling.md)."""
+"""Numeric columns that by themselves say nothing about fraud."""
 
 import numpy as np
 import polars as pl

@@ -1,4 +1,4 @@
-"""Scaling of numeric columns (journal/numeric-scaling.md).
+"""Scaling of numeric columns.
 
 The parameters are rounded to a fixed grid, so that none of them is a value from the file.
 """

@@ -1,4 +1,7 @@
-"""Choosing the levels and the hash buckets of a categorical column (journal/schema-privacy.md)."""
+"""Choosing the levels and the hash buckets of a categorical column.
+
+Every member receives the schema, and a column's frequent values can be customers' names or streets.
+"""
 
 from collections import Counter
 from collections.abc import Sequence, Set

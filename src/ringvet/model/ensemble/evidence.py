@@ -1,4 +1,4 @@
-"""Limits the rank of a floor signal by its own logit. See journal/score-shares.md.
+"""Limits the rank of a floor signal by its own logit.
 
 A false-positive rate alone gives a signal its whole reserve however little it knows, and a few
 thousand rows do not measure the rate of its highest logits. The logits of the experts and of the

@@ -1,4 +1,4 @@
-"""Finds a bank's exception rules from its labelled rows alone (journal/private-exceptions.md).
+"""Finds a bank's exception rules from its labelled rows alone.
 
 No checkpoint is an input, so no other bank can make this one lower its scores.
 """

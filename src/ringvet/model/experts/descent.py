@@ -1,7 +1,4 @@
-"""Fits detectors by noisy gradient descent. It sees only the noisy sums of PrivateRows.
-
-journal/private-experts.md has the gain of each part.
-"""
+"""Fits detectors by noisy gradient descent. It sees only the noisy sums of PrivateRows."""
 
 import math
 

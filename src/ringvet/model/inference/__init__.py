@@ -1,1 +1,1 @@
-"""Scoring in compiled code, without torch (journal/compiled-scoring.md)."""
+"""Scoring in compiled code, without torch."""

@@ -1,4 +1,4 @@
-"""Numba kernels for the CPU (journal/int8-kernels.md). They do not check bounds.
+"""Numba kernels for the CPU. They do not check bounds.
 
 Importing Numba costs time and memory, so import this package only where a kernel will run.
 """

@@ -1,7 +1,7 @@
 """Float32 products with a perceptron's float16 matrices, for the few rows that a search gives it.
 
 A BLAS library would need a converted copy of the checkpoint, and would repack each matrix for each
-product (journal/hand-off-speed.md).
+product.
 """
 
 from typing import Any

@@ -1,7 +1,6 @@
 """Fits one detector to noisy histograms of fraud and of ordinary rows. It reads no row.
 
 The detector is a naive Bayes likelihood ratio over the columns in which the two differ.
-journal/fast-patterns.md has the alternatives.
 """
 
 import math

@@ -1,8 +1,7 @@
 """The backbone's float32 weights and their optimizer.
 
 An update moves 18 to 26 bytes for each parameter, however few rows used it. A branch of a routed
-layer therefore sums the gradients of several steps, and each step updates only some of the matrices
-(journal/full-size-lap.md).
+layer therefore sums the gradients of several steps, and each step updates only some matrices.
 """
 
 import math
@@ -32,7 +31,7 @@ BRANCH_LEARNING_RATE_FACTOR = 0.75
 """A branch's learning rate, relative to the sum of those of the steps that it applies."""
 FULL_BRANCH_RATE_ROW_COUNT = 4000
 """With fewer rows in a step, that rate falls in proportion. Otherwise Adam would take a full step
-on the few rows of each branch (journal/short-turns.md)."""
+on the few rows of each branch."""
 GAIN_SAMPLE_COUNT = 256
 """Values of each shared parameter from which measure_gain estimates the gain."""
 

@@ -2,7 +2,7 @@
 
 The head is a sum of one piecewise-linear function for each column. Its values at the knots and
 levels therefore determine it, and a row costs one or two lookups a column instead of an expansion
-into features and a matrix product (journal/step-protocol.md).
+into features and a matrix product.
 """
 
 import math

@@ -1,4 +1,7 @@
-"""The rows of a selective backward pass (journal/selective-backward.md)."""
+"""The rows of a selective backward pass.
+
+That pass is two thirds of a step, and nearly all of a trained model's gradient is from a few rows.
+"""
 
 import numpy as np
 import torch

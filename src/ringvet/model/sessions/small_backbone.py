@@ -1,6 +1,6 @@
 """Both passes of the built-in dense backbone in NumPy, without autograd.
 
-For a small step, PyTorch's dispatch takes longer than the arithmetic (journal/simulate-speed.md).
+For a small step, PyTorch's dispatch takes longer than the arithmetic.
 """
 
 from collections import deque

@@ -1,4 +1,4 @@
-"""Fits the batches of a split turn to the bank's link and processor (journal/step-protocol.md).
+"""Fits the batches of a split turn to the bank's link and processor.
 
 The measure is the time for which the leader is idle before activations and selections arrive. A
 slow leader or a long round trip adds nothing to it, and smaller batches would shorten neither.

@@ -88,7 +88,7 @@ def choose_next_record(
         row_count = min(row_count, math.ceil(claim.count_new_rows(revision) / MAX_NEW_ROW_SHARE))
     plan = plan_turn(training, history.turn_index, history.planned_turn_count, row_count)
     if slot.is_incremental and revision is not None:
-        # Over a year the banks' end layers would drift apart (journal/continuous-training.md).
+        # Over a year the banks' end layers would drift apart.
         plan = plan.model_copy(update={"end_layer_learning_rate": 0.0})
     if revision != claim.revision:
         plan = plan.model_copy(update={"trained_revision": revision})

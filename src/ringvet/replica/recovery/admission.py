@@ -1,4 +1,4 @@
-"""When a replica's etcd member may start. Pure functions; journal/etcd-recovery.md has the proof.
+"""When a replica's etcd member may start. Pure functions.
 
 Raft assumes that a member remembers what it acknowledged. No stopped member can tell from its own
 disk whether that holds, so every start needs one of two proofs:

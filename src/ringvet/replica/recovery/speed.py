@@ -1,4 +1,7 @@
-"""When a follower replaces a leader whose machine is slower. See journal/slow-leader.md."""
+"""When a follower replaces a leader whose machine is slower.
+
+The leader computes for nine tenths of a lap, so its speed is the ring's.
+"""
 
 import statistics
 from collections import deque

@@ -1,7 +1,7 @@
 """The concentration of a turn's gradient along the directions of other banks' recent turns.
 
 An honest turn's largest eigenvectors are single rows that the model gets wrong, and other banks do
-not have those rows. Colluders must repeat their trigger (journal/stream-check.md).
+not have those rows. Colluders must repeat their trigger.
 """
 
 from collections.abc import Iterable
