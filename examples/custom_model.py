@@ -1,4 +1,4 @@
-"""A consortium's own head, backbone and tail. See docs/custom-models.md.
+"""A consortium's own head, backbone and tail. See docs/api.md.
 
 Run this file to train the model round a small ring in one process, without vetting, and to
 export it. That is a quick check of new layers before a consortium agrees to them:

@@ -68,7 +68,7 @@ Reading alone went from 298,000-397,000 rows/s to 396,000-445,000, in three alte
 
 The calibration already computed the distribution of the combined rank on legitimate rows, and discarded it. It is now stored. The worry was
 that calibration rows are training rows, and that they are scored by one held-out booster while new rows get the mean of four. On the calibration
-rows the rates are 0.93 to 1.00% and 0.072 to 0.099%, so the second effect is small. [Later rows](../docs/python-api.md#alerts) add up to a quarter at 1%, and double the rate at 0.1%.
+rows the rates are 0.93 to 1.00% and 0.072 to 0.099%, so the second effect is small. [Later rows](../docs/results.md#quality) add up to a quarter at 1%, and double the rate at 0.1%.
 For earlier exports the combined rank itself serves as a surprisal, which gives up to 3.5 times the rate.
 
 ## Reasons

@@ -27,7 +27,7 @@ The rule that came out of it: distance alone never refuses. A refusal needs a sp
 ## False refusals, in the order found
 
 `benchmarks/scoring_checks.py` tries every bank. I tuned on generator seeds 0 to 17 and sample seeds
-0 and 1; docs/scoring.md reports seeds 21 and 2. Handbook and Sparkov were used for both.
+0 and 1; docs/results.md reports seeds 21 and 2. Handbook and Sparkov were used for both.
 
 | Refused wrongly | Rate | Cause | Change |
 |---|---|---|---|

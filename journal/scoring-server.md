@@ -5,7 +5,7 @@ A bank needs a score within a card authorisation's 10 ms. The goals were 5,000 s
 [following-the-ring.md](following-the-ring.md) covers where the models come from.
 
 Figures here are from a busy shared Ice Lake machine, in single runs of 8 s with 2 workers on 2 cores, unless they say otherwise.
-Its p99 without any disturbance varied from 11 to 29 ms, so only large differences mean anything. docs/serving.md has the idle machine's.
+Its p99 without any disturbance varied from 11 to 29 ms, so only large differences mean anything. docs/results.md has the idle machine's.
 
 ## Libraries
 
@@ -84,7 +84,7 @@ It was not kept, because it is 250 lines of HTTP that nobody else maintains. It 
 
 ## Open
 
-- **Twice FastAPI's rate at a p99 under 10 ms holds in two of three idle runs** of 27eb5178 (docs/serving.md). In the other, the p99 passed 10 ms at 10,000/s, with up to 10% more processor time a request; the cause is unknown.
+- **Twice FastAPI's rate at a p99 under 10 ms holds in two of three idle runs** of 27eb5178 (docs/results.md). In the other, the p99 passed 10 ms at 10,000/s, with up to 10% more processor time a request; the cause is unknown.
   Runs of 4 s are short for FastAPI, whose p99 probably depends on whether one pause of about 80 ms falls in them. `routed` and TLS were not timed on an idle machine.
   A worker with small batches never sleeps, so the builder then takes its tenth of the core in slices of 4 ms.
 - **`predict` on CSV misses 300,000 rows/s.** It reached 229,000 to 276,000 on 8 idle cores with the two reading threads, and 230,000 to 282,000 before them, with another seed and machine. No gain is shown.

@@ -23,7 +23,7 @@ of 600 (`transactions`, seed 7), because a sparse column under another name lost
 with and without them.
 
 **Cost.** A valid file of 5 or more dates with one time of day, such as standing orders, needs `--allow-mismatch`.
-docs/scoring.md has the rates.
+docs/results.md has the rates.
 
 **Tests.** `test_second_defect_never_lifts_a_refusal`, `test_second_defect_never_releases_a_held_file` and the
 single cases in `tests/unit/test_data_combined_defects.py`.

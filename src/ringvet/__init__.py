@@ -1,6 +1,6 @@
 """Split learning around a ring of banks, with every update vetted for backdoors.
 
-docs/python-api.md describes the names below. Each is imported when it is first used.
+docs/api.md describes the names below. Each is imported when it is first used.
 """
 
 from importlib import import_module

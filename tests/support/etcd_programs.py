@@ -23,7 +23,7 @@ def find_programs_by_release() -> dict[str, Path]:
 def select_etcd_release(monkeypatch: pytest.MonkeyPatch, release: str) -> None:
     """Make the replicas that start from now on run release, or skip the test."""
     if (path := find_programs_by_release().get(release)) is None:
-        pytest.skip(f"needs etcd {release} in {sys.prefix}/etcd-versions; see docs/etcd.md")
+        pytest.skip(f"needs etcd {release} in {sys.prefix}/etcd-versions; see docs/deployment.md")
     monkeypatch.setenv(ETCD_VARIABLE, str(path))
 
 

@@ -9,7 +9,7 @@ class DoctorFinding(Document):
     subject: str
     level: Literal["ok", "warning", "failed"]
     cause: str | None
-    """A stable code for scripts, listed in docs/deployment.md."""
+    """A stable code for scripts, listed in docs/operations.md."""
     message: str
 
     @classmethod

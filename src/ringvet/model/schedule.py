@@ -49,7 +49,7 @@ ROW_NOISE_PER_ACTIVATION_NOISE = 0.5
 
 
 class TrainingConfig(EvolvingDocument):
-    """Training parameters that every member agrees to in the charter. See docs/quality.md."""
+    """Training parameters that every member agrees to in the charter. See docs/configuration.md."""
 
     retired_fields = frozenset({"privacy", "rehearsal_weight"})
 

@@ -1,4 +1,4 @@
-"""ringvet.Scorer: scores transactions in memory. See docs/python-api.md."""
+"""ringvet.Scorer: scores transactions in memory. See docs/api.md."""
 
 import math
 import os

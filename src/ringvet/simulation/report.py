@@ -36,7 +36,7 @@ class MissedTurn(Document):
 
 
 class RunReport(Document):
-    """docs/simulation.md defines each field."""
+    """docs/tutorial.md defines each field."""
 
     policy: str
     replica_count: int

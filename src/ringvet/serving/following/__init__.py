@@ -1,1 +1,1 @@
-"""Keeps a scorer on the newest unflagged model. See docs/serving.md."""
+"""Keeps a scorer on the newest unflagged model. See docs/scoring.md."""

@@ -1,4 +1,4 @@
-"""The result of Scorer.follow. See docs/serving.md."""
+"""The result of Scorer.follow. See docs/scoring.md."""
 
 import logging
 import math

@@ -1,1 +1,1 @@
-"""The scoring server. See docs/serving.md."""
+"""The scoring server. See docs/scoring.md."""

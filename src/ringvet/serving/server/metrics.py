@@ -1,4 +1,4 @@
-"""Prometheus metrics of the server. docs/serving.md lists them.
+"""Prometheus metrics of the server. docs/scoring.md lists them.
 
 Counters are summed over the files of all workers, dead ones included, so they never decrease.
 PROMETHEUS_MULTIPROC_DIR must name their directory before prometheus_client is imported.
