@@ -3,55 +3,26 @@
 import pytest
 
 from ringvet.cli.status import describe_progress
-from ringvet.consortium.status import ClusterStatus, summarize_progress
-from ringvet.dashboard.page import render_page
+from ringvet.consortium.status import summarize_progress
 from ringvet.protocol import commands, records
 from ringvet.protocol.identity import compute_fingerprint
+from ringvet.protocol.rollback_preview import preview_rollback
 from ringvet.protocol.statements import Assessment
-from ringvet.protocol.status import Activity, ReplicaStatus
-from ringvet.protocol.summary import LedgerSummary
+from ringvet.protocol.status import ReplicaStatus
 from ringvet.vetting.context import FINDING_COUNT, AuditFigures, Evidence, Quality, TriggerFinding
-from tests.support.browser import open_browser_page
+from tests.support import dashboard
+from tests.support.dashboard import (
+    VIEWPORTS,
+    create_status,
+    get_figure,
+    is_on_first_screen,
+    load_page,
+)
 from tests.support.expert_driver import ExpertDriver
 from tests.support.requeueing_driver import RequeueingDriver
-from tests.support.vetting_policy import SETTINGS
 
-
-@pytest.fixture
-def page():
-    with open_browser_page() as page:
-        yield page
-
-
-def load_page(page, ring, status=None, policy="ringvet"):
-    """Show the live page of ring, or without status its report."""
-    summary = LedgerSummary()
-    for entry in ring.entries:
-        summary.add_entry(entry)
-    summary.state.settings = SETTINGS.model_copy(update={"policy": policy}).model_dump_json()
-    page.set_content(render_page(summary, status))
-
-
-def create_status(ring, lost_checkpoint_ids=(), **fields):
-    leader = ReplicaStatus(
-        name="replica-0",
-        is_leader=True,
-        is_ready=True,
-        ledger_length=ring.state.length,
-        connected_banks=ring.banks,
-        missing_object_count=0,
-        lost_checkpoint_ids=lost_checkpoint_ids,
-        activity=Activity(awaiting="an event"),
-    )
-    return ClusterStatus(
-        phase="running",
-        progress=summarize_progress(ring.state),
-        leader=leader.name,
-        activity=leader.activity,
-        deadline=None,
-        disconnected_banks=(),
-        replicas={leader.name: leader},
-    ).model_copy(update=fields)
+browser, page = dashboard.browser, dashboard.page
+pytestmark = pytest.mark.xdist_group("dashboard")
 
 
 def apply_action(ring, action):
@@ -61,10 +32,6 @@ def apply_action(ring, action):
 def list_marked_banks(page, css_class):
     titles = page.locator(f"#ring circle.{css_class} title").all_text_contents()
     return [title.partition(":")[0] for title in titles]
-
-
-def get_figure(page, label):
-    return page.locator("dl div", has_text=label).locator("dd").inner_text()
 
 
 @pytest.mark.parametrize("policy", ["none", "zorro", "safesplit", "ringvet"])
@@ -207,16 +174,6 @@ def test_report_identifies_its_ledger_and_time(page, unix_seconds, expected_time
     assert state.release.digest in text
 
 
-VIEWPORTS = pytest.mark.parametrize("width", [1280, 390])
-VIEWPORT_HEIGHT = 800
-
-
-def is_on_first_screen(page, selector, width):
-    page.set_viewport_size({"width": width, "height": VIEWPORT_HEIGHT})
-    box = page.locator(selector).bounding_box()
-    return box["y"] + box["height"] <= VIEWPORT_HEIGHT and box["x"] + box["width"] <= width
-
-
 def accept_release(ring, recall, is_established):
     quality = Quality(
         pr_auc=recall,
@@ -245,14 +202,14 @@ def accept_release(ring, recall, is_established):
     ],
 )
 def test_first_screen_says_whether_the_release_can_be_used(
-    page, width, recall, is_established, expected_class, expected_text
+    page, recall, is_established, expected_class, expected_text
 ):
     ring = RequeueingDriver(4)
     accept_release(ring, 0.5, is_established=False)
     accept_release(ring, recall, is_established)
     load_page(page, ring)
 
-    assert is_on_first_screen(page, f"#quality.{expected_class}", width)
+    assert is_on_first_screen(page, f"#quality.{expected_class}")
     assert expected_text in page.inner_text("#quality")
     assert get_figure(page, "Recall at 1%") == f"{recall:.0%}"
     assert page.locator("#quality circle.released").count() == 2
@@ -260,6 +217,7 @@ def test_first_screen_says_whether_the_release_can_be_used(
     assert bool(page.locator(".badge.complete").count()) == (expected_class != "unusable")
 
 
+@VIEWPORTS
 def test_paused_ring_shows_its_disconnected_banks(page):
     ring = RequeueingDriver(40)
     apply_action(ring, commands.PauseRing())
@@ -268,8 +226,15 @@ def test_paused_ring_shows_its_disconnected_banks(page):
 
     assert list_marked_banks(page, "disconnected") == list(absent_banks)
     assert page.inner_text("#activity .badge") == "paused, degraded"
+    assert is_on_first_screen(page, ".notice:has-text('10 of 40 banks are not connected')")
+    page.click("nav >> text=Banks")
+    page.fill("#bank-search", "disconnected")
+    assert page.locator("#bank-table tr:visible a").all_inner_texts() == list(absent_banks)
+    page.fill("#bank-search", "connected")
+    assert page.inner_text("#bank-count") == "30 of 40"
 
 
+@VIEWPORTS
 @pytest.mark.parametrize("phase", ["running", "paused", "complete"])
 @pytest.mark.parametrize("follower", [None, ReplicaStatus.create_waiting("replica-1", "a peer")])
 def test_header_is_degraded_without_a_follower(page, phase, follower):
@@ -279,20 +244,25 @@ def test_header_is_degraded_without_a_follower(page, phase, follower):
 
     assert page.inner_text("#activity .badge.degraded") == f"{phase}, degraded"
     assert "1 of 2 replicas are not ready: replica-1" in page.inner_text(".warning")
+    assert is_on_first_screen(page, ".warning")
 
 
 @VIEWPORTS
-def test_deep_rollback_is_at_the_top_with_the_count_that_is_trained_again(page, width):
+def test_deep_rollback_is_at_the_top_with_the_count_that_is_trained_again(page):
     (ring := RequeueingDriver(4, lap_count=8, max_retraining_laps=2)).complete_run()
-    apply_action(ring, commands.FlagBanks(names=(ring.banks[1],)))
+    preview = preview_rollback(ring.state, action := commands.FlagBanks(names=(ring.banks[1],)))
+    apply_action(ring, action)
     load_page(page, ring, create_status(ring))
     text, height = page.inner_text("#rollback"), ring.state.tip.height
-    assert is_on_first_screen(page, "#rollback", width)
-    assert "laps up to 8" in dict(describe_progress(summarize_progress(ring.state)))["Rollback"]
+    assert is_on_first_screen(page, "#rollback")
+    label, status_text = next(describe_progress(summarize_progress(ring.state)))
 
     ring.complete_run()
     count = ring.state.tip.height - height
     assert f"31 turns rolled back, {count} to train again. {count} still" in text
+    assert label == "Rollback" and f"{count} turns to train again in all" in status_text
+    assert "laps up to 8" in status_text
+    assert f"at most {count} in all" in dict(preview.describe())["Retraining"]
     load_page(page, ring)
     assert "None is left" in page.inner_text("#rollback")
 
@@ -307,17 +277,19 @@ def test_status_counts_only_turns_that_were_rolled_back():
 
 
 @VIEWPORTS
-def test_report_lists_missed_turns(page, width):
+def test_report_lists_missed_turns(page):
     ring = RequeueingDriver(24, lap_count=3)
     ring.accept_attempts(24)
     ring.absent_banks = set(ring.banks[:10])
     ring.complete_run()
     load_page(page, ring)
 
-    assert is_on_first_screen(page, "#missed", width)
+    assert is_on_first_screen(page, "#missed")
     expected = [f"{bank}: laps 2, 3" for bank in ring.banks[:10]]
     assert page.locator("#missed-turns .item").all_inner_texts() == expected
     assert list_marked_banks(page, "missed") == list(ring.banks[:10])
+    page.click("#missed-turns >> text=bank-03")
+    assert get_figure(page, "Missed") == "2"
     assert "bank-00, bank-01" in dict(describe_progress(summarize_progress(ring.state)))["Missed"]
 
 

@@ -84,13 +84,14 @@ def test_refused_bank_logs_the_reason(cluster):
     events = {bank: list_log_events(cluster, bank, "turn_refused") for bank in cluster.bank_configs}
     records = list_records(cluster)
     refusal = next(item for item in records if getattr(item, "reason", None) == "non_finite")
+    cause = "The bank sent infinite or NaN values."
 
     assert [
-        (bank, event["reason"], event["detail"])
+        (bank, event["reason"], event["cause"], event["detail"])
         for bank in events
         for event in events[bank]
         if event["attempt_id"] == refusal.attempt_id
-    ] == [(records[refusal.attempt_id].bank, "non_finite", refusal.detail)]
+    ] == [(records[refusal.attempt_id].bank, "non_finite", cause, refusal.detail)]
 
 
 def test_report_of_an_exported_ledger_needs_no_server(cluster):

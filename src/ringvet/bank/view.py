@@ -21,6 +21,7 @@ from ringvet.protocol.experts.documents import ExpertReview
 from ringvet.protocol.identity import Identity
 from ringvet.protocol.ledger import LedgerEntry, fold_entry, parse_snapshot
 from ringvet.protocol.records import AttemptRefused, CheckpointAccepted
+from ringvet.protocol.refusal_causes import REFUSAL_CAUSES
 from ringvet.protocol.state import RingState
 from ringvet.storage.files import DiskFullError, write_atomically
 from ringvet.transport import ring_pb2 as messages
@@ -311,6 +312,7 @@ class RingView:
                 "turn_refused",
                 attempt_id=record.attempt_id,
                 reason=record.reason,
+                cause=REFUSAL_CAUSES[record.reason],
                 detail=record.detail,
             )
         if entry.signer in self._senders:

@@ -1,6 +1,8 @@
 """`ringvet checkpoint`: list accepted checkpoints, flag poisoned ones, reset the reference."""
 
 import json
+from contextlib import suppress
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -84,6 +86,22 @@ def list_checkpoints(
         typer.echo(message, err=True)
 
 
+def print_rollback(config_path: Path | None) -> None:
+    """Print the lines of `ringvet status` that a flag changes. The flag holds without them."""
+    from ringvet.cli.status import describe_progress
+    from ringvet.consortium.connection import fetch_state
+    from ringvet.consortium.status import summarize_progress
+    from ringvet.transport.client import ClusterUnavailableError
+
+    with suppress(ClusterUnavailableError):
+        state = fetch_state(load_member_config(config_path))
+        lines = dict(describe_progress(summarize_progress(state)))
+        print_table(
+            ["Rollback", lines.get("Rollback", "no turn is left to train again")],
+            [[label, lines[label]] for label in ("Tip", "Release")],
+        )
+
+
 @app.command("flag")
 def flag_checkpoint(
     checkpoint_id: Annotated[
@@ -127,6 +145,8 @@ def flag_checkpoint(
             checkpoint_id=checkpoint_id,
             reason=reason,
         )
+    if not dry_run:
+        print_rollback(config)
 
 
 @app.command("reset-reference")

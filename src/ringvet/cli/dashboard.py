@@ -31,6 +31,9 @@ def write_html_report(
         Path, typer.Argument(dir_okay=False, help="An exported ledger, such as RUN/ledger.jsonl.")
     ],
     output: Annotated[Path, typer.Option(help="The file to write.")] = Path("report.html"),
+    show_all: Annotated[
+        bool, typer.Option("--all", help="List every attempt, not only the newest of a long run.")
+    ] = False,
 ) -> None:
     """Verify a ledger and write it as one self-contained HTML page."""
     from ringvet.dashboard.page import write_report
@@ -38,5 +41,5 @@ def write_html_report(
     from ringvet.storage.outputs import validate_output_path
 
     validate_output_path(output, [ledger])
-    write_report(summarize_ledger_file(ledger), output)
+    write_report(summarize_ledger_file(ledger), output, show_all)
     print(f"Wrote {output}")

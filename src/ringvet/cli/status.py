@@ -36,6 +36,14 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
 
     if progress.pause_reason:
         yield "Pause", f"{progress.pause_reason} (`ringvet consortium resume` ends it)"
+    steps = []
+    if count := progress.retraining_turn_count:
+        steps.append(f"retraining {count:,} rolled-back turns before the next release")
+    if lap := progress.last_retrained_lap:
+        total_count = progress.total_retraining_turn_count
+        steps.append(f"at most {total_count:,} turns to train again in all, in laps up to {lap}")
+    if steps:
+        yield "Rollback", "; ".join(steps)
     yield from (("Amendment", text) for text in describe_amendments(progress))
     if progress.lap:
         total = f" of {progress.lap_count}" if progress.lap_count else ""
@@ -44,13 +52,6 @@ def describe_progress(progress: "RingProgress") -> Iterator[tuple[str, str]]:
         author = f", {progress.attempt_bank}" if progress.attempt_bank else ""
         yield "Attempt", f"{progress.attempt_id} ({progress.attempt_kind}{author})"
     yield "Tip", f"checkpoint {progress.tip_id}, {progress.lineage_turn_count:,} turns"
-    steps = []
-    if count := progress.retraining_turn_count:
-        steps.append(f"retraining {count:,} rolled-back turns before the next release")
-    if lap := progress.last_retrained_lap:
-        steps.append(f"the later laps up to {lap} are trained again too")
-    if steps:
-        yield "Rollback", "; ".join(steps)
     if banks := format_names(progress.withdrawing_banks):
         yield "Withdrawal", f"the release still has the turns of {banks}; the next one will not"
     if progress.missed_banks:

@@ -24,6 +24,7 @@ from ringvet.protocol.experts.listing import (
 from ringvet.protocol.identity import Role
 from ringvet.protocol.owed_turns import (
     count_awaited_owed_turns,
+    count_deep_retraining_turns,
     find_last_retrained_lap,
     find_unqueued_laps,
 )
@@ -71,6 +72,8 @@ class RingProgress(Document):
     """Rolled-back turns that the next release waits for."""
     last_retrained_lap: int | None = None
     """If set, the rolled-back laps up to this one are trained again after that release."""
+    total_retraining_turn_count: int | None = None
+    """The turns that remain up to the end of last_retrained_lap."""
     missed_banks: tuple[str, ...] = ()
     """The active banks that missed their latest turn."""
     missed_round_count: int = 0
@@ -174,6 +177,7 @@ def summarize_progress(state: RingState) -> RingProgress:
         active_banks=tuple(state.list_members(Role.BANK)),
         retraining_turn_count=count_awaited_owed_turns(state),
         last_retrained_lap=find_last_retrained_lap(state),
+        total_retraining_turn_count=count_deep_retraining_turns(state),
         missed_banks=tuple(sorted(filter(state.is_active, state.missed_slots))),
         missed_round_count=state.missed_round_count,
         owed_laps=find_unqueued_laps(state),

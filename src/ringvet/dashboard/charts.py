@@ -1,7 +1,7 @@
 """Coordinates of the dashboard's SVG figures."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 from ringvet.consortium.status import ClusterStatus
@@ -13,8 +13,9 @@ from ringvet.protocol.summary import ROLLED_BACK, AttemptSummary, LedgerSummary
 from ringvet.vetting.context import Quality
 
 RING_RADIUS = 100
-CHART_WIDTH, CHART_HEIGHT = 600, 150
-QUALITY_CHART_HEIGHT = 60
+CHART_WIDTH = 100
+"""In percent, so that a narrow chart keeps the size of its text and markers."""
+CHART_HEIGHT, QUALITY_CHART_HEIGHT = 130, 70
 MAX_CHART_SCORE = 3.0
 
 
@@ -23,6 +24,7 @@ class Marker(NamedTuple):
     y: float
     status: str
     label: str
+    bank: str | None = None
 
 
 class Badge(NamedTuple):
@@ -30,12 +32,11 @@ class Badge(NamedTuple):
     text: str
 
 
-def create_badges(summary: LedgerSummary) -> dict[int, Badge]:
-    """Return what has become of each attempt, by id."""
+def create_badges(summary: LedgerSummary, kept_ids: Container[int]) -> dict[int, Badge]:
+    """Return what has become of each attempt, by id. kept_ids are the lineage's turns."""
     state = summary.state
     assert state is not None
     statuses = get_checkpoint_statuses(state)
-    kept_ids = summary.find_contributing_turns(state.tip.id)
 
     def create_badge(attempt: AttemptSummary) -> Badge:
         if attempt.is_flagged:
@@ -91,6 +92,7 @@ def list_ring_markers(
             -RING_RADIUS * math.cos(index * step),
             badge.css_class,
             f"{bank}: {badge.text}",
+            bank,
         )
         for index, (bank, badge) in enumerate(statuses.items())
     ]
@@ -124,5 +126,6 @@ def list_score_markers(
     for index, (attempt, score) in enumerate(scored):
         label = f"{attempt.kind} {attempt.id} {attempt.bank or ''}: {score:.2f}"
         x = CHART_WIDTH * (index + 0.5) / len(scored)
-        markers.append(Marker(x, scale_score(score), badges[attempt.id].css_class, label))
+        css_class = badges[attempt.id].css_class
+        markers.append(Marker(x, scale_score(score), css_class, label, attempt.bank))
     return markers

@@ -1,4 +1,4 @@
-"""The read-only web dashboard: follows the ledger as a member, and serves one page."""
+"""The read-only web dashboard: follows the ledger as a member, and serves its pages."""
 
 import asyncio
 import secrets
@@ -22,7 +22,8 @@ from ringvet.consortium.acknowledged_commands import StoredCommand, load_command
 from ringvet.consortium.config import ClientConfig, ConfigError, is_loopback, split_address
 from ringvet.consortium.replica_addresses import ReplicaAddresses
 from ringvet.consortium.status import ClusterStatus, RingProgress, fetch_status
-from ringvet.dashboard.page import render_page
+from ringvet.dashboard.banks import list_bank_names
+from ringvet.dashboard.page import PageQuery, render_page
 from ringvet.protocol.status import Activity
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.protocol.validation import InvalidRecordError, require
@@ -40,6 +41,8 @@ SECURITY_HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "X-Frame-Options": "DENY",
 }
+
+BeforeParameter = Annotated[int | None, Query(ge=1)]
 
 
 @dataclass(frozen=True)
@@ -149,12 +152,31 @@ def create_app(follower: RingFollower, host: str, password: bytes | None) -> Fas
         message = "The parameter `before` must be an attempt's id, which is a positive integer."
         return PlainTextResponse(message, 422, SECURITY_HEADERS)
 
-    @app.get("/")
-    async def get_page(before: Annotated[int | None, Query(ge=1)] = None) -> HTMLResponse:
-        page = render_page(
-            follower.summary, follower.get_status(), before, follower.confirmed_unix_seconds
-        )
+    def create_response(query: PageQuery) -> HTMLResponse:
+        summary = follower.summary
+        page = render_page(summary, follower.get_status(), query, follower.confirmed_unix_seconds)
         return HTMLResponse(page, headers=SECURITY_HEADERS)
+
+    @app.get("/")
+    async def get_overview(before: BeforeParameter = None) -> HTMLResponse:
+        return create_response(PageQuery(before=before))
+
+    @app.get("/banks")
+    async def get_banks() -> HTMLResponse:
+        return create_response(PageQuery("banks"))
+
+    @app.get("/bank")
+    async def get_bank(name: str = "", before: BeforeParameter = None) -> HTMLResponse:
+        response, state = create_response(PageQuery("bank", name, before)), follower.summary.state
+        if state and name not in list_bank_names(state):
+            response.status_code = 404
+        return response
+
+    @app.get("/refusals")
+    async def get_refusals(
+        name: str = "", reason: str = "", before: BeforeParameter = None
+    ) -> HTMLResponse:
+        return create_response(PageQuery("refusals", name, before, reason))
 
     return app
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from ringvet.protocol.identity import Role
 from ringvet.protocol.state import RingState
 
 Turn = tuple[int, str]
@@ -51,6 +52,21 @@ def find_last_retrained_lap(state: RingState) -> int | None:
     """Return the last rolled-back lap, if it is beyond those that the next release waits for."""
     lap = min(state.rolled_back_lap, state.lap_count or state.rolled_back_lap)
     return lap if lap > max(state.retraining_lap, state.planned_lap) else None
+
+
+def count_deep_retraining_turns(state: RingState) -> int | None:
+    """Return the number of turns up to the end of find_last_retrained_lap, if there is one.
+
+    A snapshot does not say how far that lap had come, so all of its turns are counted.
+    """
+    if (last_lap := find_last_retrained_lap(state)) is None:
+        return None
+    unplanned_count = (last_lap - state.planned_lap) * len(state.list_members(Role.BANK))
+    removed_count = sum(
+        state.planned_lap < lap <= last_lap and state.is_active(bank)
+        for lap, bank in state.removed_turns
+    )
+    return len(state.list_pending_slots()) + unplanned_count - removed_count
 
 
 def get_requeued_deferral_count(state: RingState) -> int:

@@ -6,6 +6,7 @@ from copy import deepcopy
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, WithdrawBanks
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Role
+from ringvet.protocol.owed_turns import count_deep_retraining_turns
 from ringvet.protocol.state import RingState
 from ringvet.protocol.transitions import apply_action
 from ringvet.protocol.validation import validate_action
@@ -20,6 +21,8 @@ class RollbackPreview(Document):
     """In the lineage, before and after."""
     retraining_turn_count: int
     """The turns that the next release would wait for. A lap that is planned again has all banks."""
+    total_retraining_turn_count: int | None = None
+    """Set if retraining goes on after that release."""
     release_id: int | None
     next_release_id: int | None
     """The current release, before and after."""
@@ -31,7 +34,9 @@ class RollbackPreview(Document):
     def describe(self) -> Iterator[tuple[str, str]]:
         undone_count = self.turn_count - self.kept_turn_count
         yield "Rolled back", f"{undone_count:,} of the model's {self.turn_count:,} turns"
-        yield "Retraining", f"{self.retraining_turn_count:,} turns before the next release"
+        total = self.total_retraining_turn_count
+        suffix = f", and at most {total:,} in all" if total else ""
+        yield "Retraining", f"{self.retraining_turn_count:,} turns before the next release{suffix}"
         if self.release_id is None:
             yield "Release", "none, as now"
         elif self.is_release_interim:
@@ -61,6 +66,7 @@ def preview_rollback(state: RingState, action: RollbackAction) -> RollbackPrevie
         turn_count=state.tip.height,
         kept_turn_count=after.tip.height,
         retraining_turn_count=after.count_retraining_turns(),
+        total_retraining_turn_count=count_deep_retraining_turns(after),
         release_id=state.release.id if state.release else None,
         next_release_id=after.release.id if after.release else None,
         is_release_interim=bool(after.release and after.release.flagged),

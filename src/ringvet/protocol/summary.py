@@ -16,6 +16,8 @@ from ringvet.protocol.statements import Assessment
 
 ROLLED_BACK = "rolled_back"
 MISS_REASONS = records.DEFERRED_REASONS | {records.RefusalReason.VOTE_UNDECIDED}
+MIN_SUSPECT_SCORE = 0.65
+"""An accepted attempt keeps its evidence from this verifier_score on. Honest turns reach 0.6."""
 
 
 class Vote(NamedTuple):
@@ -32,6 +34,7 @@ class AttemptSummary:
     parent_id: int
     bank: str | None
     lap: int | None
+    unix_seconds: float
     trained_attempt_id: int | None = None
     outcome: Literal["open", "accepted", "refused", "reviewed"] = "open"
     reason: str | None = None
@@ -44,6 +47,10 @@ class AttemptSummary:
     votes: tuple[Vote, ...] = ()
     audits: tuple[Assessment, ...] = ()
     """For a release, what each member of its panel measured."""
+    evidence: dict[str, Assessment] = field(default_factory=dict)
+    """By verifier, and only if the attempt was refused or reached MIN_SUSPECT_SCORE."""
+    context: bytes = b""
+    """The one under which evidence was measured."""
     is_flagged: bool = False
     objection_count: int = 0
     """Failing verdicts that arrived after the acceptance."""
@@ -107,7 +114,12 @@ class LedgerSummary:
             if record.kind is not records.AttemptKind.REVIEW:
                 self.context = record.context
             self.attempts[entry.index] = AttemptSummary(
-                entry.index, record.kind, record.parent_id, record.bank, record.lap
+                entry.index,
+                record.kind,
+                record.parent_id,
+                record.bank,
+                record.lap,
+                entry.unix_seconds,
             )
         elif isinstance(record, records.ObjectionRaised):
             self.attempts[record.verdict.attempt_id].objection_count += 1
@@ -151,6 +163,10 @@ class LedgerSummary:
                 summary.audits = tuple(verdict.assessment for verdict in verdicts)
             scores = [vote.score for vote in summary.votes if vote.is_panel == bool(attempt.panel)]
             summary.verifier_score = median(scores) if scores else None
+            is_suspect = (summary.verifier_score or 0) >= MIN_SUSPECT_SCORE
+            if is_suspect or isinstance(record, records.AttemptRefused):
+                summary.evidence = {verdict.signer: verdict.assessment for verdict in verdicts}
+                summary.context = attempt.opening.context
         match record:
             case records.CandidateSealed():
                 summary.row_count = record.row_count

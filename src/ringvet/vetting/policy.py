@@ -10,7 +10,7 @@ from ringvet.model.schedule import TurnPlan, get_averaging_turn_count
 from ringvet.model.weights import Weights
 from ringvet.protocol.records import StreamMeasurement
 from ringvet.settings import LearningSettings
-from ringvet.vetting.evidence import History, Report
+from ringvet.vetting.evidence import History, Report, VettedUpdate
 
 
 @dataclass(frozen=True)
@@ -106,3 +106,7 @@ class Policy:
     def describe_watchlist(self, context: bytes) -> list[str]:
         """Return the watchlist of context in column names and raw values."""
         return []
+
+    def describe_suspected_trigger(self, update: VettedUpdate) -> str:
+        """Return the trigger that update's verifiers found, in the same terms, or "" for none."""
+        return ""

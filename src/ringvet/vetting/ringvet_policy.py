@@ -13,13 +13,13 @@ from ringvet.protocol.records import StreamMeasurement
 from ringvet.settings import LearningSettings
 from ringvet.vetting import calibration, release
 from ringvet.vetting.context import Context, WatchedTrigger, parse_context
-from ringvet.vetting.evidence import History, Report
+from ringvet.vetting.evidence import History, Report, VettedUpdate
 from ringvet.vetting.observations import Observation, ObservedUpdate
 from ringvet.vetting.policy import Policy
 from ringvet.vetting.probes import get_probe_grid
 from ringvet.vetting.spectral import measure_delta
 from ringvet.vetting.stream.refusal import compute_refusal_score
-from ringvet.vetting.watchlist import build_watchlist
+from ringvet.vetting.watchlist import build_watchlist, score_findings
 
 DESCRIBED_SCORE = 0.3
 ATTRIBUTED_SCORE = 0.65
@@ -187,6 +187,20 @@ class RingvetPolicy(Policy):
             for entry in strongest.values()
             if entry.score >= DESCRIBED_SCORE
         ]
+
+    def describe_suspected_trigger(self, update: VettedUpdate) -> str:
+        observation = Observation.from_update(update, self._grid.probe_count)
+        if not (update.context and observation.evidence):
+            return ""
+        context = parse_context(update.context)
+        scores = score_findings(update, observation, context.effect_limits, 0.0)
+        # The suppression check fails a turn at a lower effect than the limit.
+        is_failed = 2 * sum(item.passed for item in update.reports.values()) < len(update.reports)
+        is_failed_for_trigger = is_failed and observation.loss_increase < context.loss_limit
+        triggers = observation.rank_triggers(scores.index(score := max(scores)))
+        if not triggers or score < (DESCRIBED_SCORE if is_failed_for_trigger else ATTRIBUTED_SCORE):
+            return ""
+        return self._grid.describe_trigger(self.settings.data_schema, triggers[0])
 
     def _observe_updates(self, history: History) -> list[ObservedUpdate]:
         cached = self._observations

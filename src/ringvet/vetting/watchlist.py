@@ -64,7 +64,7 @@ def build_watchlist(
     # Honest short turns come closer to their lowered limits, and repairing them costs PR-AUC.
     limit_offset = calibration.compute_base_limit() - min(effect_limits)
     for age, (update, observation) in enumerate(reversed(updates)):
-        scores = _score_findings(update, observation, effect_limits, limit_offset)
+        scores = score_findings(update, observation, effect_limits, limit_offset)
         decay = math.exp2(-age / config.suspicion_half_life_turns)
         strength = decay * min(1.0, max(scores) / config.full_suspicion_score)
         if strength > 0:
@@ -101,7 +101,7 @@ def _list_unconfirmed_triggers(
     return list(triggers)[:UNCONFIRMED_TRIGGER_COUNT]
 
 
-def _score_findings(
+def score_findings(
     update: VettedUpdate,
     observation: Observation,
     effect_limits: Sequence[float],
