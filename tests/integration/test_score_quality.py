@@ -58,8 +58,7 @@ def test_bank_with_other_customers_scores_nearly_as_well_as_with_its_local_model
     assert shared >= local - 0.01
 
 
-def test_small_banks_score_nearly_as_well_as_with_the_backbone():
-    """The mean loss is about 0.015. If the weak experts kept their reserves, it would be 0.06."""
+def measure_loss_of_small_banks(seed):
     plan = plan_ring(
         generator="transactions",
         bank_count=9,
@@ -67,11 +66,19 @@ def test_small_banks_score_nearly_as_well_as_with_the_backbone():
         lap_count=3,
         use_ensemble=True,
         scoring_bank_count=None,
+        seed=seed,
     )
     run = run_in_process(plan, None)
 
     release = run.measure_release(run.get_final_release(), {})
-    mean_loss = fmean(
+    return fmean(
         release.backbones[name].pr_auc - bank.pr_auc for name, bank in release.banks.items()
     )
-    assert mean_loss <= 0.03
+
+
+def test_small_banks_score_nearly_as_well_as_with_the_backbone():
+    """The mean loss is about 0.015. If the weak experts kept their reserves, it would be 0.06.
+
+    One ring's loss has a deviation of 0.02, and changes with the processor's rounding.
+    """
+    assert fmean(map(measure_loss_of_small_banks, range(6))) <= 0.03
