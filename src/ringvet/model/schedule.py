@@ -32,7 +32,7 @@ MIN_LARGE_BATCH_ROW_COUNT = 4096
 """From this size, threads and a cache of the noisy rows shorten the turn of even a small model."""
 MAX_SCREENED_ROW_COUNT = 8000
 """A larger batch is reduced to this size, and keeps its steps and backward rows. Screening more
-rows outlasts the round trip, and teaches no more in a step (journal/step-protocol.md)."""
+rows outlasts the round trip, and teaches no more in a step."""
 MAX_TURN_LENGTH_RATIO = 4
 """In a run of few turns, the longest turn relative to the mean."""
 MAX_NEW_ROW_SHARE = 0.5
@@ -92,7 +92,7 @@ class TrainingConfig(EvolvingDocument):
     pass screens rows this far ahead, and sends their activations twice as far ahead."""
     backward_row_fraction: Fraction = 0.125
     """The share of a large batch that is sampled for the backward pass, by the size of each row's
-    gradient. 1 keeps every row (journal/selective-backward.md)."""
+    gradient. 1 keeps every row."""
     min_backward_row_count: PositiveInt = 1024
     """That sample has at least this many rows. A batch of under twice as many keeps every row."""
 

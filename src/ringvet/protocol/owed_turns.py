@@ -1,4 +1,4 @@
-"""Rolled-back turns that have not been trained again. See journal/owed-turns.md."""
+"""Rolled-back turns that have not been trained again."""
 
 from collections.abc import Iterable
 
