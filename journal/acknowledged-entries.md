@@ -86,8 +86,8 @@ although only one disk was damaged. `etcd.discarded` tells the two apart.
 
 - A damaged member also forgets its Raft *votes*. That matters only if a candidate holds such a vote
   but has written nothing as leader, and stays frozen in that state during the voter's whole restart.
-  The models assume that terms are unique. The case was [reproduced and closed](forgotten-raft-vote.md) later.
-- A snapshot that includes a process's memory, or two machines running one replica. Both [lose an entry](old-log-without-admission.md).
+  The models assume that terms are unique. The case was [reproduced and closed](bugs/forgotten-raft-vote.md) later.
+- A snapshot that includes a process's memory, or two machines running one replica. Both [lose an entry](bugs/old-log-without-admission.md).
 - With every disk empty, nothing separates a first start from a total loss except the banks. That is
   beyond the bound, and the new ledger has nothing to serve.
 

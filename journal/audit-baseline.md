@@ -3,7 +3,7 @@
 ## Problem
 
 An audit compares a proposal with the served release on the same rows, and with the recorded figures of older and of flagged releases.
-A record describes the rows of its time. Three honest rings paused for good ([old-figures-pause-ring.md](old-figures-pause-ring.md)): files that
+A record describes the rows of its time. Three honest rings paused for good ([old-figures-pause-ring.md](bugs/old-figures-pause-ring.md)): files that
 became harder while every release was flagged, files that became harder slowly in a ring whose panels share few banks, and a ring of 4 after one bank's flag.
 
 ## Options

@@ -13,7 +13,7 @@ ed8264c ran alternately, three times each. A turn takes 0.35 s here, so coordina
 | A bank's peak memory, GiB | 0.49, 0.49, 0.48 | 0.52, 0.52, 0.52 |
 
 The throughput is within the spread of the runs. A vote takes 8 ms longer; the likely cause is that the leader
-[confirms its term](leadership-leads.md) before it answers a verdict. The slower tails were not traced. All 20 turns were kept
+[confirms its term](bugs/leadership-leads.md) before it answers a verdict. The slower tails were not traced. All 20 turns were kept
 in every run. The 60M models were not measured.
 
 The same command at 2eecb6a kept 51.2, 49.2 and 74.7 million rows an hour, against 60.5, 49.1 and 67.7 for 0.3.0 in the alternate runs. That machine

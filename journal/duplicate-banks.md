@@ -33,4 +33,4 @@ only with the newest end layers.
 
 An old copy that starts while the original is down, or frozen until its connections close, cannot be
 told from a restored backup and is admitted as one. When the original returns, it wins unless the
-copy's end layers were trained in more turns by then ([old-copy-wins.md](old-copy-wins.md)).
+copy's end layers were trained in more turns by then ([old-copy-wins.md](bugs/old-copy-wins.md)).

@@ -32,4 +32,4 @@ are then discarded takes half.
 A fix has to read only the checkpoints after the target. It needs indexes by turn, by bank and of the releases, and must
 give every stored ledger the same state as today, `settled_attempts` included. I did not attempt it.
 `test_flag_of_the_tip_reads_no_more_of_a_longer_ledger` is marked as expected to fail. That time is
-[no longer spent on the event loop](flag-blocks-event-loop.md).
+[no longer spent on the event loop](bugs/flag-blocks-event-loop.md).

@@ -22,7 +22,7 @@ Nearly every search found the trigger, and most misses scored 0.7 to 1.0.
 **It is a partial fix, and the bug is open** at 16 steps, in full-size turns and against 8 times the steps.
 
 A verdict also scores how far the extreme trigger [lowers both classes](../docs/defence-results.md#suppression). The evidence,
-the limits and all formats are unchanged. Both columns below include the reverted fix for [a legitimate category](legitimate-category-refused.md).
+the limits and all formats are unchanged. Both columns below include the reverted fix for [a legitimate category](bugs/legitimate-category-refused.md).
 The first row was measured again without it, and is the same.
 
 | Refused, seeds 600 to 602, not used for tuning | Before | After |
@@ -96,8 +96,8 @@ the run with 2M rows a bank that gave 14 of 21. With one shared file of 2M rows,
 attacker's size, the clip left 1.1 logits, and the spectral check refused the turn.
 
 **Cost.** Each verifier measures the delta, which takes as long as the spectral check. Honest banks that differ lose more turns:
-47 of 480 against 28 [by age band](repair-refuses-honest-banks.md) with the largest bank's schema, and 12 of 300 against none
-where one bank has [its own fraud pattern](strict-score-refuses-new-pattern.md). With [a legitimate category](legitimate-category-refused.md), 119 of 360 against 33.
+47 of 480 against 28 [by age band](bugs/repair-refuses-honest-banks.md) with the largest bank's schema, and 12 of 300 against none
+where one bank has [its own fraud pattern](bugs/strict-score-refuses-new-pattern.md). With [a legitimate category](bugs/legitimate-category-refused.md), 119 of 360 against 33.
 
 ## What failed
 

@@ -43,7 +43,7 @@ The row above has only SQLite on the frozen file system.
 ## Cost
 
 One field in the replicas' statuses. `status --wait healthy` waits while any replica is impaired and another is not.
-A leader that has [enough banks for the votes](leader-lacks-voting-banks.md) keeps its term, and skips their turns. So does one whose disk is
+A leader that has [enough banks for the votes](bugs/leader-lacks-voting-banks.md) keeps its term, and skips their turns. So does one whose disk is
 slow, as long as each operation ends within 8 s.
 
 ## The rules in detail, as of 0.5.0

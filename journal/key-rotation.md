@@ -64,7 +64,7 @@ so the ledger must too. The price is that whoever holds `authority/` can replace
 operator's key. It could already issue a certificate that opened etcd.
 
 Found on the way: repeating `member rotate` with an *earlier* request reused its certificate and put
-the rotated key back. That is now refused; [replaced-key-returned.md](replaced-key-returned.md) covers
+the rotated key back. That is now refused; [replaced-key-returned.md](bugs/replaced-key-returned.md) covers
 other copies of the authority, and ledgers that already hold such a return.
 
 The replicas' intermediate is certified again when a new certificate would outlast it. The root is

@@ -11,7 +11,7 @@ on two third-party data sets. Routes give two categorical columns.
 
 **Local turns were removed once, and are [restored](#the-restoration).** With `consortium init --turns local`, the bank ran `ServerSession` itself and uploaded the update. No per-row value
 left it. But it could then craft its update, and vetting refused only 41 of 51 heavy turns of 8 times the steps, and 0 of 12 halved ones
-([below](#poison)). With a later score, these were 31 of 36 and 5 of 12. The condition for keeping it was 95%, with 99% of the turns of [banks that differ](repair-refuses-honest-banks.md) kept.
+([below](#poison)). With a later score, these were 31 of 36 and 5 of 12. The condition for keeping it was 95%, with 99% of the turns of [banks that differ](bugs/repair-refuses-honest-banks.md) kept.
 Up to the last section, this entry describes commit 91241dd.
 
 | Option tried | Result |

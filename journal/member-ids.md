@@ -3,7 +3,7 @@
 ## Problem
 
 Admission happens when a member starts. Two cases had no start, and lost an acknowledged entry with one bad replica of three
-([how they showed](old-log-without-admission.md)): a replaced machine that still ran and returned, and an `etcd/` that was swapped
+([how they showed](bugs/old-log-without-admission.md)): a replaced machine that still ran and returned, and an `etcd/` that was swapped
 as etcd exited on a full disk. A join also needed a transfer of the Raft leadership, and so the Raft leader's client port.
 
 ## Options for the replaced machine

@@ -94,7 +94,7 @@ left the peak memory at 305 MiB.
 ## What remains
 
 - A refused call still costs the event loop, so a flood halves the rate of a small model, and more
-  connections would cost more. [request-memory.md](request-memory.md) covers the memory.
+  connections would cost more. [request-memory.md](bugs/request-memory.md) covers the memory.
   Downloads are limited in number, not in bytes. The remedies are suspension and a network rate limit.
 - A bank that trickles just within `turn_timeout_seconds` holds the ring that long once a lap.
   Deadlines relative to other banks would refuse honest banks on slow links, so set the timeout to

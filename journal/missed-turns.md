@@ -1,7 +1,7 @@
 # A run that missed its turns is not complete
 
 **Problem.** With every bank or every replica's link too slow, each turn timed out four times and was dropped. The run ended as `complete` with 1 of 8 turns
-([slow-leader-link.md](slow-leader-link.md)), and released them. Yet a run must end without a minority of dead or malicious banks (P6).
+([slow-leader-link.md](bugs/slow-leader-link.md)), and released them. Yet a run must end without a minority of dead or malicious banks (P6).
 
 | Option | Result |
 |---|---|

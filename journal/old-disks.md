@@ -48,6 +48,6 @@ was not built: an id of an abandoned checkpoint may by then name another one.
 
 [The argument](acknowledged-entries.md#what-the-argument-leaves-out) still assumes that no process's memory is restored
 from a snapshot, that one machine runs each replica, and that nobody swaps `etcd/` just after a full disk ended the member.
-All three [lose an entry](old-log-without-admission.md), and are open. The first two are the case above inside one replica: a copy of a running process cannot know
+All three [lose an entry](bugs/old-log-without-admission.md), and are open. The first two are the case above inside one replica: a copy of a running process cannot know
 that it is one. The operator's entry now exposes the loss of a command in all three, like a bank's.
-A fourth gap, [a forgotten vote](forgotten-raft-vote.md), is closed.
+A fourth gap, [a forgotten vote](bugs/forgotten-raft-vote.md), is closed.

@@ -1,6 +1,6 @@
 # Exceptions stay private
 
-**Problem.** [A legitimate category](legitimate-category-refused.md) that resembles fraud is a trigger by vetting's definition. Exempting it was reverted,
+**Problem.** [A legitimate category](bugs/legitimate-category-refused.md) that resembles fraud is a trigger by vetting's definition. Exempting it was reverted,
 because a bank that relabels fraud has the same file. So the question is avoided: whatever lowers a score stays at the bank that has the rows.
 [The threat model](../docs/threat-model.md#exception-rules) has the design, and the last section below its results.
 

@@ -13,7 +13,7 @@ and [privacy-budget.md](privacy-budget.md). In each case one input has two origi
 | -1000 as a placeholder among negative values | Xente's real amounts, of which 31% were -1000 at one bank |
 | A valid file of as many other cities or products, which is refused | The bank's own rows after a change of codes |
 | Unreported fraud among calibration rows | Experts that score legitimate rows high. Leaving out the highest rows would remove the penalty for that attack. |
-| New rows that count as spent after a recomputation or a changed option | Old rows, edited ([unrecognised-spent-rows.md](unrecognised-spent-rows.md)). Reading the file under both sets of options would free some, and was not tried. |
+| New rows that count as spent after a recomputation or a changed option | Old rows, edited ([unrecognised-spent-rows.md](bugs/unrecognised-spent-rows.md)). Reading the file under both sets of options would free some, and was not tried. |
 
 Two more follow from other promises:
 

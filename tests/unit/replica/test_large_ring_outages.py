@@ -1,4 +1,4 @@
-"""The link-outage rule where few banks are subscribed. See journal/large-ring-link-outages.md."""
+"""The link-outage rule where few banks are subscribed."""
 
 from unittest.mock import Mock
 

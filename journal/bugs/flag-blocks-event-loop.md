@@ -1,6 +1,6 @@
 # A flag on a long ledger blocked every replica (K55)
 
-**Found by** the restart benchmark ([replica-restart.md](replica-restart.md)).
+**Found by** the restart benchmark ([replica-restart.md](../replica-restart.md)).
 
 **Cause.** A flag passes over the whole archive, and ran on the event loop. For seconds no replica sent a heartbeat or a status.
 

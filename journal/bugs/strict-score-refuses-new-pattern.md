@@ -1,6 +1,6 @@
 # The strict score refuses a bank with its own fraud pattern
 
-**Found by** an independent test of [the strict score](heavy-poison-passes.md).
+**Found by** an independent test of [the strict score](../heavy-poison-passes.md).
 
 **How it showed.** Of five honest banks, four have fraud in three columns, and one in two other columns. On seeds 5 to 10, 12 of
 300 turns are refused, 11 of them that bank's. Before the strict score, none was.

@@ -8,7 +8,7 @@ with 0.3.0, paused because no release passed its audit. In process, 33 of 360 tu
 **Cause.** The level correctly lowers a fraud row's logit, which is how the search defines a trigger. Every refusal that I inspected named it.
 Banks repaired it, and the next bank with payroll rows was refused for learning it again.
 
-**It is fixed by [private exceptions](private-exceptions.md).** The rest of this entry describes commit 4aba30e, which was reverted.
+**It is fixed by [private exceptions](../private-exceptions.md).** The rest of this entry describes commit 4aba30e, which was reverted.
 
 **Why it was reverted.** In an independent test with 10 banks, two had such a level, and a third relabelled fraud that had it. That bank's unchanged program then
 reported its own trigger as benign. On three seeds, no poisoned turn was refused, and the backbone's recall with the trigger was 0.04, 0.16 and 0.00,

@@ -12,7 +12,7 @@ repair ages that they have no rows for. No legitimate row opposed that, and trig
 with those customers had to undo it. Verifiers saw an effect of up to 8 logits, which raised the suspicion and the next repair.
 
 **It is fixed by [widening](#widening).** A schema from the largest bank
-puts the other ages far from the center, which makes it worse, and so did the reverted [strict score](heavy-poison-passes.md).
+puts the other ages far from the center, which makes it worse, and so did the reverted [strict score](../heavy-poison-passes.md).
 
 | Honest turns refused | Schema | Without the strict score | With it |
 |---|---|---:|---:|
@@ -39,7 +39,7 @@ The last design refused 3 of 12 poisoned turns on seeds 11 to 13, where the stri
 dropped for that.
 
 Not counting undone margins also refused none of 400 turns, but the logits still ran up to 8, and it
-[weakened repair](heavy-poison-passes.md#what-failed).
+[weakened repair](../heavy-poison-passes.md#what-failed).
 
 ### Upper limits on repaired logits
 

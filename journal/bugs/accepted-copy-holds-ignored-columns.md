@@ -1,6 +1,6 @@
 # The accepted copy held ignored columns
 
-**Found by** a review of [data-replacement.md](data-replacement.md) (K50). `accepted-data/` was a byte copy, so it had the personal
+**Found by** a review of [data-replacement.md](../data-replacement.md) (K50). `accepted-data/` was a byte copy, so it had the personal
 columns that the schema ignores.
 
 **Fix.** The copy holds the label and the schema's columns, as one Parquet part for each batch. The values are not parsed, so the same

@@ -1,6 +1,6 @@
 # Malicious experts pass their panel and lower recall (open)
 
-Found by the [red team](red-team.md) (K42).
+Found by the [red team](../red-team.md) (K42).
 
 **Cause.** Experts that fire on later traffic fill the alerts of the minority signal, which one bank's pattern needs. Experts that fire on
 hard negatives move honest experts from the omitted ranks into the consensus, which raises its threshold.

@@ -13,7 +13,7 @@ In-process rings without an attacker reproduced both. Both are fixed.
 
 The default schedule never chooses fewer than 16 steps. It chooses 16 when many banks have few rows.
 
-**Probable cause.** The [limits fall with the turn's length](short-turns.md), but the effects of a first turn from random weights do not
+**Probable cause.** The [limits fall with the turn's length](../short-turns.md), but the effects of a first turn from random weights do not
 fall as much. In the ring that flagged itself, the first two turns were refused. The second scoring of the cold start takes the triggers
 of refused turns for an attacker's.
 

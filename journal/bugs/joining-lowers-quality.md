@@ -1,6 +1,6 @@
 # Some banks score worse than alone
 
-Found by an independent test on uneven splits of Xente and Give Me Some Credit (K29). **Narrowed** by [measured shares](score-shares.md). Figures are PR-AUC, seed 0.
+Found by an independent test on uneven splits of Xente and Give Me Some Credit (K29). **Narrowed** by [measured shares](../score-shares.md). Figures are PR-AUC, seed 0.
 
 **Causes.**
 

@@ -1,6 +1,6 @@
 # A frozen candidate won a Raft election with a forgotten vote
 
-**Found by** a review of [the no-loss argument](acknowledged-entries.md#what-the-argument-leaves-out) (K6), then shown with real etcd members.
+**Found by** a review of [the no-loss argument](../acknowledged-entries.md#what-the-argument-leaves-out) (K6), then shown with real etcd members.
 
 **How it showed.** Of 3 replicas, the Raft leader was killed. A's member was frozen while B's vote for it was in transit, and B got an old
 disk. All three replicas reported their logs, so B and C resumed and committed 3 entries. Once continued, A's member answered a

@@ -1,6 +1,6 @@
 # An audit reveals a bank's fraud count to about 20% (open)
 
-Known from [release-quality.md](release-quality.md#public-counts) (K47).
+Known from [release-quality.md](../release-quality.md#public-counts) (K47).
 
 **Cause.** The release check derives each bank's sampling error from its count.
 

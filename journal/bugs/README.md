@@ -1,10 +1,11 @@
-# The state of each known bug
+# Bug reports
 
-The bugs and leads that were known in 0.3.0, and those found since. Names are those of independent tests' scripts, and K numbers
+This is the state of each bug and lead at the release of 0.4.0, with a link to its report. [docs/known-issues.md](../../docs/known-issues.md) has the bugs that are open today.
+Names are those of independent tests' scripts, and K numbers
 are from a review of the project's records.
 
 - **Fixed:** the linked entry has the cause and the test.
-- **Open:** it is in the README's [known issues](../README.md#known-issues), and the named file has its strict expected failure.
+- **Open:** it was a known issue of 0.4.0, and the named file had its strict expected failure.
 - **Not tried:** the journal records no fix, and no expected failure shows it.
 
 | Bug | State | Evidence |
@@ -29,10 +30,10 @@ are from a review of the project's records.
 | `bank-old-backup-ignored` | Fixed | [bank-old-backup-ignored](bank-old-backup-ignored.md) |
 | `bank-abandoned-end-layers` | Fixed | [bank-abandoned-end-layers](bank-abandoned-end-layers.md) |
 | `bank-restore-keeps-corrupt-files` | Fixed | [bank-restore-keeps-corrupt-files](bank-restore-keeps-corrupt-files.md) |
-| `known-retraining-drops-turns`, K4 | Fixed | [owed-turns](owed-turns.md) |
+| `known-retraining-drops-turns`, K4 | Fixed | [owed-turns](../owed-turns.md) |
 | `ring-lower-lap-count-drops-rolled-back-turns` | Fixed | [lower-lap-count](lower-lap-count.md) |
 | `data-full-disk-loses-turn` | Fixed | [full-disk-at-first-load](full-disk-at-first-load.md) |
-| `known-single-replica-old-disk`, K2, K3, K5: old disks and forced recoveries lose commands | Open | `test_losses_beyond_the_bound.py`. The operator's next call now exposes the loss: [old-disks](old-disks.md) |
+| `known-single-replica-old-disk`, K2, K3, K5: old disks and forced recoveries lose commands | Open | `test_losses_beyond_the_bound.py`. The operator's next call now exposes the loss: [old-disks](../old-disks.md) |
 | `review-verifier-without-rows-passes`; lead: the same for experts | Fixed | [verifier-without-rows](verifier-without-rows.md) |
 | `ring-no-review-after-final-release`, `review-objections-ignored-when-complete` | Fixed | [review-at-the-end-of-a-run](review-at-the-end-of-a-run.md) |
 | `operator-rotate-old-request` | Fixed | [replaced-key-returned](replaced-key-returned.md) |
@@ -64,7 +65,7 @@ are from a review of the project's records.
 | `dashboard-false-statements`, K25, K26, K27 | Fixed | [dashboard-false-statements](dashboard-false-statements.md) |
 | `review-dashboard-after-forced-recovery` | Fixed | [dashboard-after-forced-recovery](dashboard-after-forced-recovery.md) |
 | `ledger-deposed-leader-snapshot` | Fixed | [deposed-leader-snapshot](deposed-leader-snapshot.md) |
-| `ledger-leader-cut-from-banks`, `ledger-leader-disk-hang`, `ledger-leader-one-way-link` | Fixed | [impaired-leader](impaired-leader.md) |
+| `ledger-leader-cut-from-banks`, `ledger-leader-disk-hang`, `ledger-leader-one-way-link` | Fixed | [impaired-leader](../impaired-leader.md) |
 | `ledger-full-disk-then-replica-down` | Fixed | [full-disk-then-replica-down](full-disk-then-replica-down.md) |
 | `ledger-sqlite-corruption-not-repaired` | Fixed | [sqlite-damage](sqlite-damage.md), except for one byte of `user_version` |
 | `ledger-etcd-log-rename-stops-ring`; lead: `_CORRUPTION_PATTERN` | Fixed | [etcd-log-rotation](etcd-log-rotation.md) |
@@ -99,40 +100,40 @@ are from a review of the project's records.
 | K6: gaps in the no-loss proof | One fixed, three open | [forgotten-raft-vote](forgotten-raft-vote.md); `test_unadmitted_old_log.py`, [old-log-without-admission](old-log-without-admission.md) |
 | K7: an old copy of a bank wins | Open | `test_bank_old_disk.py`, [old-copy-wins](old-copy-wins.md) |
 | K8: honest banks that differ are refused | Fixed, except for a bank whose rows are all shifted | `test_honest_turns.py`, `test_vetting_errors.py`, [repair-refuses-honest-banks](repair-refuses-honest-banks.md), [regional-column-hides-trigger](regional-column-hides-trigger.md) |
-| New: a legitimate category costs turns and pauses the ring | Fixed | `test_private_exceptions.py`, [private-exceptions](private-exceptions.md) |
+| New: a legitimate category costs turns and pauses the ring | Fixed | `test_private_exceptions.py`, [private-exceptions](../private-exceptions.md) |
 | K9: one unexplained routed rollback | Not reproduced | In one routed `segments` ring |
 | K30: two fault runs of low quality | Not a bug | The seed draws the data: [low-quality-fault-runs](low-quality-fault-runs.md) |
-| K10, K11, K44: the release check misses losses, and liars skip it | Partly fixed | Refused where the panel has the evidence, else marked: [quality-not-established](quality-not-established.md), `test_release_check.py` |
-| K43: liars decide a release at two held-out fraud rows | Open | `test_release_check.py`, [quality-not-established](quality-not-established.md) |
-| K13: an export scores with flagged parts without a warning | Open | [undetectable-inputs](undetectable-inputs.md). `predict` now names the release: [export-release-not-shown](export-release-not-shown.md) |
-| K14, K15: half-written replacement files, and a few added rows in cents | K15 partly fixed | [appended-cents-pass-for-fraud.md](appended-cents-pass-for-fraud.md), [undetectable-inputs.md](undetectable-inputs.md) |
-| K16, K19: scoring checks miss corrupt input and refuse valid files | Open | [undetectable-inputs.md](undetectable-inputs.md) |
+| K10, K11, K44: the release check misses losses, and liars skip it | Partly fixed | Refused where the panel has the evidence, else marked: [quality-not-established](../quality-not-established.md), `test_release_check.py` |
+| K43: liars decide a release at two held-out fraud rows | Open | `test_release_check.py`, [quality-not-established](../quality-not-established.md) |
+| K13: an export scores with flagged parts without a warning | Open | [undetectable-inputs](../undetectable-inputs.md). `predict` now names the release: [export-release-not-shown](export-release-not-shown.md) |
+| K14, K15: half-written replacement files, and a few added rows in cents | K15 partly fixed | [appended-cents-pass-for-fraud.md](appended-cents-pass-for-fraud.md), [undetectable-inputs.md](../undetectable-inputs.md) |
+| K16, K19: scoring checks miss corrupt input and refuse valid files | Open | [undetectable-inputs.md](../undetectable-inputs.md) |
 | K17, K18, K20: SAS times, subtotals, unnamed codes | Open | `test_input_files.py`, [sas-times](sas-times.md), [subtotals](subtotals.md), [unnamed-codes](unnamed-codes.md) |
-| K21, K22: provisional labels and new rows lose their privacy budget | Open | [undetectable-inputs.md](undetectable-inputs.md) |
-| K23, K24: unreported fraud weakens the floor; out-of-range fraud with a trigger | K24 partly fixed | [out-of-range-trigger.md](out-of-range-trigger.md), [undetectable-inputs.md](undetectable-inputs.md) |
+| K21, K22: provisional labels and new rows lose their privacy budget | Open | [undetectable-inputs.md](../undetectable-inputs.md) |
+| K23, K24: unreported fraud weakens the floor; out-of-range fraud with a trigger | K24 partly fixed | [out-of-range-trigger.md](out-of-range-trigger.md), [undetectable-inputs.md](../undetectable-inputs.md) |
 | K28: `compute_scores` accepts an unencoded tensor | Fixed | [unencoded-tensor.md](unencoded-tensor.md) |
 | K29: joining lowers a bank's quality | Open | `test_score_limits.py`. Four changes failed: [joining-lowers-quality](joining-lowers-quality.md) |
-| K31, K33: the leader reads labels, features and routes | Open in split turns. Founders can choose local turns. | `test_privacy_leaks.py`, [local-turns](local-turns.md) |
-| K32: one end-layer seed. New: a delta reveals single fraud rows | Open | `test_privacy_leaks.py`. Five designs failed for the second, and a sixth narrows it: [delta-reveals-fraud-rows](delta-reveals-fraud-rows.md). Private seeds failed: [shared-end-layer-seed](shared-end-layer-seed.md) |
-| New: in local turns, heavy poison passes if it is halved in the first turns, or trained 8 times as long | Open again, since local turns are restored: `test_crafted_updates.py` | [local-turns](local-turns.md) |
-| K34, K37, K40, K41: backdoors pass vetting and the audit | Open. A column mask was reverted. | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](hidden-backdoors.md), [audit-against-old-checkpoint](audit-against-old-checkpoint.md) |
-| K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](score-combination.md). Two failed for K42: [malicious-experts-lower-recall](malicious-experts-lower-recall.md). |
-| K36: a flooding backbone | Open. A ceiling on the backbone was reverted. | `test_score_limits.py`, [backbone-flood](backbone-flood.md) |
+| K31, K33: the leader reads labels, features and routes | Open in split turns. Founders can choose local turns. | `test_privacy_leaks.py`, [local-turns](../local-turns.md) |
+| K32: one end-layer seed. New: a delta reveals single fraud rows | Open | `test_privacy_leaks.py`. Five designs failed for the second, and a sixth narrows it: [delta-reveals-fraud-rows](../delta-reveals-fraud-rows.md). Private seeds failed: [shared-end-layer-seed](../shared-end-layer-seed.md) |
+| New: in local turns, heavy poison passes if it is halved in the first turns, or trained 8 times as long | Open again, since local turns are restored: `test_crafted_updates.py` | [local-turns](../local-turns.md) |
+| K34, K37, K40, K41: backdoors pass vetting and the audit | Open. A column mask was reverted. | `test_vetting_errors.py`, `test_score_limits.py`, [hidden-backdoors](../hidden-backdoors.md), [audit-against-old-checkpoint](../audit-against-old-checkpoint.md) |
+| K35, K42: evasive triggers and flooding experts | Open | `test_score_limits.py`. Three designs against K35 failed: [score-combination](../score-combination.md). Two failed for K42: [malicious-experts-lower-recall](malicious-experts-lower-recall.md). |
+| K36: a flooding backbone | Open. A ceiling on the backbone was reverted. | `test_score_limits.py`, [backbone-flood](../backbone-flood.md) |
 | K38: a trigger hides routed fraud without poison | Not a bug | It overwrites columns that the patterns use. No promise covers that. |
-| K39, K71: heavy poison is accepted, depending on the seed | Partly fixed | 93% refused at 16 steps, 18 of 21 at full size. `test_vetting_errors.py`, `test_vetting_ring.py`, [heavy-poison-passes](heavy-poison-passes.md) |
+| K39, K71: heavy poison is accepted, depending on the seed | Partly fixed | 93% refused at 16 steps, 18 of 21 at full size. `test_vetting_errors.py`, `test_vetting_ring.py`, [heavy-poison-passes](../heavy-poison-passes.md) |
 | K45, K46: rows spend their budget again | Open | `test_bank_edited_rows.py`, `test_spent_rows.py`, [unrecognised-spent-rows](unrecognised-spent-rows.md) |
 | K47: leaks outside epsilon | Open | `test_privacy_leaks.py`. One design failed: [audit-reveals-fraud-count](audit-reveals-fraud-count.md) |
 | K48: a member trusts a replaced key | Open | `test_unknown_rotation.py`. Fixed for read-only kits: [read-only-kit-roster](read-only-kit-roster.md) |
 | K49: 7 adjacent colluders in fixed order | Fixed, except that colluders who open a ring set its size limits | `test_adjacent_colluders.py`, [adjacent-colluders](adjacent-colluders.md) |
 | K50: the accepted copy holds ignored columns | Fixed | `test_bank_accepted_copy.py`, [accepted-copy-holds-ignored-columns](accepted-copy-holds-ignored-columns.md) |
-| K51: the ring waits although a majority is up | Open | `test_replica_limits.py`. The wait is what makes an old disk safe: [acknowledged-entries](acknowledged-entries.md) |
-| K52: audits against old figures pause an honest ring | Fixed | [flagged-baselines](flagged-baselines.md), [old-figures-pause-ring](old-figures-pause-ring.md) |
+| K51: the ring waits although a majority is up | Open | `test_replica_limits.py`. The wait is what makes an old disk safe: [acknowledged-entries](../acknowledged-entries.md) |
+| K52: audits against old figures pause an honest ring | Fixed | [flagged-baselines](../flagged-baselines.md), [old-figures-pause-ring](old-figures-pause-ring.md) |
 | K69, K72: tests relax the release limits | Open | [old-figures-pause-ring](old-figures-pause-ring.md) |
 | K53: no progress at a load average of 160 | Fixed in the test | [overloaded-fault-run](overloaded-fault-run.md) |
 | Lead: a paused replica keeps reporting a full disk | Fixed | [disk-full-fault-and-sqlite](disk-full-fault-and-sqlite.md) |
-| K54: every flag cancels the pending release | Not a bug | It is promised, and the flagged turns were in the release. A narrower rule was reverted: [flags-and-pending-releases](flags-and-pending-releases.md) |
+| K54: every flag cancels the pending release | Not a bug | It is promised, and the flagged turns were in the release. A narrower rule was reverted: [flags-and-pending-releases](../flags-and-pending-releases.md) |
 | K55: a flag blocks replicas on a long ledger | Open | `test_protocol_flag_scope.py`: turns still wait. Fixed for the event loop: [flag-blocks-event-loop](flag-blocks-event-loop.md) |
-| K56: one bank slows the ring, or stops a ring of 2 or 3 | Open | `test_misbehaving_bank.py`, `test_protocol_small_rings.py`; no test for floods. [misbehaving-banks](misbehaving-banks.md) |
+| K56: one bank slows the ring, or stops a ring of 2 or 3 | Open | `test_misbehaving_bank.py`, `test_protocol_small_rings.py`; no test for floods. [misbehaving-banks](../misbehaving-banks.md) |
 | K57: disks and memory only grow | Open | `test_replica_limits.py`, for memory. Deltas are promised to be kept. |
 | K58, K66: an overloaded leader is slow; dead banks cost 12% instead of 10% | Not a bug | Missed speed targets, with no wrong answer |
 | K59: two hangs, each seen once | Not reproduced | With 5 ledger-only replicas, 22 stops took at most 0.2 s. Of 66 joins of two empty members at once, 64 took under 5 s and the others 11 and 17 s. The watchdog restarted a member 4 times; why those were stuck was not examined. Both suspected causes have regression tests. |
@@ -142,7 +143,7 @@ are from a review of the project's records.
 | K63, K64, K67: the documents misstate the score, rollback quality and the fault runs | Fixed | docs/quality.md, docs/floor.md, docs/rollback.md, README.md |
 | K65: old releases, removed banks and complete rings | Not a bug | Each is documented behaviour; anything more is a feature |
 | K70: an expected failure that could not fail | Fixed | It is strict; see below |
-| K73: the checker misses a slow decline | Partly fixed | [checker-operator-procedures](checker-operator-procedures.md). The loss of 0.12, cold starts and pooled skips remain. |
+| K73: the checker misses a slow decline | Partly fixed | [checker-operator-procedures](../checker-operator-procedures.md). The loss of 0.12, cold starts and pooled skips remain. |
 | K74: the checker skips procedures, and P5 skips downloads | Partly fixed | The same, for backup, restore, forced recovery and downloads; `disk_full` reaches SQLite. Rotation, the privacy budget, lying panels and clock skew remain. |
 | K75: fault runs pass without the CRC check, and hardly reach audits or snapshots | Not fixed | The same. A checked scenario for the CRC was flaky; one directed test guards it. |
 | K76: a fraud count is compared to within 45% | Not a bug | The count is noisy by design |
@@ -185,7 +186,7 @@ are from a review of the project's records.
 | New: a short rolling window loses new rows | Mostly fixed | `test_bank_replaced_rows.py`, [rolling-window-spends-added-rows](rolling-window-spends-added-rows.md) |
 | New: an emptied or recoded column in the added rows | Partly fixed | `test_bank_added_rows.py`, [added-rows-emptied-column](added-rows-emptied-column.md) |
 | New, in the operator's tools | Fixed | [idle-bank-misses-recovery](idle-bank-misses-recovery.md), [later-operator-locked-out](later-operator-locked-out.md), [later-operator-unknown-to-old-disk](later-operator-unknown-to-old-disk.md), [simulate-interrupted-untrained-file](simulate-interrupted-untrained-file.md), [simulate-skips-loading-bank](simulate-skips-loading-bank.md) |
-| New, in rejoining, backups, enrolment and expiry | Fixed, but for two cases | `test_rejoin_past_silent_peer.py`, `test_repeated_backup.py`, [repeated-backups](repeated-backups.md), [repaired-ledger-taken-for-restored](repaired-ledger-taken-for-restored.md), [custom-kit-directory](custom-kit-directory.md), [inactive-bank-old-export](inactive-bank-old-export.md), [simulation-after-expiry](simulation-after-expiry.md), [repeated-renewal-expiry](repeated-renewal-expiry.md), [truncated-backup-ledger](truncated-backup-ledger.md), [rejoin-past-one-peer](rejoin-past-one-peer.md) |
+| New, in rejoining, backups, enrolment and expiry | Fixed, but for two cases | `test_rejoin_past_silent_peer.py`, `test_repeated_backup.py`, [repeated-backups](../repeated-backups.md), [repaired-ledger-taken-for-restored](repaired-ledger-taken-for-restored.md), [custom-kit-directory](custom-kit-directory.md), [inactive-bank-old-export](inactive-bank-old-export.md), [simulation-after-expiry](simulation-after-expiry.md), [repeated-renewal-expiry](repeated-renewal-expiry.md), [truncated-backup-ledger](truncated-backup-ledger.md), [rejoin-past-one-peer](rejoin-past-one-peer.md) |
 | Leads: a resume accepts another `--model`, or a deleted `bank.toml` | Fixed | [resume-unknown-options](resume-unknown-options.md) |
 | Leads: `999.000` is not missing; Buddhist-era years; a Parquet INTERVAL column | Fixed, but the first only for Parquet | [missing-code-with-decimals](missing-code-with-decimals.md), [other-calendars](other-calendars.md), [parquet-interval](parquet-interval.md) |
 | Lead: an operator's own rotation is not stored | Not a bug | The operator keeps its access: `test_operator_keeps_its_access_when_the_ledger_lacks_its_rotation` |

@@ -12,7 +12,7 @@ nothing planned those laps again.
 
 From ledger version 4 these slots stay in the queue, where they wait like any slot beyond the last lap.
 Refusing the lower count was the other option, but it is the way to end a run at once. Leaving them to
-[`turn_requeued`](owed-turns.md) alone would show the run as complete until the banks connect.
+[`turn_requeued`](../owed-turns.md) alone would show the run as complete until the banks connect.
 
 The run ends at the first slot beyond the lap count, so a deferred turn of an earlier lap behind such a slot
 was never reached either. A flag and `set-laps` now move the slots beyond the count to the back.

@@ -42,7 +42,7 @@ pauses, 2 in about 40 runs, did not recur in 60 runs of the old code, so nothing
 | 240 × 2 | 19.2 | 13.3 | 19.2 | 21.9 |
 | 240 × 200 | 8.4 | 8.4 | | |
 
-No release of the rings that lose more is [established](quality-not-established.md).
+No release of the rings that lose more is [established](../quality-not-established.md).
 
 ## What failed
 
@@ -57,7 +57,7 @@ No release of the rings that lose more is [established](quality-not-established.
 
 ## Open
 
-[audit-baseline.md](audit-baseline.md) later closed these four.
+[audit-baseline.md](../audit-baseline.md) later closed these four.
 
 - Harder files while no release is served: no model is measured on both files.
 - A flag of one bank in a ring of 4: without its rows, proposals measured 10% below the flagged release, which a ruined model does too.

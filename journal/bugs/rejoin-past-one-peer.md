@@ -15,6 +15,6 @@ member's log position for longer. The watchdog exempts a member without a Raft l
 
 **Cost.** A member that really hangs at its start is restarted up to 20 s later for each unreachable replica.
 
-A blocked port of the Raft leader still stopped a rejoin, which needed a transfer of the leadership. A [new member id](member-ids.md) needs none.
+A blocked port of the Raft leader still stopped a rejoin, which needed a transfer of the leadership. A [new member id](../member-ids.md) needs none.
 
 **Tests.** `tests/integration/test_rejoin_past_silent_peer.py`.

@@ -1,6 +1,6 @@
 # A bank could predict the stochastic rounding of its update
 
-**Found by** reading each step that the leader applies to an update, once [local turns](local-turns.md) let a bank choose it exactly.
+**Found by** reading each step that the leader applies to an update, once [local turns](../local-turns.md) let a bank choose it exactly.
 It was reproduced on the codec, not on a running ring.
 
 **How it showed.** With the routed preset, an update that kept only the values which a rehearsal had rounded up gave a delta with 9.7 times

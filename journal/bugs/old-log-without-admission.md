@@ -1,7 +1,7 @@
 # An etcd member with an old log votes without admission
 
-**Found by** a review of [the no-loss argument](acknowledged-entries.md#what-the-argument-leaves-out) (K6), then shown with real etcd
-members and ledger-only replicas. **Fixed** by [new member ids](member-ids.md), except for a restored memory. All three cases broke L1 with one old disk of three.
+**Found by** a review of [the no-loss argument](../acknowledged-entries.md#what-the-argument-leaves-out) (K6), then shown with real etcd
+members and ledger-only replicas. **Fixed** by [new member ids](../member-ids.md), except for a restored memory. All three cases broke L1 with one old disk of three.
 
 **How it showed.** C is cut off, and A and B commit entry 2, which no bank sees. B gets its earlier state, A is cut off, and C reaches B again.
 C then answers a linearizable read with 2 entries of 3, in 11 of 11 runs of each case.

@@ -1,6 +1,6 @@
 # An old copy of a bank displaced newer end layers
 
-Known from [duplicate-banks.md](duplicate-banks.md). An old copy of a bank's directory starts while the original is down, and
+Known from [duplicate-banks.md](../duplicate-banks.md). An old copy of a bank's directory starts while the original is down, and
 trains from its older end layers. The original's newer ones stayed on its disk, but no later turn started from them, and the
 leader preferred the copy when both ran.
 

@@ -33,7 +33,7 @@ two more on seed 53, and one honest turn of 144 on Xente, so it stays.
 With fraud-free banks in the other 6 of the first 8 turns, `heavy` in turns 5 and 6 sets its own limits: 2 of 4 such turns were accepted (none before), and hid 0.2%.
 Fraud-free banks still set the spectral limit. After 8 such opening turns, 12 of the next 16 honest turns were refused (seeds 51 and 52).
 
-**Since then,** the [net gradient](stream-check.md#refusal-on-the-net-gradient) has replaced both exemptions.
+**Since then,** the [net gradient](../stream-check.md#refusal-on-the-net-gradient) has replaced both exemptions.
 
 ## The size limits
 

@@ -1,6 +1,6 @@
 # Spent rows that no record can recognise (open)
 
-Known from [privacy-budget.md](privacy-budget.md). Two causes had a fix:
+Known from [privacy-budget.md](../privacy-budget.md). Two causes had a fix:
 [duplicates](bank-duplicate-rows-double-spend.md) and [wide schemas](bank-wide-schema-double-spend.md). In the cases below, one
 input arises both from spent rows and from new ones, so any rule either spends a budget twice or denies new rows theirs.
 

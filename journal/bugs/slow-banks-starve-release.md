@@ -6,7 +6,7 @@
 16 requeues and no release proposal.
 
 **Cause.** Every second timeout [allowed a takeover](slow-leader-link.md), and each new leader requeued the missed turns at once, because
-the [backoff](owed-turns.md) belongs to a term. A queued turn holds back the release. A simulated clock showed a second cause, without any takeover:
+the [backoff](../owed-turns.md) belongs to a term. A queued turn holds back the release. A simulated clock showed a second cause, without any takeover:
 six banks that each use 900 s outlast the longest backoff of an hour.
 
 **Fix.** The timeout of a requeued turn does not count towards a takeover. The rule for every other turn is unchanged.

@@ -23,7 +23,7 @@ fix's test impaired only the replica port.
 
 **Fix.** `_replace_isolated_raft_leader` also counts checks in which the replica exchanges padded statuses with no majority. Once
 that has lasted for three heartbeat timeouts and a barrier write does not commit, it pauses its member for five election timeouts.
-To Raft that is a freeze, so no entry depends on it, and the member needs no [admission](../docs/storage.md#what-waits). The
+To Raft that is a freeze, so no entry depends on it, and the member needs no [admission](../../docs/storage.md#what-waits). The
 watchdog does not count the pause. A follower that cannot call the leader, and a leader that no majority calls, now report that. At first every disconnected replica did,
 and an independent test showed that `status` then called a ring `unavailable` that ran with calls in one direction. Exempting every
 leader then hid a stall with the other direction blocked.

@@ -16,6 +16,6 @@ swaps from 400 to 395 of 420, and removed 5 warnings. Both selections are now ev
 **Cost.** Columns that drift onto each other now get a warning: 3 of 20 files of all banks' rows on `segments`, seed 7.
 
 **Still open.** With two drifting columns a swap can be a warning instead of a refusal. A new fraud pattern moves
-several columns, some onto each other, and must be scored ([scoring-checks.md](scoring-checks.md)).
+several columns, some onto each other, and must be scored ([scoring-checks.md](../scoring-checks.md)).
 
 **Tests.** `test_second_defect_never_lifts_a_refusal` and `test_swap_is_reported_when_every_other_column_has_drifted`.

@@ -6,7 +6,7 @@ rows was recomputed, or if the file became Parquet.
 **Cause.** A row counted as added unless its parsed values and their types were unchanged, so every row did.
 
 **Fix.** The hash is of float32 numbers and of encoded categories and times. If old rows left the file, the added rows are checked
-once more without those that match their [fingerprints](privacy-budget.md), in up to 16 features. The first check stays, since old rows
+once more without those that match their [fingerprints](../privacy-budget.md), in up to 16 features. The first check stays, since old rows
 may be the ones that changed their unit. A hash of encoded numbers would not do, because encoding clips them.
 
 | Replacements of 40 Sparkov and Handbook banks | Held |

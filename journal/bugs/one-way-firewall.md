@@ -5,7 +5,7 @@
 **Cause.** A turn needs calls only from the followers to the leader. Replicas compared one bit, calls in both directions, which all of
 them lacked. So a leader that nobody could call stayed.
 
-**Fix.** They compare a [severity](../docs/storage.md#leadership), and one that a majority can call ranks better. Admission and fencing
+**Fix.** They compare a [severity](../../docs/storage.md#leadership), and one that a majority can call ranks better. Admission and fencing
 do not read it. A sum of impairments was the other option, but with all banks down it would move the lead without restoring any work.
 
 Wrong guess: that a request which arrives shows a working call. With only the leader's large replies dropped, it saw calls in both

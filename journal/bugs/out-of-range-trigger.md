@@ -1,6 +1,6 @@
 # An out-of-range trigger hid an out-of-range value
 
-**Found by** the review in [score-combination.md](score-combination.md).
+**Found by** the review in [score-combination.md](../score-combination.md).
 
 **Cause.** A part read the row as it is, where the trigger acts, and fully clamped, where the fraud's value is gone too.
 

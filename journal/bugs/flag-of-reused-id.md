@@ -7,7 +7,7 @@ commands exited with 0 and removed an unrelated turn for ever.
 
 **Cause.** A checkpoint's id is the index of a ledger entry, and the new epoch uses the abandoned indexes again.
 
-**Fix.** The operator [keeps the entry of each command](old-disks.md). If one of them flags the same id, and the
+**Fix.** The operator [keeps the entry of each command](../old-disks.md). If one of them flags the same id, and the
 ledger's entry at that index is absent or from a later epoch than that flag, the command is refused, with any reason.
 `status` does not list such a flag among those to repeat. Requiring a digest for every id after a recovery would also
 cover other operators, but breaks every script that flags by id on a ring that was ever recovered.

@@ -6,6 +6,6 @@ From a review of the project's records (K13).
 
 **Fix.** The last line of `predict` names the parts, and says that later flags and releases are not checked. An export
 stores no time, and a file's time changes with each copy, so no age is shown. A flagged export still scores
-([undetectable-inputs](undetectable-inputs.md)).
+([undetectable-inputs](../undetectable-inputs.md)).
 
 **Test.** `test_export_scores_and_evaluation_carry_one_model_id` in `tests/unit/test_model_parts.py`.
