@@ -30,9 +30,7 @@ from tests.support.data_combined_defects import (
 )
 from tests.support.model_unusual_rows import create_non_negative_ensemble
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/undetectable-inputs.md"
-)
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
 
 @pytest.mark.parametrize(

@@ -56,7 +56,7 @@ class EvolvingDocument(Document):
         if info.mode != "json":
             raise ValueError(
                 f"no longer supported: {', '.join(sorted(names))}. Delete each of these keys "
-                "(see the upgrade steps in CHANGELOG.md)"
+                "(see docs/upgrading.md)"
             )
         return {name: value for name, value in data.items() if name not in names}
 

@@ -9,6 +9,7 @@ from ringvet.bank.experts.spent_rows import RowMatcher
 from ringvet.bank.rows.requests import DataHeldError
 from ringvet.data.schema import NumericColumn
 from ringvet.data.schema_growth import grow_schema
+from tests.known_issues.marks import BROKEN_PROMISE
 from tests.support.bank_rows import SCHEMA, StoredBank, generate_days
 
 AMOUNT, AGE, SHOP, *TIMES = SCHEMA.columns
@@ -99,6 +100,19 @@ def test_previous_file_restores_the_values_that_a_withdrawn_file_replaced(tmp_pa
     assert bank.import_rows(path).is_redelivery
 
     assert read_encoded_rows(bank)[:, 6].tolist() == rows["risk"].to_list()
+
+
+@BROKEN_PROMISE
+def test_withdrawal_restores_the_added_values_that_its_file_replaced(tmp_path):
+    bank, rows = StoredBank(tmp_path), generate_rows(0)
+    bank.schema = GROWN
+    bank.import_rows(rows)
+    number = bank.import_rows(generate_rows(0, 2).with_columns(risk=-1.0)).batch.number
+
+    bank.withdraw_batch(number)
+
+    values = read_encoded_rows(bank)[:, 6].tolist()
+    assert values == rows["risk"].to_list(), "promise: a withdrawal undoes its file"
 
 
 def test_added_column_in_another_unit_is_held_and_an_absent_one_is_not(tmp_path):
