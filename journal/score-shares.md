@@ -236,5 +236,5 @@ overrates it; the local model is overrated because those rows lack other banks' 
 
 Attackers cannot raise the consensus above an honest expert. They can raise the minority signal on any traffic, so its
 ceiling is lower: one expert can put a row among the alerts at 1% false positives, but not at 0.1%. The reserves' ranks are
-proportional to `backbone_share` in [`[ensemble]`](configuration.md). They suit thresholds at 0.1% and 1%. Between
+proportional to `backbone_share` in [`[ensemble]`](../docs/configuration.md). They suit thresholds at 0.1% and 1%. Between
 those the floor is little better than at 0.1%, and below about 0.01% only the local model gives one.

@@ -258,10 +258,15 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreRes
 
 def _list_input_errors(config: BankConfig, manifest: EndLayerBackup) -> list[str]:
     """Options that are set, and with which the bank has accepted a file, count as intended."""
-    if manifest.input is None or manifest.input == config.input:
+    if manifest.input is None:
+        return []
+    # Declaring ids since the backup has changed no value.
+    id_columns = manifest.input.id_columns or config.input.id_columns
+    expected = manifest.input.model_copy(update={"id_columns": id_columns})
+    if expected == config.input:
         return []
     accepted = (load_manifest(config.state_directory) or Manifest()).find_newest_batch()
-    options = manifest.input.model_dump(mode="json", exclude_defaults=True)
+    options = expected.model_dump(mode="json", exclude_defaults=True)
     lost_names = options.keys() - config.input.model_dump(exclude_defaults=True).keys()
     if accepted and accepted.input == config.input and not lost_names:
         return []

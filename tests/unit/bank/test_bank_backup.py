@@ -259,6 +259,18 @@ def test_restore_fails_and_prints_input_options_that_were_lost(config, tmp_path,
     assert restore_end_layers(original, tmp_path / "later").version_count == 0
 
 
+def test_ids_that_were_declared_after_the_backup_are_no_lost_option(config, tmp_path):
+    original = set_input_options(config, missing_values=("-1",))
+    accept_rows(original, OLD_ROWS)
+    create_bank_backup(original, tmp_path / "later")
+    shutil.rmtree(config.state_directory)
+
+    with pytest.raises(BackupError, match=r'(?s)missing_values = .*id_columns = \[\s+"id"'):
+        restore_end_layers(set_input_options(config, id_columns=("id",)), tmp_path / "later")
+    declared = set_input_options(config, missing_values=("-1",), id_columns=("id",))
+    assert restore_end_layers(declared, tmp_path / "later").version_count == 0
+
+
 def test_restore_reports_lost_options_although_another_one_is_set(config, tmp_path):
     options = {"decimal_separator": ".", "timestamp_format": "%d/%m/%Y"}
     original = set_input_options(config, time_zone="UTC", **options)
