@@ -40,7 +40,7 @@ EVENT_ALTERATIONS = [
     ("expert_created", {"kind": "valid"}, "of the kind valid was refused"),
     ("expert_created", {"kind": "flooding"}, "has the refusal reason format"),
     ("expert_checked", {"passed": False}, "after 0 passing checks"),
-    ("object_renamed", {"digest": ""}, "when 0 replicas had synced it"),
+    ("object_synced", {"digest": ""}, "when 0 replicas had synced it"),
     ("state_read", {"experts": {}}, "read a wrong list"),
     ("model_exported", {"experts": {}}, "exported a wrong list"),
 ]

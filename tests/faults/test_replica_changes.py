@@ -184,9 +184,9 @@ def test_ring_grows_to_five_shrinks_to_three_and_restores_an_earlier_backup(clus
     assert [*event_checks.check_durability(history, model)] == []
     assert [*check_copies_at_changes(history, model)] == []
     # The planted bug: the new replicas count although they have copied nothing.
-    renames = history.events["object_renamed"]
-    renames = [event for event in renames if event["process"] in old_kits]
-    planted = replace(history, events=history.events | {"object_renamed": renames})
+    syncs = history.events["object_synced"]
+    syncs = [event for event in syncs if event["process"] in old_kits]
+    planted = replace(history, events=history.events | {"object_synced": syncs})
     assert {item.promise for item in check_copies_at_changes(planted, model)} == {"P1"}
 
     erase_disks(cluster, *voters)

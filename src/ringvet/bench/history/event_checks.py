@@ -50,15 +50,16 @@ def check_observers(history: RecordedHistory) -> Violations:
 
 def find_durable_times(history: RecordedHistory) -> defaultdict[str, dict[str, float]]:
     """Return, by digest and process, when an object and its directory were first synced."""
-    syncs = defaultdict(list)
-    for event in sorted(history.events["directory_synced"], key=lambda item: item["start_time"]):
-        syncs[event["process"], event["inode"]].append(event)
+    file_times: dict[tuple[str, str, str], float] = {}
+    for event in history.events["object_synced"]:
+        file_times.setdefault(
+            (event["process"], event["directory"], event["digest"]), event["time"]
+        )
     durable_times: defaultdict[str, dict[str, float]] = defaultdict(dict)
-    for event in history.events["object_renamed"]:
-        events = syncs[event["process"], event["inode"]]
-        index = bisect_left(events, event["time"], key=lambda item: item["start_time"])
-        if index < len(events):
-            durable_times[event["digest"]].setdefault(event["process"], events[index]["time"])
+    for event in history.events["directory_synced"]:
+        for digest in event["digests"]:
+            if file_times.get((event["process"], event["directory"], digest), inf) < event["time"]:
+                durable_times[digest].setdefault(event["process"], event["time"])
     return durable_times
 
 

@@ -8,6 +8,7 @@ import json
 import os
 import stat
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from contextvars import ContextVar
 from functools import wraps
@@ -118,26 +119,43 @@ def record_ledger_views(writer: EventWriter) -> None:
 
 
 def record_file_operations(writer: EventWriter) -> None:
-    """Record the two steps that make an object durable: a synced file's rename, then an fsync."""
+    """Record the two fsyncs that make an object durable: of its file, and of its directory.
+
+    A kill can separate a rename from any record of it. So the file's event precedes the rename,
+    and a directory's event lists the objects that it held when its fsync began.
+    """
     synced_inodes: set[int] = set()
+    listed_directories: set[Path] = set()
+    unreported_names: defaultdict[Path, set[str]] = defaultdict(set)
 
     @wrap_attribute(os, "fsync")
     def sync_file(original: Function, descriptor: int) -> None:
-        status, start_time = os.fstat(descriptor), time.time()
-        original(descriptor)
-        if stat.S_ISDIR(status.st_mode):
-            writer.record("directory_synced", start_time=start_time, inode=status.st_ino)
-        else:
+        status = os.fstat(descriptor)
+        if not stat.S_ISDIR(status.st_mode):
+            original(descriptor)
             synced_inodes.add(status.st_ino)
+            return
+        directory = Path(f"/proc/self/fd/{descriptor}").readlink()
+        names = unreported_names[directory].copy()
+        if directory not in listed_directories:
+            names.update(filter(DIGEST_PATTERN.fullmatch, os.listdir(descriptor)))
+        original(descriptor)
+        if names:
+            writer.record("directory_synced", directory=str(directory), digests=sorted(names))
+        listed_directories.add(directory)
+        unreported_names[directory] -= names
 
     @wrap_attribute(os, "replace")
     def replace_file(original: Function, source: Path, target: Path) -> None:
-        inode, path = Path(source).stat().st_ino, Path(target)
-        is_synced = inode in synced_inodes
+        inode, digest = Path(source).stat().st_ino, Path(target).name
+        directory = Path(target).parent.resolve()
+        is_synced_object = inode in synced_inodes and DIGEST_PATTERN.fullmatch(digest)
         synced_inodes.discard(inode)
+        if is_synced_object:
+            writer.record("object_synced", directory=str(directory), digest=digest)
         original(source, target)
-        if is_synced and DIGEST_PATTERN.fullmatch(path.name):
-            writer.record("object_renamed", digest=path.name, inode=path.parent.stat().st_ino)
+        if is_synced_object:
+            unreported_names[directory].add(digest)
 
 
 def record_downloads(writer: EventWriter) -> None:

@@ -19,7 +19,7 @@ EVIDENCE_EVENTS = (
     "disk_damaged",
     "expert_checked",
     "expert_created",
-    "object_renamed",
+    "object_synced",
     "process_started",
 )
 """The events that name no ledger index, and that the checks of a later epoch also need."""
