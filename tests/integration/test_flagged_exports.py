@@ -66,7 +66,8 @@ def test_export_is_refused_once_its_release_or_expert_is_flagged(tmp_path, monke
         with monkeypatch.context() as patches:
             patches.setattr(flags, "load_witness", lambda _: later_entry)
             with pytest.raises(ClusterUnavailableError, match="may lack a flag"):
-                call_ring(config, lambda client: flags.fetch_model_status(client, config, []))
+                position = flags.load_witnessed_position(config)
+                call_ring(config, lambda client: flags.fetch_model_status(client, [], position))
 
         parts = flags.get_shared_parts(manifest.release | {"run_id": "pilot", "digest": "0"}, {})
         check = flags.check_models(config, [parts])

@@ -92,17 +92,18 @@ def store_known_flags(config: ClientConfig, keys: Iterable[str], flags: Mapping[
     return True
 
 
-async def fetch_model_status(
-    client: RingClient,
-    config: ClientConfig,
-    models: Sequence[SharedParts],
-    known_position: LedgerPosition = (0, 0),
-) -> ModelStatus:
-    """Return the status of models, from a ledger no older than any that this member has seen."""
+def load_witnessed_position(config: ClientConfig) -> LedgerPosition:
     if isinstance(config, BankConfig) and (
         witness := load_witness(config.state_directory / WITNESS_FILE)
     ):
-        known_position = max(known_position, (witness.epoch, witness.index + 1))
+        return witness.epoch, witness.index + 1
+    return 0, 0
+
+
+async def fetch_model_status(
+    client: RingClient, models: Sequence[SharedParts], known_position: LedgerPosition
+) -> ModelStatus:
+    """Return the status of models, from a ledger no older than known_position."""
     release_ids = {parts.release_id for parts in models if parts.release_id is not None}
     status = await client.get_model_status(sorted(release_ids))
     if (status.epoch, status.ring.length) < known_position:
@@ -127,7 +128,7 @@ def check_models(config: ClientConfig, models: Sequence[SharedParts]) -> ModelCh
         async with create_client(config) as client:
             while True:
                 try:
-                    return await fetch_model_status(client, config, models)
+                    return await fetch_model_status(client, models, load_witnessed_position(config))
                 except ClusterUnavailableError:
                     if asyncio.get_running_loop().time() > deadline:
                         raise

@@ -3,17 +3,31 @@
 import asyncio
 import errno
 import tempfile
+import threading
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from ringvet.consortium.config import BankConfig, ClientConfig, ReplicaAddress, save_config
+from ringvet.concurrency import run_until_first_completes
+from ringvet.consortium.config import (
+    BankConfig,
+    ClientConfig,
+    ReplicaAddress,
+    load_bank_config,
+    save_config,
+)
 from ringvet.protocol.model_status import ModelStatus, ReleaseStatus, RingSummary, SharedParts
 from ringvet.serving import flags
+from ringvet.serving.following import builds
 from ringvet.serving.following import follower as follower_module
 from ringvet.serving.following.builds import BuildScheduler
-from ringvet.serving.following.follower import STANDBY_AGE_SECONDS, BankFollower, ExportFollower
+from ringvet.serving.following.follower import (
+    DISK_TIMEOUT_SECONDS,
+    STANDBY_AGE_SECONDS,
+    BankFollower,
+    ExportFollower,
+)
 from ringvet.serving.following.plan import PlanFile
 from ringvet.serving.following.process import FollowedExport
 from ringvet.serving.following.store import ModelRecord, ModelStore, compute_file_digest
@@ -27,6 +41,7 @@ from ringvet.transport.pool import HEDGE_DELAY_SECONDS
 PARTS = SharedParts(run_id="run", release_id=7, release_digest="digest", expert_digests={})
 REPLICAS = (ReplicaAddress(name="replica", address="127.0.0.1:1"),)
 FLAG_DEADLINE_SECONDS = 5
+UPDATE_MODEL = BuildScheduler.update_model
 
 
 def create_client(length=None, flag_index=10, epoch=0):
@@ -57,6 +72,12 @@ def fail_with_full_disk(*_, **__):
 def create_plan_file():
     (plan_file := PlanFile(tempfile.TemporaryFile())).reserve_space()  # noqa: SIM115
     return plan_file
+
+
+@pytest.fixture(autouse=True)
+def disable_disk_timeout(monkeypatch):
+    """A thread that starts late on a busy machine must not cause another poll."""
+    monkeypatch.setattr(follower_module, "DISK_TIMEOUT_SECONDS", None)
 
 
 @pytest.fixture
@@ -106,6 +127,7 @@ def test_poll_interval_and_grace_period_fit_within_the_flag_deadline(
     poll_seconds = max(call.args[0] for call in follower._wake_up.wait.await_args_list)
     hedge_seconds = 2 * HEDGE_DELAY_SECONDS  # Two of five replicas may hang.
     assert poll_seconds + hedge_seconds < STANDBY_AGE_SECONDS
+    assert STANDBY_AGE_SECONDS + DISK_TIMEOUT_SECONDS + hedge_seconds < FLAG_GRACE_SECONDS
     delay_seconds = max(STANDBY_AGE_SECONDS + hedge_seconds, FLAG_GRACE_SECONDS)
     assert delay_seconds + REFRESH_INTERVAL_SECONDS < FLAG_DEADLINE_SECONDS
 
@@ -184,3 +206,57 @@ def test_release_scores_after_the_end_of_a_withdrawal_only_in_its_grace_period(
     for _ in range(2):
         plan = poll_at(seconds, 21 if cause == "flag" else 11, int(cause == "forced recovery"))
         assert plan.model is None and PARTS.release_key in plan.flag_times
+
+
+@pytest.mark.parametrize("slot_index", [0, 1], ids=["follower", "standby"])
+@pytest.mark.parametrize(
+    ("owner", "name"),
+    [
+        (follower_module, "get_file_version"),
+        (ModelStore, "list_records"),
+        (ModelStore, "is_intact"),
+        (ModelStore, "get_alias"),
+        (flags, "load_witness"),
+        (flags, "store_known_flags"),
+        (follower_module, "write_atomically"),
+        (BuildScheduler, "_compute_input_key"),
+        (builds, "create_directory"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_flag_is_published_while_the_disk_hangs(
+    config_path, plan_files, monkeypatch, slot_index, owner, name
+):
+    """The ring flags the release only once the call hangs, and the call outlasts the flag."""
+    original, is_hung, is_released = getattr(owner, name), threading.Event(), threading.Event()
+    client, flagging_client = create_client(10), create_client(11)
+    client.replica_names, client.__aexit__.return_value = ["replica"], False
+    plan_file = PlanFile(plan_files[0]._file, slot_index)
+
+    def hang(*arguments):
+        if plan_file.read_plan():
+            assert threading.current_thread() is not threading.main_thread()
+            client.get_model_status = flagging_client.get_model_status
+            is_hung.set()
+            is_released.wait()
+        return original(*arguments)
+
+    async def wait_until(predicate):
+        while not predicate():
+            await asyncio.sleep(0.01)
+
+    async def observe_flag():
+        await wait_until(lambda: is_hung.is_set() and plan_file.read_plan().flag_times)
+        assert plan_file.read_plan().model is None
+        is_released.set()
+        await wait_until(lambda: flags.load_known_flags(load_bank_config(config_path)))
+
+    monkeypatch.setattr(owner, name, hang)
+    monkeypatch.setattr(BuildScheduler, "update_model", UPDATE_MODEL)
+    monkeypatch.setattr(BuildScheduler, "_is_current", lambda *_: True)
+    monkeypatch.setattr(follower_module, "create_client", lambda _: client)
+    for constant in ("DISK_TIMEOUT", "POLL_INTERVAL", "STANDBY_AGE"):
+        monkeypatch.setattr(follower_module, f"{constant}_SECONDS", 0.01)
+    follower = BankFollower(config_path, plan_file)
+
+    asyncio.run(run_until_first_completes(follower.follow_ring(), observe_flag()))

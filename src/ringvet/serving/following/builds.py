@@ -4,13 +4,14 @@ import asyncio
 import os
 import sys
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from importlib.metadata import version
 from pathlib import Path
 
 import structlog
 
 from ringvet.backoff import iterate_backoff_delays
+from ringvet.concurrency import run_in_daemon_thread
 from ringvet.consortium.config import BankConfig
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import compute_digest, encode_json
@@ -47,15 +48,20 @@ class BuildScheduler:
         self._failed_key, self._retry_time = "", 0.0
 
     async def update_model(self, selection_digest: str) -> bool:
-        """Build a model unless the newest is current. Return whether one was built."""
+        """Build a model unless the newest is current. Return whether one was built.
+
+        Threads do the file I/O, since the event loop must deliver flags while the disk hangs.
+        """
         key = ""
         try:
-            key = self._compute_input_key(selection_digest)
+            key = await run_in_daemon_thread(self._compute_input_key, selection_digest)
             if key == self._failed_key and time.monotonic() < self._retry_time:
                 return False
-            create_directory(self._store.directory, 0o700)
-            with try_lock_directory(self._store.directory) as is_locked:
-                if await asyncio.to_thread(self._is_current, key) or not is_locked:
+            await run_in_daemon_thread(create_directory, self._store.directory, 0o700)
+            with ExitStack() as stack:
+                lock = try_lock_directory(self._store.directory)
+                is_locked = await run_in_daemon_thread(stack.enter_context, lock)
+                if await run_in_daemon_thread(self._is_current, key) or not is_locked:
                     self.problem = None
                     return False
                 await self._run_builder(key)
@@ -68,7 +74,7 @@ class BuildScheduler:
             return False
         self.problem = None
         self._delays = iterate_backoff_delays(FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS)
-        for record in self._store.list_records()[:1]:
+        for record in (await run_in_daemon_thread(self._store.list_records))[:1]:
             logger.info("model_stored", model_id=record.model_id, release=record.parts.release_id)
             for warning in record.warnings:
                 logger.warning("model_incomplete", model_id=record.model_id, detail=warning)

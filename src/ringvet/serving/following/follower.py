@@ -2,6 +2,7 @@
 
 It is a process of its own, so that neither gRPC nor calibration shares an interpreter with scoring.
 A second one is the standby, which polls only while the plan is out of date.
+After the start, threads do all I/O on the kit and the state directory, whose disk may hang.
 """
 
 import asyncio
@@ -12,14 +13,15 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import structlog
 from pydantic import ValidationError
 
-from ringvet.concurrency import ChangeNotifier, run_until_signalled
+from ringvet.concurrency import ChangeNotifier, Result, run_in_daemon_thread, run_until_signalled
 from ringvet.consortium.config import ClientConfig, load_bank_config, load_config
 from ringvet.consortium.connection import create_client
 from ringvet.errors import RingvetError
@@ -50,6 +52,8 @@ STANDBY_AGE_SECONDS = 2.5
 """The age of the plan's confirmation_time at which the standby polls."""
 CONFIRMATION_FILE, CONFIRMATION_WRITE_INTERVAL_SECONDS = "confirmation.json", 5.0
 REMEMBERED_MODEL_COUNT = 16
+DISK_TIMEOUT_SECONDS = 0.5
+"""How long a due poll waits for a file operation."""
 
 
 class Confirmation(Document):
@@ -57,6 +61,15 @@ class Confirmation(Document):
 
     unix_seconds: float
     position: flags.LedgerPosition
+
+
+class StoredModels(NamedTuple):
+    """The content of a bank's model store when it was last read."""
+
+    records: Sequence[ModelRecord] = ()
+    intact_records: Sequence[ModelRecord] = ()
+    pinned_id: str | None = None
+    shadow_id: str | None = None
 
 
 class RingKnowledge:
@@ -68,8 +81,9 @@ class RingKnowledge:
         self.confirmation_time: float | None = None
         self.position = 0, 0
         self.failure: str | None = None
-        self.is_stored = False
-        """Whether reasons would survive a restart."""
+        self.witnessed_position: flags.LedgerPosition | OSError = 0, 0
+        """While the bank's witness is unreadable, no answer counts."""
+        self._stored_reasons: dict[str, str] | None = None
         self.withdrawal_grace: WithdrawalGrace | None = None
         self._config = config
 
@@ -77,7 +91,6 @@ class RingKnowledge:
         """Learn from the other follower or a replaced one, whose flags may be stored nowhere."""
         if plan.get_recency()[:2] > (self.position, self.confirmation_time or -math.inf):
             reasons = {key: flags.describe_flag(key) for key in plan.flag_times} | self.reasons
-            self.is_stored &= reasons == self.reasons
             self.reasons, self.flag_times = reasons, self.flag_times | plan.flag_times
             self.confirmation_time, self.position = plan.confirmation_time, plan.ledger_position
 
@@ -86,7 +99,11 @@ class RingKnowledge:
     ) -> ModelStatus | None:
         start_time = read_clock()
         try:
-            status = await flags.fetch_model_status(client, self._config, models, self.position)
+            if isinstance(self.witnessed_position, OSError):
+                raise self.witnessed_position
+            status = await flags.fetch_model_status(
+                client, models, max(self.position, self.witnessed_position)
+            )
             if requires_same_run:
                 flags.require_same_run(models, status)
         except (*flags.RING_ERRORS, OSError) as error:
@@ -101,17 +118,19 @@ class RingKnowledge:
         reasons = {k: v for parts in models for k, v in status.find_flagged_parts(parts).items()}
         for key in reasons.keys() - self.reasons.keys():
             logger.warning("part_flagged", detail=reasons[key])
-        self.is_stored &= reasons == self.reasons
         self.reasons, self.failure = reasons, None
         unflagged_time = self.confirmation_time or 0.0
         self.flag_times = {key: self.flag_times.get(key, unflagged_time) for key in reasons}
         self.confirmation_time, self.position = start_time, (status.epoch, status.ring.length)
         return status
 
-    def store_flags(self, models: Sequence[SharedParts]) -> None:
-        if not self.is_stored:
+    def store_flags(self, models: Sequence[SharedParts], reasons: dict[str, str]) -> bool:
+        """Return whether reasons would survive a restart."""
+        if reasons != self._stored_reasons:
             keys = {key for parts in models for key in flags.list_part_keys(parts)}
-            self.is_stored = flags.store_known_flags(self._config, keys, self.reasons)
+            is_stored = flags.store_known_flags(self._config, keys, reasons)
+            self._stored_reasons = reasons if is_stored else None
+        return reasons == self._stored_reasons
 
 
 class Follower:
@@ -119,7 +138,7 @@ class Follower:
         self._member, self._plan_file = config, plan_file
         self._knowledge = RingKnowledge(config)
         self._merge_plan()
-        self._wake_up = ChangeNotifier()
+        self._wake_up, self._has_read_files = ChangeNotifier(), False
 
     async def follow_ring(self) -> None:
         """Connect anew whenever the member's key is rotated or renewed."""
@@ -128,29 +147,59 @@ class Follower:
             version, client = get_file_version(identity_path), create_client(self._member)
             client.prefer_replica(random.choice(client.replica_names))  # Spreads the banks' polls.
             async with client:
-                while get_file_version(identity_path) == version:
+                while await self._access_disk(client, get_file_version, identity_path) == version:
                     self._plan_file.write_heartbeat()
                     await self._wake_up.wait(await self._poll_if_due(client))
 
+    async def _access_disk(
+        self, client: RingClient, function: Callable[..., Result], *arguments: object
+    ) -> Result:
+        """Run function in a thread. While it hangs, keep polling about the models already read."""
+        call = asyncio.ensure_future(run_in_daemon_thread(function, *arguments))
+        due_age = STANDBY_AGE_SECONDS if self._plan_file.slot_index else POLL_INTERVAL_SECONDS
+        while not (await asyncio.wait([call], timeout=DISK_TIMEOUT_SECONDS))[0]:
+            self._plan_file.write_heartbeat()  # A replacement could not start on that disk.
+            self._merge_plan()
+            if self._has_read_files and self._get_age_seconds() >= due_age:
+                await self._publish_plan(client)
+        return call.result()
+
+    def _get_age_seconds(self) -> float:
+        confirmation_time = self._knowledge.confirmation_time
+        return math.inf if confirmation_time is None else read_clock() - confirmation_time
+
     async def _poll_if_due(self, client: RingClient) -> float:
         """Return the seconds until the next call."""
-        knowledge = self._knowledge
         self._merge_plan()
-        if self._plan_file.slot_index:
-            due_time = (knowledge.confirmation_time or -math.inf) + STANDBY_AGE_SECONDS
-            if read_clock() < due_time:
-                self._prepare_takeover()
-                return due_time - read_clock()
+        if self._plan_file.slot_index and self._get_age_seconds() < STANDBY_AGE_SECONDS:
+            await self._read_files(client)  # It verifies and remembers the models for a takeover.
+            return STANDBY_AGE_SECONDS - self._get_age_seconds()
         await self._update_plan(client)
-        return RETRY_INTERVAL_SECONDS if knowledge.failure else POLL_INTERVAL_SECONDS
+        return RETRY_INTERVAL_SECONDS if self._knowledge.failure else POLL_INTERVAL_SECONDS
 
     def _merge_plan(self) -> None:
         self._knowledge.merge_plan(self._plan_file.read_plan() or ServingPlan())
 
-    def _prepare_takeover(self) -> None:
-        pass
-
     async def _update_plan(self, client: RingClient) -> None:
+        await self._read_files(client)
+        if status := await self._publish_plan(client):
+            await self._store_knowledge(client, status)
+
+    async def _read_files(self, client: RingClient) -> None:
+        knowledge, load_position = self._knowledge, flags.load_witnessed_position
+        try:
+            knowledge.witnessed_position = await self._access_disk(
+                client, load_position, self._member
+            )
+        except OSError as error:
+            knowledge.witnessed_position = error
+        self._has_read_files = True
+
+    async def _publish_plan(self, client: RingClient) -> ModelStatus | None:
+        """Poll the ring and write the plan, without reading a file."""
+        raise NotImplementedError
+
+    async def _store_knowledge(self, client: RingClient, status: ModelStatus) -> None:
         raise NotImplementedError
 
 
@@ -161,9 +210,9 @@ class ExportFollower(Follower):
         super().__init__(load_config(config_path), plan_file)
         self._export, self._keys = export, flags.list_part_keys(export.parts)
 
-    async def _update_plan(self, client: RingClient) -> None:
-        knowledge, models = self._knowledge, [self._export.parts]
-        status = await knowledge.poll_ring(client, models, requires_same_run=True)
+    async def _publish_plan(self, client: RingClient) -> ModelStatus | None:
+        knowledge = self._knowledge
+        status = await knowledge.poll_ring(client, [self._export.parts], requires_same_run=True)
         reasons = {key: knowledge.reasons[key] for key in self._keys if key in knowledge.reasons}
         plan = ServingPlan(
             model=None if reasons else ModelSource(directory=self._export.directory),
@@ -173,8 +222,11 @@ class ExportFollower(Follower):
             problem="; ".join(reasons.values()) or knowledge.failure,
         )
         self._plan_file.write_plan(plan)
-        if status:
-            knowledge.store_flags(models)
+        return status
+
+    async def _store_knowledge(self, client: RingClient, status: ModelStatus) -> None:
+        knowledge, models = self._knowledge, [self._export.parts]
+        await self._access_disk(client, knowledge.store_flags, models, knowledge.reasons)
 
 
 class BankFollower(Follower):
@@ -184,7 +236,7 @@ class BankFollower(Follower):
         self._config = load_bank_config(config_path)
         super().__init__(self._config, plan_file)
         self._knowledge.withdrawal_grace = WithdrawalGrace()
-        self._store = ModelStore(self._config.state_directory)
+        self._store, self._models = ModelStore(self._config.state_directory), StoredModels()
         self._builds = BuildScheduler(self._config, config_path)
         self._build_task: asyncio.Task[None] | None = None
         self._planned_parts = deque[SharedParts](maxlen=REMEMBERED_MODEL_COUNT)
@@ -193,35 +245,48 @@ class BankFollower(Follower):
         if self._knowledge.confirmation_time is None:
             self._load_confirmation()
 
-    async def _update_plan(self, client: RingClient) -> None:
-        knowledge, records = self._knowledge, self._store.list_records()
-        models = [*(record.parts for record in records), *self._planned_parts]
-        status = await knowledge.poll_ring(client, models)
-        self._plan_file.write_plan(self._create_plan(records))
-        if status is None:
-            return
-        knowledge.store_flags(models)
-        self._store_confirmation()
+    async def _read_files(self, client: RingClient) -> None:
+        def read_models() -> StoredModels:
+            records = (store := self._store).list_records()
+            intact = list(filter(store.is_intact, records))
+            return StoredModels(
+                records, intact, store.get_alias("pinned"), store.get_alias("shadow")
+            )
+
+        self._models = await self._access_disk(client, read_models)
+        self._create_plan()  # It remembers the parts.
+        await super()._read_files(client)
+
+    def _list_parts(self) -> list[SharedParts]:
+        return [*(record.parts for record in self._models.records), *self._planned_parts]
+
+    async def _publish_plan(self, client: RingClient) -> ModelStatus | None:
+        status = await self._knowledge.poll_ring(client, self._list_parts())
+        self._plan_file.write_plan(self._create_plan())
+        return status
+
+    async def _store_knowledge(self, client: RingClient, status: ModelStatus) -> None:
+        knowledge, models = self._knowledge, self._list_parts()
+        reasons, position = knowledge.reasons, knowledge.position
+        unix_seconds = time.time() - self._get_age_seconds()
+        is_stored = await self._access_disk(client, knowledge.store_flags, models, reasons)
+        confirmation = Confirmation(unix_seconds=unix_seconds, position=position)
+        await self._access_disk(client, self._store_confirmation, confirmation, is_stored)
         if self._build_task is None or self._build_task.done():
             if self._build_task:
                 self._build_task.result()
             self._build_task = asyncio.create_task(self._update_model(status))
 
-    def _prepare_takeover(self) -> None:
-        """Verify the models and remember their parts, as the other follower does."""
-        self._create_plan(self._store.list_records())
-
     async def _update_model(self, status: ModelStatus) -> None:
         if await self._builds.update_model(status.ring.selection_digest):
             self._wake_up.notify()
 
-    def _create_plan(self, records: list[ModelRecord]) -> ServingPlan:
-        knowledge, store = self._knowledge, self._store
-        records, flagged_keys = list(filter(store.is_intact, records)), knowledge.flag_times
-        served = select_served_record(records, store.get_alias("pinned"), flagged_keys)
-        is_pinned = served is not None and served.model_id == store.get_alias("pinned")
+    def _create_plan(self) -> ServingPlan:
+        knowledge, flagged_keys = self._knowledge, self._knowledge.flag_times
+        _, records, pinned_id, shadow_id = self._models
+        served = select_served_record(records, pinned_id, flagged_keys)
+        is_pinned = served is not None and served.model_id == pinned_id
         fallback = served if is_pinned else next(iter(records), None)
-        shadow_id = store.get_alias("shadow")
         shadow = next((item for item in records if shadow_id in (item.model_id, LATEST)), None)
         for record in filter(None, (served, fallback)):
             if record.parts not in self._planned_parts:
@@ -258,18 +323,16 @@ class BankFollower(Follower):
             if (age_seconds := time.time() - stored.unix_seconds) >= 0:
                 self._knowledge.confirmation_time = read_clock() - age_seconds
 
-    def _store_confirmation(self) -> None:
-        knowledge, now = self._knowledge, read_clock()
-        if not knowledge.is_stored:  # A restart would lose a flag, so it must not use a backbone.
+    def _store_confirmation(self, confirmation: Confirmation, are_flags_stored: bool) -> None:
+        path, now = self._store.directory / CONFIRMATION_FILE, read_clock()
+        if not are_flags_stored:  # A restart would lose a flag, so it must not use a backbone.
             with suppress(OSError):
-                (self._store.directory / CONFIRMATION_FILE).unlink()
-        elif knowledge.confirmation_time and now >= self._next_write_time:
+                path.unlink()
+        elif now >= self._next_write_time:
             self._next_write_time = now + CONFIRMATION_WRITE_INTERVAL_SECONDS
-            unix_seconds = time.time() - (now - knowledge.confirmation_time)
-            data = Confirmation(unix_seconds=unix_seconds, position=knowledge.position).to_bytes()
             with suppress(DiskFullError, OSError):  # A restart then overstates the age.
                 create_directory(self._store.directory, 0o700)
-                write_atomically(self._store.directory / CONFIRMATION_FILE, data)
+                write_atomically(path, confirmation.to_bytes())
 
 
 def exit_at_end_of_input() -> None:
