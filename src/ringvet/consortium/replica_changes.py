@@ -98,10 +98,18 @@ def _submit_set(
     joining_names: Sequence[str],
     new_certificate: str | None = None,
 ) -> ReplicaSet:
-    previous, certificates = state.replica_set, config.load_credentials().roster.certificates
+    roster, previous = config.load_credentials().roster, state.replica_set
+    certificates, names = roster.certificates, {*voter_names, *joining_names}
+    previous_names = {*state.list_members(Role.REPLICA), *previous.joining_names}
+    # After a restore from an old backup, only the roster may know of a removal.
+    removed_names = {*previous.removed_names, *roster.replica_set.removed_names}
+    if (returned := names & removed_names) and not names < previous_names:
+        name = min(returned)
+        advice = f". Repeat `ringvet member remove {name}` first" if name in previous_names else ""
+        raise RequestRefusedError(f"{name!r} was removed for good{advice}")
     if new_certificate:
         certificates[parse_certificate(new_certificate).name] = new_certificate
-    if not certificates.keys() >= {*voter_names, *joining_names}:
+    if not certificates.keys() >= names:
         raise RequestRefusedError(
             f"{config.kit_directory} lacks the replicas' certificates. Make it writable, and "
             "repeat the command."
@@ -113,6 +121,7 @@ def _submit_set(
         cluster_revision=previous.cluster_revision if is_same_cluster else revision,
         voter_names=tuple(voter_names),
         joining_names=tuple(joining_names),
+        removed_names=tuple(sorted(removed_names | (previous_names - names))),
         certificates=tuple(certificates[name] for name in (*voter_names, *joining_names)),
     )
     replica_set = authority.sign_replica_set(unsigned)

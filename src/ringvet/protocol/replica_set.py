@@ -13,6 +13,7 @@ from ringvet.protocol.statements import Name
 
 MIN_VOTER_COUNT = 2
 MAX_REPLICA_COUNT = 16
+MAX_REMOVED_COUNT = 1024
 ReplicaCertificate = Annotated[str, StringConstraints(max_length=4096)]
 
 
@@ -26,6 +27,10 @@ class ReplicaSet(Document):
     voter_names: Annotated[Items[Name], Field(max_length=MAX_REPLICA_COUNT)] = ()
     joining_names: Annotated[Items[Name], Field(max_length=MAX_REPLICA_COUNT)] = ()
     """The replicas that copy the ledger and the objects, and count in no quorum."""
+    removed_names: Annotated[Items[Name], Field(max_length=MAX_REMOVED_COUNT)] = Field(
+        default=(), exclude_if=lambda item: not item
+    )
+    """Every replica that was ever removed. A restored ledger may lack their admission."""
     certificates: Annotated[Items[ReplicaCertificate], Field(max_length=MAX_REPLICA_COUNT)] = ()
     """One for each of names, in that order."""
     signature: Annotated[str, StringConstraints(pattern=r"^([0-9a-f]{2}){0,128}$")] = ""

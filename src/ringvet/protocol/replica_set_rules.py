@@ -54,8 +54,10 @@ def find_change_fault(state: RingState, action: ChangeReplicas) -> str | None:
         return fault
     if len((old_voters ^ new_voters) | (old_joining ^ new_joining)) != 1:
         return "a change must admit, promote or remove exactly one replica"
-    if names := (new_joining - old_joining) & state.members.keys():
+    if names := (new_joining - old_joining) & {*state.members, *old.removed_names}:
         return f"the name {min(names)!r} is taken"
+    if names := {*old.removed_names, *old_voters, *old_joining} - {*new.names, *new.removed_names}:
+        return f"removed_names lacks {min(names)!r}"
     if names := new_voters - old_voters - old_joining:
         return f"{min(names)!r} must be admitted and catch up before it is promoted"
     expected = old.cluster_revision if old_voters == new_voters else new.revision

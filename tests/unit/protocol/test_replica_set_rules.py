@@ -49,6 +49,8 @@ def test_replica_counts_in_the_receipt_quorum_only_between_promotion_and_removal
         (REPLICAS[:2], [], {"revision": 3}, "does not follow", "older set"),
         (REPLICAS[:2], [], {"authority": Authority.create()}, "not signed", "no authority"),
         (REPLICAS[:2], [], {"cluster_revision": 3}, "cluster_revision is 3", None),
+        (REPLICAS[:2], [], {"removed_names": ["replica-2"]}, "lacks 'replica-3'", None),
+        (REPLICAS[:2], [], {"removed_names": ["replica-3"]}, "lacks 'replica-2'", None),
         (REPLICAS[:1], [], {}, "at least 2", None),
         (REPLICAS, ["bank-00"], {}, "one replica's certificate", None),
         (REPLICAS[:2], REPLICAS[:1], {}, "one replica's certificate", None),
@@ -97,3 +99,19 @@ def test_leader_that_an_old_ledger_lacks_records_the_set_in_force():
     assert ring.state.list_members(Role.REPLICA) == voter_names
     assert ring.state.members["replica-0"].status == "removed"
     assert check_ledger(ring.parse_entries())[1] == []
+
+
+def test_restored_ledger_does_not_admit_a_replica_that_joined_and_left_after_its_backup():
+    lost_ring, ring = RingDriver(4), RingDriver(4)
+    add_fourth_replica(lost_ring)
+    lost_ring.append(build_change(lost_ring, REPLICAS))
+    certificate = get_member(REPLICAS[0]).certificate
+    ring.append(
+        ReplicasRestored(replica_set=lost_ring.state.replica_set, leader_certificate=certificate)
+    )
+    entry = ring.build_entry(build_change(ring, REPLICAS, ["replica-3"]))
+
+    with pytest.raises(InvalidRecordError, match="'replica-3' is taken"):
+        ring.append_entry(entry)
+    (violation,) = check_replica_changes([*ring.parse_entries(), json.loads(entry.to_bytes())])
+    assert "again" in violation.description

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from ringvet.consortium import replica_changes
 from ringvet.consortium.authority import DEFAULT_VALIDITY, Authority
 from ringvet.consortium.config import ClientConfig, ReplicaAddress
 from ringvet.consortium.kits import PrivateKeys
@@ -18,6 +19,7 @@ from ringvet.replica.object_index import ObjectIndex
 from ringvet.replica.recovery.cluster_switch import enter_cluster, load_stored_set
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.replica_sets import ReplicaSetFollower
+from ringvet.transport.client import RequestRefusedError
 from ringvet.transport.roster import ReplicaRoster
 from tests.support.replica_sets import add_fourth_replica, build_set
 from tests.support.ring_driver import AUTHORITY, REPLICAS, RingDriver, get_member
@@ -125,3 +127,20 @@ def test_etcd_data_is_set_aside_only_for_other_voters(tmp_path):
     (tmp_path / "etcd").mkdir()
     enter_cluster(layout, smaller)
     assert (tmp_path / "etcd").exists()
+
+
+def test_operator_signs_no_set_that_brings_back_a_replica_that_its_roster_knows_removed(
+    tmp_path, monkeypatch
+):
+    """The ledger is from before the removal of replica-0."""
+    state, roster = RingDriver(4).state, load_roster(tmp_path)
+    roster.add_certificates(get_member(name).certificate for name in (*REPLICAS, "replica-3"))
+    roster.adopt_replica_set(build_set(state, REPLICAS[1:]))
+    config = SimpleNamespace(load_credentials=lambda: SimpleNamespace(roster=roster))
+    monkeypatch.setattr(replica_changes, "submit_command", lambda *_: None)
+
+    with pytest.raises(RequestRefusedError, match="member remove replica-0"):
+        replica_changes._submit_set(config, AUTHORITY, state, REPLICAS, ["replica-3"])
+    replica_set = replica_changes._submit_set(config, AUTHORITY, state, REPLICAS[1:], [])
+
+    assert replica_set.removed_names == REPLICAS[:1]

@@ -48,7 +48,7 @@ def check_replica_changes(entries: Sequence[Json]) -> Violations:
             names = sorted((new_joining - joining) & known_names)
             yield from expect(not names, "P2", f"{subject} admits {names} again")
         voters, joining, revision = new_voters, new_joining, new["revision"]
-        known_names |= voters | joining
+        known_names |= voters | joining | set(new.get("removed_names", ()))
 
 
 def check_copies_at_changes(
