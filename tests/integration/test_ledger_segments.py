@@ -18,11 +18,13 @@ from ringvet.ledger.entry_log import load_prefix
 from ringvet.protocol.ledger import LedgerEntry, fold_ledger
 from ringvet.replica import history
 from ringvet.replica.ledger_archiving import archive_segment
+from ringvet.replica.recovery.backup_files import load_manifest
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.operations import request_recovery
 from ringvet.storage.failpoints import set_failpoint_hook
 from tests.support import live_cluster as live
 from tests.support.ledger_cluster import LedgerCluster, run_in_event_loop
+from tests.support.procedures import erase_disks, run_as_replica, start_processes
 from tests.support.segment_archives import create_archives, create_locations, unmount_archives
 
 REPLICAS = ("replica-0", "replica-1", "replica-2")
@@ -189,3 +191,40 @@ def test_ring_with_archived_entries_survives_crashes_a_replacement_and_an_old_fl
     statuses = {item["id"]: item["status"] for item in json.loads(listed)}
     assert first.id in state.lineage and statuses[second.id] == "flagged"
     assert any(state.checkpoints[item].bank == absent_bank for item in state.lineage)
+
+
+def test_ring_is_exported_backed_up_and_restored_after_a_segment_is_lost(tmp_path):
+    settings = ArchiveSettings(
+        targets=create_locations(tmp_path), local_entry_count=4, segment_entry_count=8
+    )
+    cluster = live.create_cluster(tmp_path, bank_count=4, lap_count=1, archive=settings)
+    paths = [StateLayout(cluster.get_state_directory(name)).ledger_path for name in REPLICAS]
+
+    def export_entries(*options):
+        path = tmp_path / "export.jsonl"
+        live.run_as_operator(cluster, "ledger", "export", "--output", path, *options)
+        return path.read_bytes().splitlines()
+
+    with cluster:
+        live.wait_for(cluster, "complete")
+        while live.get_state(cluster).length < 40:
+            live.train_lap(cluster)
+        wait_until(lambda: all(load_prefix(path).length >= 24 for path in paths))
+        lines = export_entries()
+        for path in tmp_path.glob(f"archives/*/*/*/{load_prefix(paths[0]).segments[1].digest}"):
+            path.unlink()
+        run_as_replica(cluster, REPLICAS[0], "backup", tmp_path / "backup")
+        assert load_manifest(tmp_path / "backup").snapshot
+
+        erase_disks(cluster, *REPLICAS)
+        run_as_replica(cluster, REPLICAS[1], "restore", tmp_path / "backup")
+        start_processes(cluster, *REPLICAS)
+        run_as_replica(cluster, REPLICAS[1], "recover", "--yes")
+        live.wait_for(cluster, "healthy")
+        live.train_lap(cluster)
+
+        assert export_entries("--stop", 8) == lines[:8]
+        later_lines = export_entries("--start", 16)
+        assert later_lines[: len(lines) - 16] == lines[16:]
+        entries = map(LedgerEntry.from_bytes, lines[:16] + later_lines)
+        assert fold_ledger(entries).tip.id > len(lines)

@@ -129,7 +129,7 @@ def select_prefix(connection: sqlite3.Connection) -> ArchivedPrefix:
         raise CorruptEntryError("the list of archived segments is corrupt") from None
 
 
-def _write_prefix(connection: sqlite3.Connection, prefix: ArchivedPrefix) -> None:
+def write_prefix(connection: sqlite3.Connection, prefix: ArchivedPrefix) -> None:
     """Replace the entries that prefix covers by prefix, in one transaction."""
     with connection:
         connection.execute("DELETE FROM entries WHERE entry_index < ?", (prefix.length,))
@@ -269,7 +269,7 @@ def _create_temporary_database(
         with closing(connect_database(copy_path)) as connection:
             connection.execute("PRAGMA journal_mode = DELETE")  # No entry may stay in a WAL file.
             if prefix.length:
-                _write_prefix(connection, prefix)
+                write_prefix(connection, prefix)
             insert_entries(connection, prefix.length, entries)
             entry_count = _select_length(connection, prefix)
         yield copy_path, entry_count
@@ -409,7 +409,7 @@ class EntryLog:
         with suppress(CorruptEntryError):
             if select_prefix(self._connection) == self.prefix:
                 return
-        _write_prefix(self._connection, self.prefix)
+        write_prefix(self._connection, self.prefix)
         logger.error("ledger_entry_repaired", index=PREFIX_ROW_INDEX, path=str(self.path))
 
     async def replace_prefix(self, prefix: ArchivedPrefix) -> None:
@@ -419,13 +419,13 @@ class EntryLog:
         """
         loop = asyncio.get_running_loop()
 
-        def write_prefix() -> None:
+        def extend_prefix() -> None:
             if prefix.length > self.prefix.length:
-                _write_prefix(self._connection, prefix)
+                write_prefix(self._connection, prefix)
                 self.prefix, self.length = prefix, max(self.length, prefix.length)
                 loop.call_soon_threadsafe(self._changes.notify)
 
-        await self._run(write_prefix)
+        await self._run(extend_prefix)
 
     async def append(self, start: int, entries: Sequence[bytes]) -> None:
         """Durably add entries at index start, which must be the length."""

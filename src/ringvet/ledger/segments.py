@@ -75,11 +75,13 @@ class SegmentReader:
         if start == prefix.length - 1:
             return [prefix.last_entry]
         segment = prefix.segments[bisect_right(prefix.segments, start, key=lambda item: item.stop)]
-        entries = await self._cache.get(segment.digest, partial(self._load_segment, start))
+        entries = await self._cache.get(
+            segment.digest, partial(self._load_segment, start, segment.stop)
+        )
         offset = start - (segment.stop - len(entries))
         return entries[offset : offset + limit]
 
-    async def _load_segment(self, index: int, digest: str) -> list[bytes]:
+    async def _load_segment(self, index: int, stop: int, digest: str) -> list[bytes]:
         subject = f"ledger entry {index} is only in the archives"
         if self._archives is None:
             raise LedgerUnavailableError(f"{subject}, and [[archive.targets]] names none")
@@ -87,4 +89,6 @@ class SegmentReader:
             try:
                 return bytes(await self._archives.fetch(digest)).split(b"\n")[:-1]
             except ObjectUnavailableError as error:
-                raise LedgerUnavailableError(f"{subject}, and {error}") from error
+                raise LedgerUnavailableError(
+                    f"{subject}, and {error}. The next segment starts at entry {stop}"
+                ) from error

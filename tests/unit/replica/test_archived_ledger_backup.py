@@ -8,16 +8,16 @@ import pytest
 
 from ringvet.consortium.archives import open_archives
 from ringvet.consortium.config import ArchiveSettings
-from ringvet.ledger.entry_log import open_entry_log
-from ringvet.ledger.ledger import LedgerUnavailableError
+from ringvet.ledger.entry_log import iterate_entries, load_prefix, open_entry_log
 from ringvet.replica.archiving.verification import verify_archives
+from ringvet.replica.fold_snapshot import load_fold
 from ringvet.replica.ledger_archiving import archive_segment
 from ringvet.replica.recovery.backup import create_backup
-from ringvet.replica.recovery.backup_files import BackupError, load_manifest
+from ringvet.replica.recovery.backup_files import BackupError, IncompleteBackupError, load_manifest
 from ringvet.replica.recovery.operations import restore_backup
 from ringvet.replica.recovery.stored_ledger import iterate_ledger
 from tests.support.replica_backup import StoppedReplica
-from tests.support.replica_fold_snapshot import advance_snapshot
+from tests.support.replica_fold_snapshot import ROOT, advance_snapshot, apply_entries
 from tests.support.segment_archives import create_locations, unmount_archives
 
 
@@ -61,16 +61,23 @@ def test_backup_reads_the_archived_entries_that_it_lacks(tmp_path, has_earlier_b
     assert read_backup(replica) == replica.list_stored_entries() == replica.list_ring_entries()
 
 
-def test_backup_that_cannot_read_the_archives_leaves_the_earlier_one(tmp_path):
+def test_backup_that_cannot_read_the_archives_keeps_the_earlier_one_and_the_new_entries(tmp_path):
     replica = create_replica(tmp_path)
     earlier, earlier_entries = create_backup(replica.config, replica.backup), read_backup(replica)
     replica.accept_turns(6)
     archive_entries(replica, 30)
 
-    with unmount_archives(tmp_path), pytest.raises(LedgerUnavailableError, match="archives"):
+    with unmount_archives(tmp_path), pytest.raises(IncompleteBackupError, match="archive answers"):
         create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    with unmount_archives(tmp_path):
+        restore_backup(replica.config, replica.backup)
 
-    assert (load_manifest(replica.backup), read_backup(replica)) == (earlier, earlier_entries)
+    require_restored_suffix(replica)
+    assert read_backup(replica)[: len(earlier_entries)] == earlier_entries
+    assert load_manifest(replica.backup / "before-failure") == earlier
+    path = replica.backup / "before-failure/ledger.jsonl"
+    assert path.read_bytes().splitlines() == earlier_entries
 
 
 @pytest.mark.parametrize("is_backup_longer", [False, True])
@@ -140,3 +147,117 @@ def test_backup_refills_the_segments_of_two_lost_archives(tmp_path):
     assert list(iterate_ledger(replica.config)) == replica.list_ring_entries()
     with pytest.raises(BackupError, match="not a backup"):
         verify_archives(replica.config, False, True, tmp_path)
+
+
+def lose_segment(directory, replica, index):
+    """Move one segment out of both archives. Return a function that puts it back."""
+    digest = load_prefix(replica.layout.ledger_path).segments[index].digest
+    contents = {path: path.read_bytes() for path in directory.glob(f"archives/*/*/*/{digest}")}
+    for path in contents:
+        path.unlink()
+    return lambda: [path.write_bytes(data) for path, data in contents.items()]
+
+
+def require_restored_suffix(replica):
+    """The replica starts from its snapshot, and has every entry after the archived ones."""
+    path, entries = replica.layout.ledger_path, replica.list_ring_entries()
+    assert load_prefix(path).length == 30
+    assert list(iterate_entries(path, 29)) == entries[29:]
+    fold = load_fold(path, ROOT)
+    apply_entries(fold, replica.ring.entries[fold.length :])
+    assert fold.state.head_hash == replica.ring.state.head_hash
+    assert all(
+        (replica.layout.objects_directory / item.delta_digest).exists()
+        for item in replica.ring.state.checkpoints.values()
+        if item.delta_digest
+    )
+
+
+def test_full_backup_takes_the_segments_from_the_earlier_one(tmp_path):
+    replica = create_replica(tmp_path)
+    replica.accept_turns(6)
+    archive_entries(replica, 30)
+    create_backup(replica.config, replica.backup)
+    replica.accept_turns(1)
+
+    with unmount_archives(tmp_path):
+        manifest = create_backup(replica.config, replica.backup, verifies_everything=True)
+
+    assert (manifest.snapshot, read_backup(replica)) == (None, replica.list_ring_entries())
+
+
+@pytest.mark.parametrize("segment_index", [0, 2, 5])
+def test_backups_continue_and_restore_after_a_segment_is_lost(tmp_path, segment_index):
+    replica, warnings = create_replica(tmp_path), []
+    replica.accept_turns(6)
+    archive_entries(replica, 30)
+    lose_segment(tmp_path, replica, segment_index)
+
+    for _ in range(2):
+        create_backup(replica.config, replica.backup, warnings.append)
+        replica.accept_turns(1)
+        advance_snapshot(replica.layout.ledger_path, len(replica.ring.entries) - 1)
+    create_backup(replica.config, replica.backup, warnings.append)
+    replica.erase_disk()
+    for _ in range(2):
+        restore_backup(replica.config, replica.backup)
+
+    text = f"entries {5 * segment_index} to {5 * segment_index + 4}, "
+    assert sum(text in warning for warning in warnings) == 3
+    assert len(list(replica.backup.glob("snapshot-*"))) == 1
+    require_restored_suffix(replica)
+
+
+@pytest.mark.parametrize("is_backed_up_again", [False, True])
+def test_segment_that_returns_completes_the_backup(tmp_path, is_backed_up_again):
+    replica = create_replica(tmp_path)
+    replica.accept_turns(6)
+    archive_entries(replica, 30)
+    return_segment = lose_segment(tmp_path, replica, 2)
+    create_backup(replica.config, replica.backup)
+
+    return_segment()
+    if is_backed_up_again:
+        assert create_backup(replica.config, replica.backup).snapshot is None
+        assert not list(replica.backup.glob("snapshot-*"))
+    replica.erase_disk()
+    restore_backup(replica.config, replica.backup)
+
+    assert read_backup(replica) == replica.list_stored_entries() == replica.list_ring_entries()
+
+
+@pytest.mark.parametrize("damaged_part", ["snapshot", "entry"])
+def test_restore_refuses_damage_in_a_backup_with_a_snapshot(tmp_path, damaged_part):
+    replica = create_replica(tmp_path)
+    replica.accept_turns(6)
+    archive_entries(replica, 30)
+    lose_segment(tmp_path, replica, 2)
+    manifest = create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    if damaged_part == "snapshot":
+        path, original = replica.backup / manifest.snapshot.file_name, b'"lineage"'
+    else:
+        path, original = replica.backup / "ledger.jsonl", replica.list_ring_entries()[31][-40:]
+    path.write_bytes(path.read_bytes().replace(original, original[:-3] + b"xyz"))
+
+    with pytest.raises(BackupError, match=path.name):
+        restore_backup(replica.config, replica.backup)
+
+    assert not replica.layout.ledger_path.exists()
+
+
+def test_restore_from_a_snapshot_keeps_an_old_ledger_with_the_lost_entries(tmp_path):
+    replica = create_replica(tmp_path)
+    old_data, old_entries = replica.layout.ledger_path.read_bytes(), replica.list_ring_entries()
+    replica.accept_turns(6)
+    archive_entries(replica, 30)
+    lose_segment(tmp_path, replica, 1)
+    create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    replica.layout.directory.mkdir()
+    replica.layout.ledger_path.write_bytes(old_data)
+
+    with pytest.raises(BackupError, match="too old to compare"):
+        restore_backup(replica.config, replica.backup)
+
+    assert replica.list_stored_entries() == old_entries

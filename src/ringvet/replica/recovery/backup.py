@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import os
 import shutil
 import time
@@ -18,19 +19,22 @@ from filelock import Timeout
 from ringvet.consortium.archives import open_archives
 from ringvet.consortium.config import ConfigError, ReplicaConfig
 from ringvet.consortium.connection import call_ring, create_client
+from ringvet.consortium.kits import load_charter
 from ringvet.errors import RingvetError
 from ringvet.ledger.entry_log import (
     get_incomplete_marker_path,
     iterate_entries,
     load_prefix,
 )
+from ringvet.ledger.ledger import LedgerUnavailableError
+from ringvet.ledger.segments import ArchivedPrefix
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry, validate_entry
 from ringvet.protocol.records import RunStarted
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.archiving.progress_file import save_archive_progress
 from ringvet.replica.fold import ReplicaFold
-from ringvet.replica.fold_snapshot import load_fold
+from ringvet.replica.fold_snapshot import get_snapshot_path, load_fold
 from ringvet.replica.recovery.backup_files import (
     ABANDONED_BACKUP_PREFIX,
     EARLIER_BACKUP_ADVICE,
@@ -38,8 +42,10 @@ from ringvet.replica.recovery.backup_files import (
     LEDGER_FILE,
     LOCK_FILE,
     MANIFEST_FILE,
+    SNAPSHOT_PREFIX,
     BackupError,
     BackupManifest,
+    BackupSnapshot,
     IncompleteBackupError,
     create_manifest,
     iterate_backup_entries,
@@ -55,11 +61,13 @@ from ringvet.replica.recovery.backup_progress import (
     find_unchanged_backup,
     save_progress,
 )
+from ringvet.replica.recovery.backup_segments import SegmentCopy, store_snapshot
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.stored_ledger import iterate_ledger, read_ledger_page
 from ringvet.storage.files import (
     convert_disk_full_errors,
     create_directory,
+    list_matching_paths,
     open_atomically,
     write_atomically,
 )
@@ -129,12 +137,16 @@ def _find_stale_reason(config: ReplicaConfig, warn: MessageHandler) -> str | Non
     return None
 
 
-def _find_conflict(config: ReplicaConfig, output_directory: Path) -> str | None:
+def _find_conflict(config: ReplicaConfig, output_directory: Path, head: LedgerEntry) -> str | None:
     """Describe the backup in output_directory if it has an entry that the ledger lacks."""
     if (output_directory / MANIFEST_FILE).exists():
         earlier = load_manifest(output_directory)
-        head = read_ledger_page(config, earlier.ledger_length - 1, 1)
-        if not _contains_entry(head, earlier.head_hash):
+        try:
+            page = read_ledger_page(config, earlier.ledger_length - 1, 1)
+            is_extended = _contains_entry(page, earlier.head_hash)
+        except LedgerUnavailableError:  # This ledger is the longer, and an epoch does not fork.
+            is_extended = _read_last_epoch(output_directory, head.run_id) == head.epoch
+        if not is_extended:
             return f"{output_directory} holds a backup that this replica's ledger does not extend"
     elif (path := output_directory / LEDGER_FILE).exists():
         with path.open("rb") as file:
@@ -144,20 +156,25 @@ def _find_conflict(config: ReplicaConfig, output_directory: Path) -> str | None:
     return None
 
 
-def _is_of_earlier_epoch(output_directory: Path, head: LedgerEntry) -> bool:
-    """Return whether a forced recovery of the same run lies between the backup and head."""
+def _read_last_epoch(output_directory: Path, run_id: str) -> float:
+    """Return the epoch of the backup's last entry, or infinity unless it is one of run_id."""
     with (
         suppress(FileNotFoundError, InvalidRecordError),
         (output_directory / LEDGER_FILE).open("rb") as file,
     ):
         for entry in map(LedgerEntry.from_bytes, deque(iterate_backup_entries(file), maxlen=1)):
-            return entry.run_id == head.run_id and entry.epoch < head.epoch
-    return False
+            return entry.epoch if entry.run_id == run_id else math.inf
+    return math.inf
+
+
+def _list_snapshots(directory: Path) -> list[Path]:
+    return list_matching_paths(directory, f"{SNAPSHOT_PREFIX}*")
 
 
 def _copy_backup(source_directory: Path, target_directory: Path) -> None:
     """The copy shares objects/ with the directory that contains it."""
-    for name in (LEDGER_FILE, MANIFEST_FILE):
+    snapshot_names = (path.name for path in _list_snapshots(source_directory))
+    for name in (*snapshot_names, LEDGER_FILE, MANIFEST_FILE):
         if (path := source_directory / name).exists():
             with path.open("rb") as source, open_atomically(target_directory / name) as target:
                 shutil.copyfileobj(source, target)
@@ -210,15 +227,18 @@ def _copy_entries(
     config: ReplicaConfig,
     fold: ReplicaFold,
     earlier: BackupManifest | None,
+    prefix: ArchivedPrefix,
     head_hash: str,
     file: BinaryIO,
 ) -> None:
-    """Write the entries after earlier, at least up to head_hash, and advance fold to the last.
+    """Write the entries after earlier and prefix, at least up to head_hash, and fold them.
 
     The replica's fold snapshot spares a repeated backup the older entries. New entries that it
     covers were validated by the replica, and the hash chain ties them to it.
     """
     length, last_hash = (earlier.ledger_length, earlier.head_hash) if earlier else (0, None)
+    if prefix.length > length:
+        length, last_hash = prefix.length, compute_digest(prefix.last_entry)
     start, is_chained, has_head = min(length, fold.length), True, last_hash == head_hash
     for index, data in enumerate(iterate_ledger(config, start), start):
         entry = LedgerEntry.from_bytes(data)
@@ -260,6 +280,18 @@ async def _fetch_from_peers(config: ReplicaConfig, copy: ObjectCopy) -> None:
         return
     async with peers:
         await copy.fetch_objects(peers)
+
+
+def _report_absent_segments(
+    output_directory: Path, segments: SegmentCopy, warn: MessageHandler
+) -> None:
+    message = (
+        f"{output_directory} lacks the archived ledger entries {segments.describe_absent_entries()}"
+        ", and holds this replica's fold snapshot, from which a restore starts."
+    )
+    if segments.may_archives_hold_more():
+        raise IncompleteBackupError(f"{message} Repeat the backup when every archive answers.")
+    warn(f"{message} No archive has them.")
 
 
 def _report_result(
@@ -310,10 +342,12 @@ def create_backup(
         raise BackupError(f"{output_directory} is a state directory. Choose another directory.")
     with _lock_backup(output_directory, warn):
         stale_reason = _find_stale_reason(config, warn)
-        segments = load_prefix(layout.ledger_path).segments
+        prefix = load_prefix(layout.ledger_path)
         head = LedgerEntry.from_bytes(next(iterate_entries(layout.ledger_path, -1, 1), b""))
-        conflict = _find_conflict(config, output_directory)
-        if conflict and (stale_reason or not _is_of_earlier_epoch(output_directory, head)):
+        conflict = _find_conflict(config, output_directory, head)
+        if conflict and (
+            stale_reason or _read_last_epoch(output_directory, head.run_id) >= head.epoch
+        ):
             raise BackupError(f"{conflict}. Choose another directory.")
         earlier = (
             None if conflict or verifies_everything else find_unchanged_backup(output_directory)
@@ -323,8 +357,18 @@ def create_backup(
         target.finish_interrupted_writes()
         with _open_extension(path) if earlier else open_atomically(path) as file:
             earlier_manifest = earlier.manifest if earlier else None
-            fold = load_fold(layout.ledger_path, _read_root(path)) if earlier else ReplicaFold()
-            _copy_entries(config, fold, earlier_manifest, head.compute_hash(), file)
+            segments, snapshot = SegmentCopy(config, path, prefix.segments), None
+            segments.write_segments(file, path.stat().st_size if earlier else 0)
+            fold = ReplicaFold()
+            if earlier or prefix.length:
+                kit = config.kit_directory
+                root = _read_root(path) if earlier else load_charter(kit).root_certificate
+                if segments.absent_ranges:  # Before the entries, so that they cover it.
+                    source_path = get_snapshot_path(layout.ledger_path)
+                    length = store_snapshot(source_path, output_directory, root)
+                    snapshot = BackupSnapshot(length=length, last_archived_entry=prefix.last_entry)
+                fold = load_fold(layout.ledger_path, root)
+            _copy_entries(config, fold, earlier_manifest, prefix, head.compute_hash(), file)
             copy = _copy_objects(config, fold, target, earlier)
             if copy.list_absent_objects() and not stale_reason:
                 asyncio.run(_fetch_from_peers(config, copy))
@@ -335,16 +379,22 @@ def create_backup(
                     warn(f"the archives were not asked for absent objects: {error}")
             if conflict:
                 _keep_abandoned_backup(output_directory, warn)
-            elif copy.describe_missing_objects():
+            elif copy.describe_missing_objects() or segments.may_archives_hold_more():
                 _keep_earlier_backup(output_directory)
-        manifest = create_manifest(fold, copy, segments)
+        manifest = create_manifest(fold, copy, prefix.segments, snapshot)
         write_atomically(output_directory / MANIFEST_FILE, manifest.to_bytes())
+        for snapshot_path in _list_snapshots(output_directory):
+            if not (snapshot and snapshot.file_name == snapshot_path.name):
+                snapshot_path.unlink()
         save_progress(
             output_directory, manifest.head_hash, verified_unix_seconds, copy.settle_objects()[0]
         )
     _report_result(output_directory, fold.length, copy, stale_reason, warn)
-    for name in (MANIFEST_FILE, LEDGER_FILE):
-        (output_directory / EARLIER_BACKUP_DIRECTORY / name).unlink(missing_ok=True)
+    if snapshot:
+        _report_absent_segments(output_directory, segments, warn)
+    directory = output_directory / EARLIER_BACKUP_DIRECTORY
+    for path in (directory / MANIFEST_FILE, directory / LEDGER_FILE, *_list_snapshots(directory)):
+        path.unlink(missing_ok=True)
     with suppress(OSError):
-        (output_directory / EARLIER_BACKUP_DIRECTORY).rmdir()
+        directory.rmdir()
     return manifest

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO, Literal
 
-from pydantic import Field, ValidationError
+from pydantic import Field, PositiveInt, ValidationError
 
 from ringvet.errors import RingvetError
 from ringvet.ledger.segments import Segment
@@ -20,6 +20,7 @@ LOCK_FILE = "backup.lock"
 EARLIER_BACKUP_DIRECTORY = "before-failure"
 EARLIER_BACKUP_ADVICE = "to return to it, run `ringvet replica replace` on every replica first."
 ABANDONED_BACKUP_PREFIX = "abandoned-"
+SNAPSHOT_PREFIX = "snapshot-"
 
 
 class BackupError(RingvetError):
@@ -28,6 +29,17 @@ class BackupError(RingvetError):
 
 class IncompleteBackupError(BackupError):
     """Everything that was available has been copied, but something is or may be missing."""
+
+
+class BackupSnapshot(Document):
+    """What a restore starts from while the ledger file lacks a segment."""
+
+    length: PositiveInt
+    last_archived_entry: bytes
+
+    @property
+    def file_name(self) -> str:
+        return f"{SNAPSHOT_PREFIX}{self.length}"
 
 
 class BackupManifest(Document):
@@ -44,10 +56,14 @@ class BackupManifest(Document):
     """The objects of the checkpoints below this id may be only in the archives."""
     segments: tuple[Segment, ...] = Field(default=(), exclude_if=lambda item: not item)
     """The ledger file starts with their content, which the archives hold too."""
+    snapshot: BackupSnapshot | None = Field(default=None, exclude_if=lambda item: not item)
 
 
 def create_manifest(
-    fold: ReplicaFold, copy: ObjectCopy, segments: Sequence[Segment]
+    fold: ReplicaFold,
+    copy: ObjectCopy,
+    segments: Sequence[Segment],
+    snapshot: BackupSnapshot | None = None,
 ) -> BackupManifest:
     assert fold.state is not None
     settled, digests = copy.settle_objects()
@@ -58,7 +74,8 @@ def create_manifest(
         object_digests=tuple(digests),
         older_object_count=settled.object_count,
         first_local_id=copy.progress.first_local_id,
-        segments=tuple(item for item in segments if item.stop < fold.length),
+        segments=tuple(item for item in segments if snapshot or item.stop < fold.length),
+        snapshot=snapshot,
     )
 
 
@@ -70,9 +87,9 @@ def load_manifest(backup_directory: Path) -> BackupManifest:
         raise BackupError(f"{path} is missing or malformed, so this is not a backup") from error
 
 
-def iterate_backup_entries(file: BinaryIO) -> Iterator[bytes]:
+def iterate_backup_entries(file: BinaryIO, offset: int = 0) -> Iterator[bytes]:
     """Omit a last line that was truncated inside its entry."""
-    file.seek(0)
+    file.seek(offset)
     for line in file:
         if not line.endswith(b"\n"):
             try:

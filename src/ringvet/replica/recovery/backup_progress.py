@@ -80,6 +80,7 @@ def find_unchanged_backup(directory: Path) -> UnchangedBackup | None:
         manifest, end_time_ns = load_manifest(directory), path.stat().st_mtime_ns
         if not (
             stored.head_hash == manifest.head_hash
+            and manifest.snapshot is None
             and 0 <= time.time() - stored.verified_unix_seconds < MAX_UNVERIFIED_SECONDS
             and _is_ledger_intact(directory / LEDGER_FILE, manifest, end_time_ns)
         ):

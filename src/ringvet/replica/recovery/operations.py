@@ -2,9 +2,11 @@
 
 import asyncio
 import itertools
+import shutil
 import sqlite3
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, nullcontext, suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
@@ -19,16 +21,21 @@ from ringvet.ledger.entry_log import (
     connect_database,
     get_incomplete_marker_path,
     insert_entries,
+    iterate_entries,
     select_prefix,
+    write_prefix,
 )
 from ringvet.ledger.etcd_process import remove_member_data
 from ringvet.ledger.etcd_settings import DATA_DIRECTORY_NAME
 from ringvet.ledger.ledger import CorruptEntryError
+from ringvet.ledger.segments import ArchivedPrefix
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry, validate_entry
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.archiving.progress_file import save_archive_progress
 from ringvet.replica.fold import ReplicaFold
+from ringvet.replica.fold_database import UnusableSnapshotError, remove_database
+from ringvet.replica.fold_snapshot import get_snapshot_path
 from ringvet.replica.recovery.backup_files import (
     ABANDONED_BACKUP_PREFIX,
     EARLIER_BACKUP_ADVICE,
@@ -37,22 +44,25 @@ from ringvet.replica.recovery.backup_files import (
     MANIFEST_FILE,
     BackupError,
     BackupManifest,
+    BackupSnapshot,
     IncompleteBackupError,
     create_manifest,
     iterate_backup_entries,
     load_manifest,
 )
 from ringvet.replica.recovery.backup_objects import ObjectCopy, load_copy_progress
+from ringvet.replica.recovery.backup_segments import SegmentCopy, open_verified_snapshot
 from ringvet.replica.recovery.layout import RecoveryRequest, StateLayout
 from ringvet.replica.recovery.stored_ledger import iterate_ledger, read_ledger_page
 from ringvet.storage.files import (
     choose_archive_path,
     create_directory,
+    open_atomically,
     refuse_root_in_foreign_directory,
     sync_directory,
     write_atomically,
 )
-from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
+from ringvet.storage.objects import ObjectStore
 from ringvet.transport.credentials import Credentials
 
 logger = structlog.get_logger()
@@ -84,28 +94,79 @@ def _lock_replica(config: ReplicaConfig) -> Iterator[None]:
         yield
 
 
-def _repair_segments(config: ReplicaConfig, path: Path, manifest: BackupManifest) -> None:
-    """Overwrite the damaged segments of a backup's ledger file. _fold_backup reports any others."""
-    offset = 0
-    for segment in manifest.segments if config.archive.targets else ():
-        with path.open("rb") as file:
-            file.seek(offset)
-            is_intact = compute_digest(file.read(segment.byte_count)) == segment.digest
-        if not is_intact:
-            with suppress(ObjectUnavailableError):
-                data = asyncio.run(open_archives(config).fetch(segment.digest))
-                with path.open("r+b") as target:
-                    target.seek(offset)
-                    target.write(data)
-                logger.warning("backup_segment_repaired", path=str(path), stop=segment.stop)
-        offset += segment.byte_count
+@dataclass(frozen=True)
+class BackupLedger:
+    """A backup's ledger file. prefix is empty unless the file lacks one of its segments."""
+
+    file: BinaryIO
+    prefix: ArchivedPrefix
+
+    @property
+    def first_index(self) -> int:
+        return max(0, self.prefix.length - 1)
+
+    def iterate_entries(self, start: int, stop: int | None = None) -> Iterator[bytes]:
+        offset = sum(segment.byte_count for segment in self.prefix.segments)
+        entries = itertools.chain(
+            filter(None, [self.prefix.last_entry]), iterate_backup_entries(self.file, offset)
+        )
+        first_index = self.first_index
+        return itertools.islice(entries, start - first_index, stop and stop - first_index)
 
 
-def _fold_backup(file: BinaryIO, manifest: BackupManifest) -> ReplicaFold:
+def _verify_chain(ledger: BackupLedger, fold: ReplicaFold) -> None:
+    """Raise BackupError unless the entries that the snapshot fold covers lead to its last one."""
+    index, entry_hash = ledger.first_index, ""
+    for entry in ledger.iterate_entries(index, fold.length):
+        if entry_hash.encode() not in entry:
+            break
+        index, entry_hash = index + 1, compute_digest(entry)
+    if not fold.state or entry_hash != fold.state.head_hash:
+        raise BackupError(f"{ledger.file.name} is damaged at or before entry {index}")
+
+
+@contextmanager
+def _open_backup(
+    config: ReplicaConfig, directory: Path, manifest: BackupManifest
+) -> Iterator[tuple[BackupLedger, ReplicaFold]]:
+    """Yield the ledger, with the fold that it continues: the empty one, or a snapshot's."""
+    segments = SegmentCopy(config, directory / LEDGER_FILE, manifest.segments)
+    segments.repair_segments()
+    with (directory / LEDGER_FILE).open("rb") as file:
+        if not (segments.absent_ranges and (snapshot := manifest.snapshot)):
+            yield BackupLedger(file, ArchivedPrefix()), ReplicaFold()
+            return
+        logger.warning("backup_lacks_entries", entries=segments.describe_absent_entries())
+        prefix = ArchivedPrefix(segments=manifest.segments, last_entry=snapshot.last_archived_entry)
+        ledger, root = (
+            BackupLedger(file, prefix),
+            load_charter(config.kit_directory).root_certificate,
+        )
+        # SQLite writes beside the file that it opens, and the backup may be read-only.
+        path = get_snapshot_path(StateLayout(config.state_directory).ledger_path)
+        try:
+            _copy_database(directory / snapshot.file_name, path := path.with_name("incoming"))
+            with open_verified_snapshot(path, root) as fold:
+                _verify_chain(ledger, fold)
+                yield ledger, fold
+        except UnusableSnapshotError as error:
+            raise BackupError(f"cannot use {directory / snapshot.file_name}: {error}") from error
+        finally:
+            remove_database(path)
+
+
+def _copy_database(source_path: Path, target_path: Path) -> None:
+    create_directory(target_path.parent, 0o700)
+    remove_database(target_path)
+    with source_path.open("rb") as source, open_atomically(target_path, 0o600) as target:
+        shutil.copyfileobj(source, target)
+
+
+def _fold_backup(ledger: BackupLedger, fold: ReplicaFold, manifest: BackupManifest) -> None:
     """Fold every line. An interrupted backup can leave more or fewer than manifest counts."""
-    fold, lines = ReplicaFold(), iterate_backup_entries(file)
+    file, lines = ledger.file, ledger.iterate_entries(fold.length)
     try:
-        _fold_entries(fold, itertools.islice(lines, manifest.ledger_length))
+        _fold_entries(fold, itertools.islice(lines, manifest.ledger_length - fold.length))
         state = fold.state
         is_whole = fold.length == manifest.ledger_length
         if (
@@ -118,7 +179,6 @@ def _fold_backup(file: BinaryIO, manifest: BackupManifest) -> ReplicaFold:
         raise BackupError(f"{file.name}, line {fold.length + 1}: {error}") from error
     with suppress(InvalidRecordError):  # A power loss can tear an append anywhere.
         _fold_entries(fold, lines)
-    return fold
 
 
 def _count_shared_entries(config: ReplicaConfig, start: int, lines: Iterable[bytes]) -> int | None:
@@ -138,15 +198,23 @@ def _get_epoch(entry: bytes) -> int:
     return LedgerEntry.from_bytes(entry).epoch
 
 
-def _restore_state(config: ReplicaConfig, file: BinaryIO, fold: ReplicaFold) -> ObjectCopy:
-    """Add to the state directory what it lacks of the backup whose ledger file and fold hold."""
+def _restore_state(
+    config: ReplicaConfig, ledger: BackupLedger, fold: ReplicaFold, snapshot: BackupSnapshot | None
+) -> ObjectCopy:
+    """Add to the state directory what it lacks of the backup that ledger and fold hold."""
     layout, backup_length = StateLayout(config.state_directory), fold.length
 
     def iterate_verified_entries(start: int = 0) -> Iterator[bytes]:
-        return itertools.islice(iterate_backup_entries(file), start, backup_length)
+        return ledger.iterate_entries(start, backup_length)
 
     with closing(connect_database(layout.ledger_path)) as connection:
-        start = max(0, min(select_prefix(connection).length, backup_length) - 1)
+        heads = map(LedgerEntry.from_bytes, iterate_entries(layout.ledger_path, -1, 1))
+        if any(head.index < ledger.first_index for head in heads):
+            raise BackupError(
+                f"{layout.directory} holds a ledger that is too old to compare with the backup's. "
+                "Run `ringvet replica replace` to archive it, then restore again."
+            )
+        start = max(ledger.first_index, min(select_prefix(connection).length, backup_length) - 1)
         shared_count = _count_shared_entries(config, start, iterate_verified_entries(start))
         if shared_count is None:
             raise BackupError(
@@ -158,7 +226,7 @@ def _restore_state(config: ReplicaConfig, file: BinaryIO, fold: ReplicaFold) -> 
         target = ObjectStore(layout.objects_directory)
         target.finish_interrupted_writes()
         archives = list(layout.directory.glob("archive.replaced-*/objects"))
-        directory = Path(file.name).absolute().parent
+        directory = Path(ledger.file.name).absolute().parent
         if directory.name.startswith((EARLIER_BACKUP_DIRECTORY, ABANDONED_BACKUP_PREFIX)):
             archives = [directory.with_name("objects"), *archives]
         directories = [directory / "objects", *archives]
@@ -177,6 +245,11 @@ def _restore_state(config: ReplicaConfig, file: BinaryIO, fold: ReplicaFold) -> 
                 # The replica takes its epoch from these entries, and would keep the old Raft log.
                 remove_member_data(layout.directory / DATA_DIRECTORY_NAME, "previous-epoch")
             write_atomically(get_incomplete_marker_path(layout.ledger_path), b"")
+            if snapshot and shared_count < ledger.prefix.length:
+                snapshot_path = get_snapshot_path(layout.ledger_path)
+                _copy_database(directory / snapshot.file_name, snapshot_path)
+                write_prefix(connection, ledger.prefix)
+                shared_count = ledger.prefix.length
             insert_entries(connection, shared_count, iterate_verified_entries(shared_count))
     return copy
 
@@ -191,16 +264,26 @@ def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManif
     if manifest.run_id != (run_id := load_charter(config.kit_directory).run_id):
         raise BackupError(f"{backup_directory} is a backup of run {manifest.run_id}, not {run_id}")
     refuse_root_in_foreign_directory(layout.directory)
-    _repair_segments(config, backup_directory / LEDGER_FILE, manifest)
-    with _lock_replica(config), (backup_directory / LEDGER_FILE).open("rb") as file:
-        fold = _fold_backup(file, manifest)
+    with _lock_replica(config), _open_backup(config, backup_directory, manifest) as (ledger, fold):
+        _fold_backup(ledger, fold, manifest)
         try:
-            copy = _restore_state(config, file, fold)
+            copy = _restore_state(config, ledger, fold, manifest.snapshot)
         except (sqlite3.Error, CorruptEntryError, EntryLogError) as error:
             raise BackupError(
                 f"cannot restore into {layout.ledger_path}: {error}. Free space if the disk is "
                 "full, or run `ringvet replica replace` if the file is corrupt. Then restore again."
             ) from error
+        _report_problems(config, backup_directory, manifest, fold, copy)
+        return create_manifest(fold, copy, manifest.segments)
+
+
+def _report_problems(
+    config: ReplicaConfig,
+    backup_directory: Path,
+    manifest: BackupManifest,
+    fold: ReplicaFold,
+    copy: ObjectCopy,
+) -> None:
     problems = []
     if fold.length < manifest.ledger_length:
         problems.append(f"{MANIFEST_FILE} counts {manifest.ledger_length:,} ledger entries.")
@@ -227,7 +310,6 @@ def restore_backup(config: ReplicaConfig, backup_directory: Path) -> BackupManif
             f"{backup_directory} is incomplete. {' '.join(problems)}\nRestore any other backup "
             "that you have, which adds what it holds. Then continue with `ringvet replica run`."
         )
-    return create_manifest(fold, copy, manifest.segments)
 
 
 def request_recovery(
