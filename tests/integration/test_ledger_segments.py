@@ -197,7 +197,10 @@ def test_ring_is_exported_backed_up_and_restored_after_a_segment_is_lost(tmp_pat
     settings = ArchiveSettings(
         targets=create_locations(tmp_path), local_entry_count=4, segment_entry_count=8
     )
-    cluster = live.create_cluster(tmp_path, bank_count=4, lap_count=1, archive=settings)
+    initializer = partial(initialize_process, tmp_path / "no-failpoints")
+    cluster = live.create_cluster(
+        tmp_path, bank_count=4, lap_count=1, archive=settings, process_initializer=initializer
+    )
     paths = [StateLayout(cluster.get_state_directory(name)).ledger_path for name in REPLICAS]
 
     def export_entries(*options):

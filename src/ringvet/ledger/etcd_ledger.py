@@ -135,10 +135,12 @@ class EtcdLedger:
     async def synchronize(self, copied_length: int) -> int:
         """Copy entries in whichever direction they are missing, and return the length.
 
-        etcd gets no entry that trim_entries would delete, given a majority's copied_length.
+        Of the copied_length entries that a majority hold, etcd gets none that trim_entries would
+        delete, and none that only the archives could supply.
         """
         local_length = self.log.length
         start = min(local_length, copied_length) - RETAINED_ENTRY_COUNT
+        start = max(start, min(self.log.prefix.length, copied_length) - 1)
         while (head := await self._read_head()).length < local_length:
             await self._publish_entries(max(start, head.length), head.length)
         return head.length

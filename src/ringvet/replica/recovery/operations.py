@@ -209,7 +209,7 @@ def _restore_state(
 
     with closing(connect_database(layout.ledger_path)) as connection:
         heads = map(LedgerEntry.from_bytes, iterate_entries(layout.ledger_path, -1, 1))
-        if any(head.index < ledger.first_index for head in heads):
+        if ledger.prefix.length and any(head.index < ledger.first_index for head in heads):
             raise BackupError(
                 f"{layout.directory} holds a ledger that is too old to compare with the backup's. "
                 "Run `ringvet replica replace` to archive it, then restore again."
