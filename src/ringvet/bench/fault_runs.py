@@ -20,6 +20,7 @@ from ringvet.protocol.commands import ResumeRing
 
 LONG_RUN_INTERVAL_SECONDS = 1.5
 LONG_RUN_RELEASE_INTERVAL_TURNS = 24
+REPLICA_CHANGE_INTERVAL_SECONDS = 15.0
 PROGRESS_TURN_COUNT = 10
 WARM_UP_LAP_COUNT = 2
 DEAD_BANK_RING_SIZE = 20
@@ -48,12 +49,23 @@ async def wait_for_progress(session: FaultSession) -> None:
 
 
 def run_long_fault_run(
-    directory: Path, replica_count: int, fault_count: int, turn_count: int, seed: int
+    directory: Path,
+    replica_count: int,
+    fault_count: int,
+    turn_count: int,
+    seed: int,
+    changes_replicas: bool = False,
 ) -> FaultReport:
     """Inject random faults until there have been fault_count, and turn_count turns are kept."""
 
     async def inject_until_done(session: FaultSession) -> None:
-        plan = FaultPlan(seed=seed, mean_interval_seconds=LONG_RUN_INTERVAL_SECONDS)
+        plan = FaultPlan(
+            seed=seed,
+            mean_interval_seconds=LONG_RUN_INTERVAL_SECONDS,
+            replica_change_interval_seconds=REPLICA_CHANGE_INTERVAL_SECONDS
+            if changes_replicas
+            else None,
+        )
         async with (
             open_expert_workload(session, seed) as experts,
             experts.run_in_background(),

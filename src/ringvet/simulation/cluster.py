@@ -168,6 +168,11 @@ class LocalCluster(Supervisor):
     def __exit__(self, *_: object) -> None:
         self._exit_stack.close()
 
+    @property
+    def replica_names(self) -> list[str]:
+        """Those of spec, until a fault run changes the replicas."""
+        return [item.name for item in self.addresses]
+
     def create_operator_client(self) -> RingClient:
         return create_client(self.operator_config)
 

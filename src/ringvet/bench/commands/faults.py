@@ -14,11 +14,16 @@ def run_faults(
     faults: Annotated[int, typer.Option(min=0, help="Faults to inject.")] = 1000,
     turns: Annotated[int, typer.Option(min=1, help="Turns to keep in the lineage.")] = 5000,
     seed: Annotated[int, typer.Option(min=0)] = 0,
+    change_replicas: Annotated[
+        bool, typer.Option(help="Also replace and move replicas during the faults.")
+    ] = False,
 ) -> None:
     """Train under random faults, and check the recorded history against every promise."""
     from ringvet.bench.fault_runs import run_long_fault_run
 
-    report = run_long_fault_run(output, replicas, faults, turns, seed)
+    if change_replicas and replicas < 3:
+        raise typer.BadParameter(f"--change-replicas needs --replicas 3 or more, not {replicas}")
+    report = run_long_fault_run(output, replicas, faults, turns, seed, change_replicas)
     typer.echo(report.describe())
     report.raise_violations()
 

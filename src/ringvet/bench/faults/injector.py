@@ -53,7 +53,7 @@ class FaultInjector:
             async with self._damage_disk(kind, name, etcd_only, seed):
                 yield
         elif kind is FaultKind.TORN_WRITE:
-            self._stop_process(name)
+            self.stop_process(name)
             try:
                 yield
                 await asyncio.to_thread(self._tear_logs, name, random.Random(seed))
@@ -87,7 +87,7 @@ class FaultInjector:
         elif etcd_only:
             self.send_signal(name, signal.SIGKILL, etcd_only)
         else:
-            self._stop_process(name)
+            self.stop_process(name)
         try:
             yield
         finally:
@@ -103,7 +103,7 @@ class FaultInjector:
 
     def _tear_logs(self, name: str, generator: random.Random) -> None:
         """Make the torn Raft entry the newest of all replicas', which is the worst case."""
-        directories = map(self._cluster.get_state_directory, self._cluster.spec.replica_names)
+        directories = map(self._cluster.get_state_directory, self._cluster.replica_names)
         best = max(read_log_position(directory / "etcd") for directory in directories)
         directory = self._cluster.get_state_directory(name)
         tear_raft_log(directory / "etcd", best._replace(raft_index=best.raft_index + 1), generator)
@@ -115,7 +115,7 @@ class FaultInjector:
             if pid := self._cluster.children[name].get_etcd_pid():
                 psutil.Process(pid).rlimit(psutil.RLIMIT_FSIZE, (file_bytes, psutil.RLIM_INFINITY))
 
-    def _stop_process(self, name: str) -> None:
+    def stop_process(self, name: str) -> None:
         etcd_pid = self._cluster.children[name].get_etcd_pid()
         self._cluster.kill(name, restart=False)
         if etcd_pid:
@@ -130,15 +130,15 @@ class FaultInjector:
         directory = state_directory / "etcd" if etcd_only else state_directory
         snapshot_directory = state_directory.with_name("snapshot")
         if kind is FaultKind.DISK_OLD:
-            self._stop_process(name)
+            self.stop_process(name)
             await asyncio.to_thread(copy_directory, directory, snapshot_directory)
             self._cluster.start(name)
         else:
-            self._stop_process(name)
+            self.stop_process(name)
         try:
             yield
         finally:
-            self._stop_process(name)
+            self.stop_process(name)
             damaged_files = ["all"]
             if kind is FaultKind.DISK_CORRUPT:
                 damaged_files = corrupt_files(directory, random.Random(seed))

@@ -6,6 +6,8 @@ from ringvet.bench.links import LinkConditions, LinkEmulator
 from ringvet.consortium.config import split_address
 from ringvet.simulation.cluster import find_free_address
 
+ANY_SOURCE = "any"
+
 
 @dataclass(frozen=True)
 class Impairment:
@@ -37,9 +39,18 @@ class FaultNetwork:
     def relay_etcd_peer(self, replica_name: str, advertised_address: str) -> str:
         """Listen on an etcd member's advertised peer address. Return the one that it must bind."""
         target, bind_address = get_etcd_name(replica_name), find_free_address()
-        self._pairs.update((get_etcd_name(name), target) for name in self._replica_names)
-        markers = {f"{get_etcd_name(name)}>{target}": f"/{name}/" for name in self._replica_names}
+        sources = {get_etcd_name(name): f"/{name}/" for name in self._replica_names}
+        sources[ANY_SOURCE] = "/replicas/"  # For a member that is added later.
+        self._pairs.update((source, target) for source in sources)
+        markers = {f"{source}>{target}": marker for source, marker in sources.items()}
         self._emulator.add_shared_route(markers, bind_address, split_address(advertised_address)[1])
+        return bind_address
+
+    def relay_address(self, target: str, advertised_address: str) -> str:
+        """Like relay_etcd_peer, with one link for all sources."""
+        bind_address, port = find_free_address(), split_address(advertised_address)[1]
+        self._pairs.add((ANY_SOURCE, target))
+        self._emulator.add_shared_route({f"{ANY_SOURCE}>{target}": ""}, bind_address, port)
         return bind_address
 
     def set_impairment(self, names: list[str], impairment: Impairment) -> None:

@@ -8,7 +8,8 @@ from contextlib import suppress
 import grpc
 
 from ringvet.bench.history.events import EventWriter
-from ringvet.concurrency import run_until_first_completes
+from ringvet.concurrency import ChangeNotifier, run_for_each
+from ringvet.consortium.config import ReplicaAddress
 from ringvet.errors import RingvetError
 from ringvet.protocol.state import RingState
 from ringvet.protocol.status import ReplicaStatus
@@ -36,6 +37,7 @@ class RingObserver:
         """Turns that flags of old turns and of banks took out, which is no sign of a stall."""
         self.flagged_turn_count = 0
         """Turns that any of the operator's flags took out. Automatic rollbacks do not count."""
+        self.address_changes = ChangeNotifier()
         self._cluster, self._writer = cluster, writer
 
     @property
@@ -57,10 +59,13 @@ class RingObserver:
         return is_complete and self.status_times[replica] > since
 
     async def run(self) -> None:
-        addresses = self._cluster.addresses
-        await run_until_first_completes(
-            *(self._poll(item.name, item.address) for item in addresses)
-        )
+        async def poll_replica(item: ReplicaAddress) -> None:
+            try:
+                await self._poll(item.name, item.address)
+            finally:
+                self.statuses.pop(item.name, None)
+
+        await run_for_each(poll_replica, lambda: self._cluster.addresses, self.address_changes)
 
     async def _poll(self, replica: str, address: str) -> None:
         credentials = self._cluster.operator_config.load_credentials()

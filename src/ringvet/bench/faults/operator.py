@@ -105,7 +105,7 @@ class RingOperator:
             )
             if not observer.state.count_retraining_turns():
                 await observer.wait_until("decision on every expert", self._are_experts_decided)
-                return await observer.wait_for_replicas(self._cluster.spec.replica_names)
+                return await observer.wait_for_replicas(self._cluster.replica_names)
             await self.submit_command(ResumeRing())
             await self.wait_for_retraining()
 

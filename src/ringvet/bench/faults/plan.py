@@ -64,6 +64,12 @@ class FaultPlan(Document):
     max_duration_seconds: PositiveFloat = 4.0
     """Twice the heartbeat timeout, so that about half the faults end unnoticed."""
     max_concurrent_count: PositiveInt = 3
+    replica_change_interval_seconds: PositiveFloat | None = None
+    """The mean pause between two replacements or moves of a replica, beside the other faults.
+
+    It tests the switch between etcd clusters, and needs 3 or more replicas. It is off by default,
+    since such a run cannot be resumed.
+    """
 
     @classmethod
     def parse(cls, specification: str, seed: int) -> Self:

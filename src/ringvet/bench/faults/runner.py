@@ -8,6 +8,7 @@ from functools import partial
 from ringvet.bench.faults.flags import FlagFault
 from ringvet.bench.faults.injector import DATA_LOSS_KINDS
 from ringvet.bench.faults.plan import Fault, FaultKind, FaultPlan, Target
+from ringvet.bench.faults.replica_changes import ReplicaChanger
 from ringvet.bench.faults.session import FaultSession
 from ringvet.bench.faults.steps import RECURRING_STEPS
 from ringvet.transport.client import ClusterUnavailableError, RequestRefusedError
@@ -24,11 +25,15 @@ class FaultRunner:
     def __init__(self, session: FaultSession, plan: FaultPlan) -> None:
         self.injected_count = 0
         self._session, self._plan = session, plan
-        self._replica_names = session.cluster.spec.replica_names
+        self.replica_change_count = 0
         self._busy_names: set[str] = set()
         self._damaged_replicas: set[str] = set()
         self._stopping = asyncio.Event()
         self._flags = FlagFault(session)
+
+    @property
+    def _replica_names(self) -> list[str]:
+        return self._session.cluster.replica_names
 
     def stop(self) -> None:
         """Make run return as soon as the faults in force have been undone."""
@@ -38,12 +43,49 @@ class FaultRunner:
         await self._session.observer.wait_until("ring state", lambda: True)
         slots = asyncio.Semaphore(self._plan.max_concurrent_count)
         async with asyncio.TaskGroup() as tasks:
+            if interval_seconds := self._plan.replica_change_interval_seconds:
+                tasks.create_task(self._change_replicas(interval_seconds))
             for wait_seconds, fault in self._plan.draw_faults():
                 await asyncio.sleep(wait_seconds)
                 await slots.acquire()
                 if self._stopping.is_set():
                     break
                 tasks.create_task(self._inject(fault)).add_done_callback(lambda _: slots.release())
+
+    async def _change_replicas(self, interval_seconds: float) -> None:
+        """Alternately replace a replica by one with a new name, and move one to a new address."""
+        changer, generator = ReplicaChanger(self._session), random.Random(self._plan.seed)
+        observer = self._session.observer
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(generator.expovariate(1 / interval_seconds)):
+                    await self._stopping.wait()
+            if self._stopping.is_set():
+                return
+            if self.replica_change_count % 2:
+                name = await self._reserve_replica(generator, loses_data=True)
+                await changer.move_replica(name, keeps_disk=generator.random() < 0.5)
+                await observer.wait_for_replicas([name])
+            else:
+                await changer.promote_replica(await changer.add_replica())
+                await changer.remove_replica(name := await self._reserve_replica(generator))
+            self._damaged_replicas.discard(name)
+            self._busy_names.remove(name)
+            self.replica_change_count += 1
+
+    async def _reserve_replica(self, generator: random.Random, loses_data: bool = False) -> str:
+        """Return a replica that no fault holds, and keep later faults away from it."""
+        await self._session.observer.wait_until(
+            "replica without a fault",
+            lambda: (
+                set(self._replica_names) - self._busy_names
+                and (not loses_data or self._can_damage_replica())
+            ),
+        )
+        name = generator.choice(sorted(set(self._replica_names) - self._busy_names))
+        self._busy_names.add(name)
+        self._damaged_replicas.update([name] * loses_data)
+        return name
 
     async def _inject(self, fault: Fault) -> None:
         session, generator = self._session, random.Random(fault.seed)
@@ -99,7 +141,7 @@ class FaultRunner:
         return [name for name in self._replica_names if (name == leader) is is_leader]
 
     def _can_damage_replica(self) -> bool:
-        return len(self._damaged_replicas) < (len(self._replica_names) - 1) // 2
+        return len(self._damaged_replicas) < (self._session.cluster.spec.replica_count - 1) // 2
 
     async def _tear_writes(self, fault: Fault, names: list[str]) -> None:
         """Stop one replica early, so that it lags. A torn write loses no acknowledged data, so

@@ -59,6 +59,7 @@ def instrument_spec(
 class FaultSession:
     cluster: LocalCluster
     writer: EventWriter
+    network: FaultNetwork
     failpoints: FailpointBoard
     injector: FaultInjector
     observer: RingObserver
@@ -128,7 +129,9 @@ async def open_session(cluster: LocalCluster, network: FaultNetwork) -> AsyncIte
         try:
             async with cluster.create_operator_client() as client:
                 operator = RingOperator(cluster, observer, client, writer)
-                yield FaultSession(cluster, writer, failpoints, injector, observer, operator)
+                yield FaultSession(
+                    cluster, writer, network, failpoints, injector, observer, operator
+                )
         finally:
             observing.cancel()
             await asyncio.wait([observing])

@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter, defaultdict
+from math import inf
 
 from ringvet.bench.history.event_checks import Timeline
 from ringvet.bench.history.events import RecordedHistory
@@ -42,14 +43,26 @@ def check_releases(history: RecordedHistory, model: LedgerModel) -> Violations:
 
 def check_downloads(history: RecordedHistory, model: LedgerModel) -> Violations:
     """No bank downloads an object while it is pruned, flagged or refused."""
-    applied, replicas = history.events["entry_applied"], model.members.list_active("replica")
+    applied, roles = history.events["entry_applied"], model.members.roles
     overall = Timeline(applied)
-    timelines = [Timeline(item for item in applied if item["process"] == name) for name in replicas]
+    timelines = {
+        name: Timeline(item for item in applied if item["process"] == name)
+        for name in roles
+        if roles[name] == "replica"
+    }
+    added_times = {event["target"]: event["time"] for event in history.events["replica_added"]}
+    removed_times = {event["target"]: event["time"] for event in history.events["replica_removed"]}
     for event in history.events["object_fetched"]:
-        if event["process"] in replicas:
+        if event["process"] in timelines:
             continue
+        sources = (
+            timeline
+            for name, timeline in timelines.items()
+            if added_times.get(name, -inf) < event["time"]
+            if event["start_time"] < removed_times.get(name, inf)
+        )
         # A download is not linearizable: it is stale only if every replica knew better.
-        slowest = min(timelines, key=lambda timeline: timeline.get_length(event["start_time"]))
+        slowest = min(sources, key=lambda timeline: timeline.get_length(event["start_time"]))
         views = reversed(list_views(model, slowest, overall, event))
         is_served = any(event["digest"] in view.served_digests for view in views)
         description = f"{event['process']} was served the retired object {event['digest'][:16]}"

@@ -21,6 +21,8 @@ EVIDENCE_EVENTS = (
     "expert_created",
     "object_synced",
     "process_started",
+    "replica_added",
+    "replica_removed",
 )
 """The events that name no ledger index, and that the checks of a later epoch also need."""
 TURN_EVENTS = ("turn_started", "turn_trained")
