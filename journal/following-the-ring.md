@@ -53,6 +53,12 @@ It delayed a flag by 61 s.
 | Two followers that both poll | Not built: it doubles the replicas' load. |
 | **A standby that polls when the plan is 2.5 s old** | Nothing is killed in a hurry. Each writes its own slot of the plan file, and readers take the one from the longer ledger, so a follower that resumes cannot undo a flag. It costs one more process of 94 MB. With the follower stopped, the last answer from a flagged release came 2.2 s after the flag, and the age never exceeded 2.6 s (one run, busy machine). |
 
+## A hung disk
+
+Both followers read the state directory before each poll, so a disk that hung delayed a flag until the age limit. A third follower without file access would add
+a third connection from each bank. Instead, threads do the file I/O. While one has not returned after 0.5 s, the follower polls about the models that it has already read,
+and keeps its heartbeat, since a replacement could not start. The flag is stored once the disk returns. The test blocks each of nine calls; no real volume was frozen.
+
 ## History
 
 Every change of an expert starts an assembly, so the 8 newest models spanned minutes. The store now deletes the model whose neighbours' ages have the lowest ratio.
@@ -66,4 +72,4 @@ Keeping the last model of each hour and day was rejected, because just after mid
 - A removed bank learns of no flag, and keeps its backbone until the age limit. A suspended one gets no new model, so a dropped expert's calibration stays.
 - `Scorer.follow` loads each model on a thread of the caller's process, for 60 to 300 ms, part of it with the GIL. Only the server has a loader process.
 - A follower that is paused while it holds the store's lock keeps others from building until it is killed, after 60 s, by its own supervisor.
-- Both followers read the state directory before a poll, so a disk that hangs delays a flag. `knowledge_age_seconds` shows it, and the age limit still applies.
+- A follower that starts, or stores a changed roster or key, still waits for its disk.

@@ -34,6 +34,9 @@ A move is a key rotation whose certificate holds the address, since etcd needs t
 certificate anyway. The roster already orders and spreads certificates, and the rejoin registers the new peer URL.
 Founders' certificates and plain rotations announce nothing, so configured proxies keep working.
 
+A set lists every name that was ever removed. Without that, a ledger from an old backup admitted a replica that had joined and left since, with its old key.
+The operator also refuses to sign a set with a name that its own roster lists as removed, unless the change is a removal.
+
 ## Measured
 
 From the entry N to the next leader: 2.6, 2.7, 2.7 and 3.1 s, for 3 to 4, 4 to 3, 3 to 2 and 2 to 3 replicas. This is one run
@@ -49,5 +52,6 @@ with the tiny model, 3 banks, two archives and etcd 3.4.23, on 4 cores of a busy
 - If all disks and the kits' sets are lost, the restored ring runs with older replicas. A replica that
   returns later with the newer set then spreads it without an entry N. If the set removes the leader, its newest entries could be
   lost, which banks would detect. Delete that replica's `replica-certificates.json` and state before starting it.
+  The operator must repeat such a removal, like any command that a recovery undid. Taking the set from a bank was rejected: a bank could present one that is not yet in force.
 - The archive key is never rotated, so a removed replica's kit still decrypts the archives.
 - Random fault runs and the one-year replay include no change of the replicas, and no run had more than 3 banks.

@@ -3,6 +3,8 @@
 import asyncio
 import os
 import shutil
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,10 +14,13 @@ from ringvet.ledger.entry_log import iterate_entries, load_prefix, open_entry_lo
 from ringvet.replica.archiving.verification import verify_archives
 from ringvet.replica.fold_snapshot import load_fold
 from ringvet.replica.ledger_archiving import archive_segment
+from ringvet.replica.recovery import ledger as ledger_module
 from ringvet.replica.recovery.backup import create_backup
 from ringvet.replica.recovery.backup_files import BackupError, IncompleteBackupError, load_manifest
+from ringvet.replica.recovery.ledger import ReplicaLedger
 from ringvet.replica.recovery.operations import restore_backup
 from ringvet.replica.recovery.stored_ledger import iterate_ledger
+from tests.known_issues.marks import BROKEN_PROMISE
 from tests.support.replica_backup import StoppedReplica
 from tests.support.replica_fold_snapshot import ROOT, advance_snapshot, apply_entries
 from tests.support.segment_archives import create_locations, unmount_archives
@@ -261,3 +266,26 @@ def test_restore_from_a_snapshot_keeps_an_old_ledger_with_the_lost_entries(tmp_p
         restore_backup(replica.config, replica.backup)
 
     assert replica.list_stored_entries() == old_entries
+
+
+@BROKEN_PROMISE
+def test_leader_loads_its_vetting_evidence_although_a_segment_is_lost(tmp_path, monkeypatch):
+    """After a deep flag, the evidence of the last 512 decisions is in old segments."""
+    replica, errors = create_replica(tmp_path), []
+    replica.accept_turns(6)
+    archive_entries(replica, 30)
+    lose_segment(tmp_path, replica, 2)
+    evidence = load_fold(replica.layout.ledger_path, ROOT).evidence
+
+    def count_failure(_event, error):
+        errors.append(error)
+        assert len(errors) < 3, "promise: the ring trains after a flag of any age"
+
+    async def load_evidence():
+        async with open_entry_log(replica.layout.ledger_path, open_archives(replica.config)) as log:
+            evidence.fetch_entry = partial(ReplicaLedger.fetch_entry, SimpleNamespace(_log=log))
+            await evidence.load_updates()
+
+    monkeypatch.setattr(ledger_module, "ARCHIVE_RETRY_SECONDS", 0)
+    monkeypatch.setattr(ledger_module, "logger", SimpleNamespace(warning=count_failure))
+    asyncio.run(load_evidence())
