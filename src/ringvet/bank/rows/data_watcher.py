@@ -13,6 +13,7 @@ from ringvet.bank.rows.bank_rows import BankRows, StaleRowsError, load_bank_rows
 from ringvet.bank.rows.configured_files import import_configured_files, list_configured_files
 from ringvet.bank.rows.manifest import MANIFEST_FILES, get_row_directory, load_manifest
 from ringvet.bank.rows.requests import ImportResult
+from ringvet.concurrency import ComputeThread
 from ringvet.consortium.config import BankConfig
 from ringvet.data.errors import DataError, SourceError
 from ringvet.data.schema import Schema
@@ -49,6 +50,9 @@ class DataWatcher(Generic[Loaded]):
     ) -> None:
         self._config, self._schema = config, schema
         self._load, self._on_attempt = load, on_attempt
+        # glibc and polars keep freed memory for each thread, which trim_heap does not return. In
+        # asyncio's shared pool, every thread would come to hold the peak of one load.
+        self._thread = ComputeThread("rows")
         self._loaded_key: str | None = None
         self._has_started = self._has_damaged_batch = False
         self._attempted_files: list[str] | None = None
@@ -58,13 +62,13 @@ class DataWatcher(Generic[Loaded]):
     async def load_data(self) -> None:
         """Call once before run. That call raises a file's error if no rows are stored."""
         start_time, self._retry_time = time.monotonic(), None
-        error = await asyncio.to_thread(self._import_and_load)
+        error = await self._thread.run(self._import_and_load)
         is_loaded = self._loaded_key is not None
         if not is_loaded and not self._has_started:
             is_content_error = isinstance(error, DataError | OSError)
             if error and is_content_error and _get_errno(error) not in _DISK_FULL_ERRNOS:
                 raise error
-            self.latest = await asyncio.to_thread(self._load, None)
+            self.latest = await self._thread.run(self._load, None)
         self._has_started = True
         if error:
             # Only an error in a file's content is certain to recur until the file changes.

@@ -19,6 +19,7 @@ VERSION_HASH = KEY.xor(pl.col("value_hash"))
 """Identifies one content of one row."""
 LABEL_HASH = KEY.xor(LABEL.cast(pl.UInt64))
 """Identifies one label of one row. Null if the row is unlabelled."""
+MAX_JOINED_ROW_COUNT = 32_768
 _KINDS = ("rows", "labels", "deletion")
 IS_ROW, IS_LABEL, IS_DELETION = (pl.col("kind") == index for index in range(len(_KINDS)))
 
@@ -43,20 +44,38 @@ class History:
             events = _annotate_index(pl.DataFrame(schema=batch_files.INDEX_SCHEMA), 0, None)
             previous = cls(directory, (), events, ())
         frames, damaged_batches = [previous.events], list(previous.damaged_batches)
-        offsets = range(len(previous.batches), len(batches))
-        offsets_with_files = [offset for offset in offsets if batches[offset].index_digest]
+        new_batches = list(enumerate(batches))[len(previous.batches) :]
+        # The batches that retention_days has emptied share their files, which are read once.
+        digests = {tuple(batch.file_digests) for _, batch in new_batches if batch.index_digest}
         with ThreadPoolExecutor(pl.thread_pool_size()) as executor:  # Hashing releases the GIL.
-            stored_batches = [batches[offset] for offset in offsets_with_files]
-            indexes = executor.map(partial(_read_verified_index, directory), stored_batches)
-            for offset, index in zip(offsets_with_files, indexes, strict=True):
-                if index is None:
-                    damaged_batches.append(batches[offset])
-                else:
-                    frames.append(_annotate_index(index, offset, batches[offset]))
+            results = executor.map(partial(_read_verified_index, directory), digests)
+            indexes = dict(zip(digests, results, strict=True))
+        for offset, batch in new_batches:
+            if not batch.index_digest:
+                continue
+            if (index := indexes[tuple(batch.file_digests)]) is None:
+                damaged_batches.append(batch)
+            elif index.height:
+                frames.append(_annotate_index(index, offset, batch))
         return cls(directory, batches, pl.concat(frames), damaged_batches)
 
     def iterate_values(self, rows: pl.DataFrame) -> Iterator[pl.DataFrame]:
-        """Yield the values of rows, which are events of the kind "rows" in their order."""
+        """Yield the values of rows, which are events of the kind "rows" in their order.
+
+        Small batches are joined, since encoding a frame costs milliseconds whatever its size.
+        """
+        frames: list[pl.DataFrame] = []
+        row_count = 0
+        for frame in self._iterate_batch_values(rows):
+            row_count += frame.height
+            if frames and (row_count > MAX_JOINED_ROW_COUNT or frame.schema != frames[0].schema):
+                yield pl.concat(frames)
+                frames, row_count = [], frame.height
+            frames.append(frame)
+        if frames:
+            yield pl.concat(frames)
+
+    def _iterate_batch_values(self, rows: pl.DataFrame) -> Iterator[pl.DataFrame]:
         groups = rows.select("batch", "position").group_by("batch", maintain_order=True)
         for (offset,), group in groups:
             batch = self.batches[offset]
@@ -66,9 +85,9 @@ class History:
             yield from batch_files.iterate_values(self.directory, batch.values_digest, mask)
 
 
-def _read_verified_index(directory: Path, batch: Batch) -> pl.DataFrame | None:
-    """Return None if any file of batch is absent or damaged."""
-    index_digest, *other_digests = batch.file_digests
+def _read_verified_index(directory: Path, file_digests: Sequence[str]) -> pl.DataFrame | None:
+    """Return None if any file of a batch is absent or damaged."""
+    index_digest, *other_digests = file_digests
     is_intact = all(batch_files.is_file_intact(directory, digest) for digest in other_digests)
     return batch_files.read_index(directory, index_digest) if is_intact else None
 
