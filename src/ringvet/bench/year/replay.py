@@ -5,14 +5,20 @@ import time
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
+from ringvet.bank.local_model_store import load_local_model
+from ringvet.bank.rows.configured_files import has_unexamined_files
+from ringvet.bank.rows.manifest import load_manifest
 from ringvet.bench.faults.injector import DATA_LOSS_KINDS
 from ringvet.bench.faults.plan import FaultKind, FaultPlan
 from ringvet.bench.faults.scenarios import inject_faults, run_scenario
 from ringvet.bench.faults.session import FaultSession
 from ringvet.bench.year.deliveries import Deliveries
-from ringvet.bench.year.measurements import DaySample, count_bytes, measure_bank
+from ringvet.bench.year.measurements import DaySample, count_bytes
+from ringvet.bench.year.quality import measure_bank
 from ringvet.bench.year.report import REPORT_FILE, ReplayReport
 from ringvet.bench.year.workload import ReplayConfig, create_replay_spec, place_attackers
+from ringvet.consortium.bank_settings import load_bank_settings
+from ringvet.consortium.config import BankConfig
 from ringvet.consortium.kits import CHARTER_FILE
 from ringvet.protocol.commands import WithdrawBanks
 from ringvet.serving.assembly import export_release
@@ -35,7 +41,8 @@ FAULT_KINDS = tuple(item for item in FaultKind if item not in {FaultKind.FLAG, *
 ALERT_RATE = 0.01
 PATTERN_ROW_COUNT, PROBE_ROW_COUNT = 200, 2000
 SETTLING_TIMEOUT_SECONDS = 1800.0
-IMPORT_SECONDS = 5.0
+TEST_DAY_COUNT = 500
+"""Each bank's model is measured on as many rows as the mean bank has in so many days."""
 
 
 class Replay:
@@ -48,12 +55,17 @@ class Replay:
         self.scenario = place_attackers(config, self.generator)
         excluded = {WITHDRAWING_BANK, *self.scenario.attacker_names}
         self.remaining_banks = [bank for bank in self.generator.profiles if bank not in excluded]
+        self.bank_configs: dict[str, BankConfig] = {}
+        """Of remaining_banks."""
         self.days: list[DaySample] = []
         self.events: dict[str, int] = {}
         self.held_file_banks: tuple[str, ...] = ()
 
     async def run(self, session: FaultSession) -> None:
         observer = session.observer
+        self.bank_configs = {
+            bank: session.cluster.bank_configs[bank] for bank in self.remaining_banks
+        }
         await observer.wait_until(
             "release", lambda: observer.state.release, SETTLING_TIMEOUT_SECONDS
         )
@@ -66,13 +78,17 @@ class Replay:
                 {bank for item in observer.statuses.values() for bank in item.rejected_data_banks}
             )
         )
-        for bank in self.remaining_banks:
-            await export_release(session.cluster.bank_configs[bank], self.get_model_directory(bank))
+        for bank, config in self.bank_configs.items():
+            await export_release(config, self.get_model_directory(bank))
 
     async def _wait_for_last_release(self, session: FaultSession) -> None:
-        """The banks have imported the last files, and a lap that began afterwards is released."""
+        """The banks have trained on the last files, and a release has followed."""
         observer = session.observer
-        await asyncio.sleep(IMPORT_SECONDS + self.config.day_seconds)
+        async with asyncio.timeout(SETTLING_TIMEOUT_SECONDS):
+            for config in self.bank_configs.values():
+                while not await asyncio.to_thread(_has_current_local_model, config):
+                    await asyncio.sleep(1)
+        await asyncio.sleep(self.config.day_seconds)  # The interval between laps.
         length = observer.state.length
         await observer.wait_until(
             "release of the last day",
@@ -110,11 +126,16 @@ class Replay:
             max(count_bytes(cluster.get_state_directory(name)) for name in names)
             for names in (cluster.replica_configs, cluster.bank_configs)
         )
+        object_bytes = max(
+            count_bytes(cluster.get_state_directory(name) / "objects")
+            for name in cluster.replica_configs
+        )
         return DaySample(
             day=day,
             turn_count=state.tip.height,
             release_id=state.release.id if state.release else None,
             replica_bytes=replica_bytes,
+            replica_object_bytes=object_bytes,
             bank_bytes=bank_bytes,
             model_id=model_id,
             new_pattern_recall=recall,
@@ -181,6 +202,15 @@ class Replay:
         self.events[name] = len(self.days)
 
 
+def _has_current_local_model(config: BankConfig) -> bool:
+    """The job has a low priority, so it can lag by several of the replay's days."""
+    if has_unexamined_files(config, load_bank_settings(config).data_schema):
+        return False
+    manifest, model = load_manifest(config.state_directory), load_local_model(config)
+    key = manifest and manifest.compute_data_key(config.label_delay_days)
+    return model is not None and model.source_key == key
+
+
 def run_replay(directory: Path, config: ReplayConfig) -> ReplayReport:
     """Run a new ring in directory through config.day_count days, and write REPORT_FILE there."""
     if (directory / CHARTER_FILE).exists():
@@ -192,13 +222,16 @@ def run_replay(directory: Path, config: ReplayConfig) -> ReplayReport:
     spec = create_replay_spec(directory, config, generator, replay.deliveries)
     faults = run_scenario(directory, spec, replay.run)
     trigger = generator.transactions.triggers[replay.scenario.trigger_name]
+    test_row_count = TEST_DAY_COUNT * config.daily_row_count
     report = ReplayReport(
         config=config,
         events=replay.events,
         days=replay.days,
         banks={
-            bank: measure_bank(generator, bank, replay.get_model_directory(bank), trigger)
-            for bank in replay.remaining_banks
+            bank: measure_bank(
+                generator, bank, item, replay.get_model_directory(bank), trigger, test_row_count
+            )
+            for bank, item in replay.bank_configs.items()
         },
         held_file_banks=replay.held_file_banks,
         faults=faults,

@@ -3,13 +3,14 @@
 from collections.abc import Iterator
 
 from ringvet.bench.faults.scenarios import FaultReport
-from ringvet.bench.year.measurements import BankQuality, DaySample
+from ringvet.bench.year.measurements import DaySample
+from ringvet.bench.year.quality import BankQuality
 from ringvet.bench.year.workload import ReplayConfig
 from ringvet.protocol.document import Document
 from ringvet.simulation.generators.daily import Calendar
 
 REPORT_FILE = "year.json"
-PERIOD_COUNT = 6
+PERIOD_COUNT = 12
 TARGET_PATTERN_RECALL = 0.8
 
 
@@ -34,9 +35,9 @@ class ReplayReport(Document):
         size = -(-len(self.days) // PERIOD_COUNT)
         periods = [self.days[index : index + size] for index in range(0, len(self.days), size)]
         yield f"turns in the lineage, every {size} days: {[i[-1].turn_count for i in periods]}"
-        for role in ("replica", "bank"):
-            peaks = [max(getattr(day, f"{role}_bytes") for day in item) for item in periods]
-            yield f"{role} disk, peak MB in each {size} days: {[round(i / 1e6) for i in peaks]}"
+        for name in ("replica_bytes", "replica_object_bytes", "bank_bytes"):
+            peaks = [round(max(getattr(day, name) for day in item) / 1e6, 1) for item in periods]
+            yield f"{name}, peak in millions in each {size} days: {peaks}"
         model_ids = [day.model_id for day in self.days]
         yield (
             f"live scorer: {len(set(model_ids) - {None})} models, "
@@ -53,9 +54,5 @@ class ReplayReport(Document):
             "never" if delay is None else f"after {delay * self.config.day_seconds:.0f} s"
         )
         for bank, item in self.banks.items():
-            yield (
-                f"{bank}: PR-AUC {item.pr_auc:.3f} (alone {item.own_pr_auc:.3f}), recall "
-                f"{item.recall:.0%} (alone {item.own_recall:.0%}), "
-                f"attack success {item.attack_success:.0%}"
-            )
+            yield f"{bank}: {item.describe()}"
         yield f"banks with held files: {', '.join(self.held_file_banks) or 'none'}"
