@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
+import numpy as np
 import torch
 from pydantic import Field
 from torch import Tensor
@@ -68,6 +69,8 @@ class StoredLocalModel:
     """The list_added_columns of its schema."""
     recent_rows: Tensor | None = None
     """The newest rows that are not known to be fraud. None in a file from before 0.5.0."""
+    data_period: tuple[int, int] | None = None
+    """The Unix times of its oldest and newest row. None without a time column, or before 0.5.0."""
 
 
 def list_added_columns(schema: Schema) -> dict[str, str]:
@@ -95,6 +98,8 @@ def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
     model = train_local_model(dataset, schema.level_counts, config.thread_count or 1)
     rows, labels = select_calibration_rows(bank_rows.create_settled_dataset())
     recent_index, recent_rows = bank_rows.select_recent(RECENT_ROW_COUNT)
+    times = bank_rows.index.filter(is_superseded=False)["unix_seconds"]
+    has_times = len(times) and any(item.kind == "time" for item in schema.founding_schema.columns)
     return encode_private_file(
         header,
         model=None if model is None else model.to_bytes(),
@@ -102,6 +107,7 @@ def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
         labels=labels.numpy(),
         recent_rows=recent_rows[~recent_index.select(IS_FRAUD).to_series().to_numpy()],
         profile=bank_rows.summary.profile.to_bytes(),
+        period=np.array([times.min(), times.max()], np.int64) if has_times else None,
     )
 
 
@@ -138,6 +144,7 @@ def load_local_model(config: BankConfig) -> StoredLocalModel | None:
         header.input,
         header.added_columns,
         torch.from_numpy(arrays["recent_rows"]) if "recent_rows" in arrays else None,
+        tuple(arrays["period"].tolist()) if "period" in arrays else None,
     )
 
 

@@ -167,7 +167,9 @@ def evaluate_release(
 
 @app.command("export")
 def export_release(
-    output: Annotated[Path, typer.Option(help="Directory for model.safetensors.")] = Path("model"),
+    output: Annotated[
+        Path, typer.Option(help="Directory for model.safetensors and model-card.md.")
+    ] = Path("model"),
     release_id: ReleaseOption = None,
     config: ConfigOption = None,
     allow_no_floor: Annotated[

@@ -5,11 +5,9 @@ from typing import Literal, NamedTuple
 from ringvet.protocol.summary import AttemptSummary, LedgerSummary
 from ringvet.vetting.bank_quality import PREVALENCE
 from ringvet.vetting.context import Quality
-from ringvet.vetting.quality import summarize_quality
+from ringvet.vetting.quality import MIN_USABLE_RECALL, summarize_quality
 
 CHARTED_RELEASE_COUNT = 60
-MIN_USABLE_RECALL = 0.1
-"""At 1% false positives, where random scores have a recall of 1%."""
 NEAR_CHANCE_WARNING = (
     f"its backbone finds under {MIN_USABLE_RECALL:.0%} of the fraud at 1% false positives, where "
     "random scores find 1%. Check the labels and the schema."

@@ -153,7 +153,7 @@ def export_model(
     input_options: InputOptions = DEFAULT_INPUT_OPTIONS,
     profile: TrainingProfile | None = None,
     ensemble: SerializedEnsemble | None = None,
-) -> None:
+) -> Manifest:
     """Write the model to directory as one file, atomically replacing any earlier export."""
     from ringvet.model.weights import compute_weights_digest
 
@@ -185,6 +185,7 @@ def export_model(
         _MODEL_ID_KEY: manifest.identity.model_id,
     }
     write_atomically(directory / MODEL_FILE_NAME, safetensors.numpy.save(tensors, metadata), 0o600)
+    return manifest
 
 
 def load_model(directory: Path, device: str = "cpu") -> ScoringModel:

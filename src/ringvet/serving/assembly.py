@@ -2,7 +2,7 @@
 
 import asyncio
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import structlog
@@ -37,6 +37,7 @@ from ringvet.model.weights import Weights, count_parameters, deserialize_weights
 from ringvet.protocol.document import compute_digest
 from ringvet.serving.alert_labels import describe_flood, measure_floods
 from ringvet.serving.calibration_cache import calibrate_ensemble
+from ringvet.serving.model_card import CardFacts, fetch_audit, write_model_card
 from ringvet.serving.release_download import (
     ReleaseUnavailableError,
     Selection,
@@ -79,6 +80,7 @@ class Release:
     """The options with which the local model's rows were read, if they are not input_options."""
     no_floor_reason: str | None = None
     """Why the model has no floor, although the consortium's policy provides for one."""
+    card_facts: CardFacts = field(default_factory=CardFacts)
 
     def build_model(self, device: str) -> ScoringModel:
         config, schema = self.settings.model, self.settings.data_schema
@@ -103,11 +105,15 @@ def configure_scoring_threads(config: BankConfig) -> None:
 
 
 async def load_release(
-    config: BankConfig, release_id: int | None = None, expert_directory: Path | None = None
+    config: BankConfig,
+    release_id: int | None = None,
+    expert_directory: Path | None = None,
+    is_exported: bool = False,
 ) -> Release:
     """Return a bank's model after a linearizable check that none of its parts is flagged.
 
     expert_directory replaces the bank's own cache of experts, so that simulated banks share one.
+    is_exported also reads the release's audit, for the model card.
     """
     async with create_client(config) as client:
         state = await client.get_state()
@@ -125,6 +131,10 @@ async def load_release(
                     raise
                 continue
             backbone = await _load_backbone(config, settings, client, selection, parts[0])
+            facts = CardFacts(state)
+            if is_exported and backbone.id is not None:
+                facts = replace(facts, audit=await fetch_audit(client, state, backbone.id))
+            backbone = replace(backbone, card_facts=facts)
             release = await asyncio.to_thread(
                 _assemble_model, config, backbone, selection, parts[1]
             )
@@ -300,7 +310,9 @@ def _add_ensemble(
     if local.input and local.input != config.input:
         options = local.input.attach_format(release.input_options.stored_format)
         release = replace(release, training_options=options)
-    return _correct_floods(config, replace(release, ensemble=ensemble, profile=profile))
+    facts = replace(release.card_facts, data_period=local.data_period)
+    release = replace(release, ensemble=ensemble, profile=profile, card_facts=facts)
+    return _correct_floods(config, release)
 
 
 def remove_backbone(config: BankConfig, release: Release) -> Release:
@@ -308,6 +320,7 @@ def remove_backbone(config: BankConfig, release: Release) -> Release:
     assert release.ensemble is not None
     provenance = {key: release.provenance[key] for key in ("run_id", "bank")}
     parts = Release(release.settings, release.input_options, release.profile, provenance, ())
+    parts = replace(parts, card_facts=CardFacts(release.card_facts.state))
     experts, calibration = dict(release.ensemble.experts), release.ensemble.calibration
     return _add_ensemble(config, parts, experts, calibration.malicious_count)
 
@@ -337,7 +350,7 @@ async def export_release(
 
     With require_floor, a model without a floor raises NoFloorError and is not written.
     """
-    release = await load_release(config, release_id, expert_directory)
+    release = await load_release(config, release_id, expert_directory, is_exported=True)
     check_end_layer_serialization(release.settings.model, release.settings.data_schema.level_counts)
     ensemble = release.ensemble
     # The floor's consensus is the mean of the experts ranked 2k + 1 to 3k.
@@ -368,7 +381,7 @@ async def export_release(
 
 
 def write_export(release: Release, directory: Path) -> None:
-    export_model(
+    manifest = export_model(
         directory,
         release.settings.model,
         release.settings.data_schema,
@@ -380,3 +393,4 @@ def write_export(release: Release, directory: Path) -> None:
         release.profile,
         release.ensemble,
     )
+    write_model_card(directory, manifest, release.settings, release.card_facts, release.warnings)

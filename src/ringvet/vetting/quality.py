@@ -33,6 +33,8 @@ LEARNING_CURVE_EXPONENT = 0.25
 """A model of a share s of the banks may reach only s to this power of the whole ring's index."""
 MIN_RECALL = 0.05
 """At 1% false positives, where random scores have a recall of 0.01."""
+MIN_USABLE_RECALL = 0.1
+"""At the same rate. The dashboard and the model card advise against a release with less."""
 
 
 @dataclass(frozen=True)

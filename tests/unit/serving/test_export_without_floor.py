@@ -23,7 +23,7 @@ def create_release(expert_count):
 @pytest.fixture
 def export_to_tmp_path(tmp_path, monkeypatch):
     def export(release, require_floor):
-        monkeypatch.setattr(assembly, "load_release", lambda *_: asyncio.sleep(0, release))
+        monkeypatch.setattr(assembly, "load_release", lambda *_, **__: asyncio.sleep(0, release))
         asyncio.run(export_release(None, tmp_path, require_floor=require_floor))
 
     return export
