@@ -16,6 +16,7 @@ from ringvet.bank.background_training import BackgroundTrainer
 from ringvet.bank.end_layer_store import END_LAYER_DIRECTORY, EndLayerStore
 from ringvet.bank.experts.checks import check_experts
 from ringvet.bank.experts.training_jobs import ExpertFactory, create_honest_expert
+from ringvet.bank.metrics import export_metrics
 from ringvet.bank.prefetch import prefetch_deltas
 from ringvet.bank.private_seed import load_private_seed
 from ringvet.bank.pruned_end_layers import EndLayerBackups
@@ -180,4 +181,5 @@ async def _serve_ring(
                 )
                 await follower.adopt_changes()
 
-        await run_until_first_completes(view.run(), run_with_current_settings())
+        metrics = export_metrics(config, view, worker, lambda: follower.adopted.settings)
+        await run_until_first_completes(view.run(), run_with_current_settings(), metrics)

@@ -1,6 +1,7 @@
 """A bank's view of the ring, from whichever replica leads."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterable, Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -61,6 +62,10 @@ class RingView:
         self.context = b""
         self.expert_reviews: dict[str, ExpertReview] = {}
         """The reviews that await this bank's verdict, by the replica that assigned them."""
+        self.connected_replicas: set[str] = set()
+        """Those with an open stream, on which this bank has reported that it is ready."""
+        self.turn_counts = Counter[str]()
+        """This bank's turns whose decision this process saw: "accepted", or by RefusalReason."""
         self._senders: set[str] = set()
         """The replicas that have sent a snapshot and may still lead. Their terms are unordered."""
         self._heartbeat_intervals: dict[str, float] = {}
@@ -210,6 +215,7 @@ class RingView:
             data_status = self._data_status
             if not call.done():
                 await call.write(data_status)
+                self.connected_replicas.add(replica)
             await run_until_first_completes(
                 self._handle_events(replica, call, send_request),
                 self._report_data_status(replica, send_request, data_status),
@@ -217,6 +223,7 @@ class RingView:
         except asyncio.InvalidStateError:
             await call.read()  # A write to a finished call hides its status, which a read raises.
         finally:
+            self.connected_replicas.discard(replica)
             call.cancel()
 
     async def _handle_events(
@@ -307,7 +314,10 @@ class RingView:
         state.archive = CheckpointArchive()  # As in a snapshot, so that it does not grow.
         name = self._client.credentials.identity.name
         is_own = attempt and attempt.slot and attempt.slot.bank == name
+        if is_own and isinstance(entry.record, CheckpointAccepted):
+            self.turn_counts["accepted"] += 1
         if is_own and isinstance(record := entry.record, AttemptRefused):
+            self.turn_counts[record.reason] += 1
             logger.warning(
                 "turn_refused",
                 attempt_id=record.attempt_id,

@@ -126,6 +126,8 @@ class NodeConfig(ClientConfig):
     device: Device = "cpu"
     thread_count: PositiveInt | None = None
     """Threads for tensor operations. None is 1 for a small model, and else one for each core."""
+    metrics_address: Address | None = None
+    """Serves Prometheus metrics, without authentication. None opens no port."""
 
     def _load_role_credentials(self, role: Role) -> Credentials:
         credentials = Credentials.load(self.kit_directory, self.state_directory)
@@ -195,7 +197,6 @@ class ReplicaConfig(NodeConfig):
     bind_address: Address
     etcd_peer_bind_address: Address = _follow_port("bind_address", 1)
     etcd_client_bind_address: Address = _follow_port("bind_address", 2)
-    metrics_address: Address | None = None
     timeouts: Timeouts = Timeouts()
     limits: PeerLimits = PeerLimits()
     compares_speed: bool = True

@@ -1,15 +1,9 @@
 """Prometheus metrics of a replica. docs/monitoring.md lists them."""
 
 import asyncio
-from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, nullcontext
 from itertools import accumulate
 
-from prometheus_client import (
-    CollectorRegistry,
-    ProcessCollector,
-    start_http_server,
-)
 from prometheus_client.core import (
     CounterMetricFamily,
     GaugeMetricFamily,
@@ -19,7 +13,7 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 from prometheus_client.utils import floatToGoString
 
-from ringvet.consortium.config import split_address
+from ringvet.consortium.metrics_server import serve_metrics
 from ringvet.ledger.ledger import LedgerUnavailableError
 from ringvet.protocol.experts.listing import count_expert_statuses
 from ringvet.protocol.identity import Role
@@ -27,7 +21,6 @@ from ringvet.protocol.owed_turns import count_awaited_owed_turns
 from ringvet.replica.counters import PHASE_BUCKET_SECONDS
 from ringvet.replica.node import Replica
 from ringvet.replica.recovery import ReplicaLedger
-from ringvet.transport.channels import BindError
 
 SCRAPE_TIMEOUT_SECONDS = 5.0
 CATCH_UP_TIMEOUT_SECONDS = 2.0
@@ -35,11 +28,8 @@ CATCH_UP_TIMEOUT_SECONDS = 2.0
 
 class RingMetrics(Collector):
     def __init__(self, replica: Replica, ledger: ReplicaLedger) -> None:
-        self.registry = registry = CollectorRegistry()
         self._replica, self._log, self._ledger = replica, replica.log, ledger
         self._loop = asyncio.get_running_loop()
-        ProcessCollector(registry=registry)
-        registry.register(self)
 
     def collect(self) -> list[Metric]:
         """Called on the HTTP server's thread. The state is read on the event loop."""
@@ -165,19 +155,8 @@ class RingMetrics(Collector):
         return gauges
 
 
-@contextmanager
-def export_metrics(address: str | None, replica: Replica, ledger: ReplicaLedger) -> Iterator[None]:
+def export_metrics(
+    address: str | None, replica: Replica, ledger: ReplicaLedger
+) -> AbstractContextManager[None]:
     """Serve the metrics over HTTP on address, unless it is None. Enter before replica runs."""
-    if address is None:
-        yield
-        return
-    host, port = split_address(address)
-    try:
-        server, _ = start_http_server(port, host, RingMetrics(replica, ledger).registry)
-    except OSError as error:
-        raise BindError(f"cannot listen on metrics_address {address}: {error.strerror}") from error
-    try:
-        yield
-    finally:
-        server.shutdown()
-        server.server_close()
+    return serve_metrics(address, RingMetrics(replica, ledger)) if address else nullcontext()

@@ -244,6 +244,7 @@ class LocalCluster(Supervisor):
             input=spec.input_options.get(name, DEFAULT_INPUT_OPTIONS),
             device=spec.bank_device,
             thread_count=spec.bank_thread_count,
+            metrics_address=spec.metrics_addresses.get(name),
             **spec.row_options.get(name, {}),
         )
         save_config(config, kit.with_name("bank.toml"))
