@@ -22,6 +22,9 @@ $(BIN)/etcd: | .venv/.installed
 .venv/etcd-versions/%: | .venv/.installed
 	scripts/install-etcd $@ $*
 
+$(BIN)/promtool: | .venv/.installed
+	scripts/install-promtool $@
+
 $(BIN)/weed: | .venv/.installed
 	scripts/install-s3-server $@
 
@@ -32,7 +35,7 @@ $(BIN)/weed: | .venv/.installed
 demo: install
 	$(BIN)/ringvet demo
 
-test: install $(TEST_ETCD) $(BIN)/weed .venv/pandas
+test: install $(TEST_ETCD) $(BIN)/weed $(BIN)/promtool .venv/pandas
 	scripts/install-chromium
 	$(BIN)/python -m compileall -q src  # Tests start hundreds of processes, which may not write bytecode.
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadgroup -rfEs
