@@ -40,7 +40,7 @@ logger = structlog.get_logger()
 POLL_INTERVAL_SECONDS = 10.0
 GAUGE_DESCRIPTIONS = {
     "connected_replicas": "Replicas with an open stream.",
-    "ring_contact_timestamp_seconds": "When a replica last answered with a confirmed ledger.",
+    "ring_contact_timestamp_seconds": "When a majority last confirmed the ledger, or 0.",
     "release_timestamp_seconds": "When the current release was proposed. 0 without one.",
     "local_model_timestamp_seconds": "When the local model's training began.",
     "newest_row_timestamp_seconds": "The time of the newest stored transaction.",
@@ -95,7 +95,10 @@ class BankMetrics(Collector):
     ) -> None:
         self._config, self._view, self._get_settings = config, view, get_settings
         expiry = config.load_credentials().identity.expiry_unix_seconds
-        self._values: Values = {"certificate_expiry_timestamp_seconds": expiry}
+        self._values: Values = {
+            "certificate_expiry_timestamp_seconds": expiry,
+            "ring_contact_timestamp_seconds": 0,
+        }
         self._selection_digest: str | None = None
         self._budget_key: object = None
 

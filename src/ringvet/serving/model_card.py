@@ -82,8 +82,8 @@ def write_model_card(
         "Model": _describe_parts(manifest, release),
         "Data period": _describe_period(manifest, facts),
         "Quality": _describe_quality(release, facts.audit),
-        "Limits": _describe_limits(manifest, settings, warnings),
-        "Privacy budget": _describe_budget(settings, state),
+        "Limits": _describe_limits(manifest, settings, state, warnings),
+        "Privacy budget": _describe_budget(settings),
         "Contributors": _list_contributors(manifest, state, release),
     }
     blocks = [
@@ -178,7 +178,7 @@ def _describe_quality(release: Checkpoint | None, audit: ReleaseAudit | None) ->
 
 
 def _describe_limits(
-    manifest: Manifest, settings: LearningSettings, warnings: Sequence[str]
+    manifest: Manifest, settings: LearningSettings, state: RingState | None, warnings: Sequence[str]
 ) -> Iterator[str]:
     for warning in warnings:
         yield f"**Warning of this export:** {quote_text(warning)}"
@@ -192,19 +192,22 @@ def _describe_limits(
     else:
         yield "**The model has no floor,** so a backdoor could hide any fraud."
     yield _TURN_LIMITS[settings.turn_kind]
+    if state and state.amendments.enacted_id:
+        yield (
+            "The charter has been amended. Earlier turns and experts may have had another kind of "
+            "turn, privacy budget or settings than this card shows."
+        )
     yield "A part may have been flagged since the export. `ringvet model check` asks the ring."
     yield "Thresholds hold only for this model ID, and for rows that resemble this bank's."
-    yield "Quality was not measured for any group of customers, so the card shows no fairness."
+    yield "Fairness was not assessed: no figure is broken down by group of customers."
 
 
-def _describe_budget(settings: LearningSettings, state: RingState | None) -> Iterator[str]:
+def _describe_budget(settings: LearningSettings) -> Iterator[str]:
     if settings.has_experts:
         yield (
             f"Experts are differentially private, with epsilon {settings.ensemble.epsilon:g} and "
             f"delta {settings.ensemble.delta:g} for each row, over all experts of its bank."
         )
-        if state and state.amendments.enacted_id:
-            yield "An expert from before an amendment has the budget that applied at that time."
     yield (
         "The backbone, the end layers and the local model have no such guarantee, and can reveal "
         "training rows."
