@@ -244,6 +244,8 @@ def test_other_models_and_devices_keep_floating_point(changes):
 def test_older_processor_learns_the_same_update(name, features, expected, tmp_path):
     program = (
         "import runpy, sys, torch; tests = runpy.run_path(sys.argv[1]);"
+        # Neither processor has bfloat16 instructions, which PyTorch would find on this one.
+        "from ringvet.model import devices; devices.has_native_bfloat16 = lambda device: False;"
         f"assert tests['find_instruction_set']() == {expected!r};"
         "torch.save(tests['train_turn'](tests['BackboneTrainer'](tests['CONFIG'])), sys.argv[2])"
     )
