@@ -227,7 +227,8 @@ def test_paused_ring_shows_its_disconnected_banks(page):
     assert list_marked_banks(page, "disconnected") == list(absent_banks)
     assert page.inner_text("#activity .badge") == "paused, degraded"
     assert is_on_first_screen(page, ".notice:has-text('10 of 40 banks are not connected')")
-    page.click("nav >> text=Banks")
+    with page.expect_navigation():
+        page.click("nav >> text=Banks")
     page.fill("#bank-search", "disconnected")
     assert page.locator("#bank-table tr:visible a").all_inner_texts() == list(absent_banks)
     page.fill("#bank-search", "connected")

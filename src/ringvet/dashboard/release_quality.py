@@ -55,7 +55,7 @@ def assess_release(summary: LedgerSummary, is_vetted: bool) -> ReleaseAssessment
             "its audit ruled out a worse model.",
             quality,
         )
-    cause = "did not rule out a worse model" if quality else "measured no quality"
+    cause = "had no earlier release or too few rows" if quality else "measured no quality"
     detail = f"its quality is not established. Its audit {cause}; run `ringvet bank evaluate`."
     if release.shortfall:
         detail = f"it is below a flagged release. Its {release.shortfall}."
