@@ -115,6 +115,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [The scoring server](scoring-server.md)
 - [Following the ring](following-the-ring.md)
 - [The speed of `predict` and `bank export`](scoring-speed.md)
+- [The model card, and metrics at banks](model-card-and-bank-metrics.md)
 
 ## Training speed
 
