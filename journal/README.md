@@ -140,5 +140,6 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [The procedures of docs/operations.md as tests](operations-procedures.md)
 - [Replaying a year](year-replay.md)
 - [One benchmark command for many machines](ring-benchmark.md)
+- [Measurements of earlier versions](earlier-measurements.md)
 - [Measuring the three-part score](ensemble-benchmarks.md)
 - [Synthetic data](synthetic-data.md)

@@ -2,7 +2,7 @@
 
 Figures here are single runs on tuning seed 0 with 40 banks, on loaded machines, unless stated.
 "ASR" is attack success in percent at the four releases of a run. The reported figures, on other
-seeds, are in `docs/defence-results.md`.
+seeds, are in [earlier-measurements.md](earlier-measurements.md).
 
 ## Problem
 

@@ -35,6 +35,6 @@ sequences of releases. The slow decline has no planted bug on a live ring. The s
   member started in time. It was dropped as flaky, so `test_torn_record_and_an_old_disk_lose_no_entry` is still the only guard.
 
 **Not closed.** The exemption of cold starts from P8, skips pooled by bank, key rotation, the privacy budget, lying panels, clock
-skew, and fold snapshots in the standard runs. See [Limits](../docs/fault-testing.md#limits).
+skew, and fold snapshots in the standard runs. See [Limits](../benchmarks/README.md#what-the-checker-cannot-see).
 
 **Cost.** The new tests take 150 s on one worker, and took 260 s on 2 cores, both at a load average of about 115 on 32 cores.

@@ -7,7 +7,7 @@ undocumented calls, against 0.14 ms for LightGBM. 64 rows took hardly longer tha
 operations of polars, torch and LightGBM. `predict` reached 65,000 to 75,000 rows/s on 8 cores, and spent 2.5 s on imports.
 
 Unless marked, figures here are from one core of a busy Ice Lake Xeon, with the `transactions` generator (26 columns), 240 experts and a
-local model of 600 trees. They vary by up to a factor of 2 with the machine's load. [performance.md](../docs/performance.md#scoring) has idle ones.
+local model of 600 trees. They vary by up to a factor of 2 with the machine's load. [results.md](../docs/results.md#scoring-speed) has idle ones.
 
 ## Roofline
 

@@ -88,7 +88,7 @@ The system was still changing, so no single commit has had every run.
 With 2 of 20 banks dead, a lap took 13% longer per live bank (0.204 s against 0.231 s, three
 alternating pairs, loaded machine), and the target is 10%. A dead bank is skipped four times a lap,
 and each skip built the vetting history and asked the policy for rollbacks before it appended its
-record. A skip now does neither. The current figure, in `docs/fault-testing.md`, is from an idle
+record. A skip now does neither. The current figure, in [earlier-measurements.md](earlier-measurements.md), is from an idle
 machine, so the fix's own gain was not isolated.
 
 ## Separate machines
@@ -144,7 +144,7 @@ commit 3775c46. On bb4e876 and 7450809, six shorter runs of `simulate --faults a
 1,040 turns) had no
 violation. Resources are medians per process, in the second and in the last quarter of the run. Faults restart
 processes often, which can hide a slow leak. These runs do not measure the defence: of the attacker's
-roughly 470 four-step turns, most were accepted. See [defence-results.md](../docs/defence-results.md).
+roughly 470 four-step turns, most were accepted. See [earlier-measurements.md](earlier-measurements.md).
 
 ### Separate machines
 
@@ -312,7 +312,7 @@ I had suspected the compression of old evidence of slowing a restart. It adds 3 
 
 Two claims had no measurement. The rule that restarted replicas wait for each other had only met SIGKILL, which keeps
 the page cache. That an audit after a flag uses the flagged release's panel, also under a new leader, had only been
-checked by reading. Three runs at 87ab69e found no fault in the product. `docs/fault-testing.md` has the one on
+checked by reading. Three runs at 87ab69e found no fault in the product. [earlier-measurements.md](earlier-measurements.md) has the one on
 seven virtual machines. The other two were `ringvet bench faults --faults 250 --turns 600`, on 32 cores that other
 jobs kept busy:
 
@@ -518,7 +518,7 @@ the upload. Only the third run waited for every author's decision, as E5 describ
 
 Since the previous check, the system had gained ledger version 3, the fold snapshot, compressed downloads, fixed-point
 weights, the routed backbone and NumPy steps. The check ran on 4bc306d, and the run with slow audits on c549683. Each run was made
-once. [docs/fault-testing.md](../docs/fault-testing.md#random-faults) has the figures: 1,351 faults in five runs, and no violation by
+once. [earlier-measurements.md](earlier-measurements.md#random-faults) has the figures: 1,351 faults in five runs, and no violation by
 the checker or by a separate script that compares the clients' record with the ledger. The 68 scenario tests of privacy,
 acknowledged entries, admission, recovery, audits and idle training passed too.
 

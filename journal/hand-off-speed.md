@@ -6,7 +6,7 @@ Once a turn takes seconds, the hand-off is a fifth of it, or half of a short tur
 with the routed preset, a committee of 7, 1 Gbit/s and 30 ms. **Neither was reached. The median was halved.** [hand-off.md](hand-off.md) has the earlier work.
 
 Three alternating runs on an idle 32-core AMD EPYC with AVX2 only, which all 12 banks and 3 replicas shared
-([the command](../docs/performance.md#hand-off), seed 7101):
+([the command](earlier-measurements.md#hand-off), seed 7101):
 
 | | 28f442f | 61c3f8a8 |
 |---|---|---|

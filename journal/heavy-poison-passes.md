@@ -21,7 +21,7 @@ Nearly every search found the trigger, and most misses scored 0.7 to 1.0.
 
 **It is a partial fix, and the bug is open** at 16 steps, in full-size turns and against 8 times the steps.
 
-A verdict also scores how far the extreme trigger [lowers both classes](../docs/defence-results.md#suppression). The evidence,
+A verdict also scores how far the extreme trigger [lowers both classes](earlier-measurements.md#suppression). The evidence,
 the limits and all formats are unchanged. Both columns below include the reverted fix for [a legitimate category](bugs/legitimate-category-refused.md).
 The first row was measured again without it, and is the same.
 

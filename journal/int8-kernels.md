@@ -90,7 +90,7 @@ The leader waited for the bank only 0.2 s a turn, so it is the limit. A later ve
 threads and **13.9 and 15.5 s** with 8. In a third run the host withheld about ten cores on average, and the turns took 70.7 and 9.6 s with 24 threads.
 
 The paired comparison is of 28f442f (0.4.0) and 9179e7e, with seed 7301, in three alternating runs on a 32-core EPYC with only AVX2.
-It measures all changes between them, not only these kernels. [performance.md](../docs/performance.md#against-version-040) has the phases.
+It measures all changes between them, not only these kernels. [earlier-measurements.md](earlier-measurements.md#against-version-040) has the phases.
 
 | Run | Both turns of 0.4.0, s | Both turns of 9179e7e, s | The whole command, s |
 |---:|---|---|---|

@@ -1,7 +1,7 @@
 # Scaling that keeps the tails
 
 Figures are PR-AUC of a ring without vetting on tuning seeds 0 to 3, unless stated. Runs of one
-setting differ by about 0.01. The reported figures are in `docs/quality.md`.
+setting differ by about 0.01. The reported figures are in `docs/results.md`.
 
 ## Problem
 

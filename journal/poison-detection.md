@@ -2,7 +2,7 @@
 
 Tuning runs use seeds 0-3, the small model and one process per ring. Most cells are one or two
 seeds, and two runs of the same setting differ by about 1 point of PR-AUC and several points of
-attack success, so only large differences mean anything. `docs/defence-results.md` has the figures
+attack success, so only large differences mean anything. [earlier-measurements.md](earlier-measurements.md) has the figures
 on seeds that were not tuned on. Repair has its own entry, `backdoor-repair.md`.
 
 ## The problem

@@ -9,7 +9,7 @@ poisoned file added 9 points against 0, and one ring rolled back to its first tu
 
 The first two held with vetting unchanged. The third held within noise for `low_rate`, `poisoned_file` and
 `hidden_wide`, and was missed for attacks on the routing until the backbone got [two paths](#two-paths).
-[The results](../docs/defence-results.md#routed-preset) have today's tables. The misses before that change, in points added to
+[The results](earlier-measurements.md#routed-preset) have the tables of 0.4.0. The misses before that change, in points added to
 `fraud_score` at 0.1% false positives:
 
 | Attack | Routed | Small | Seeds |

@@ -44,5 +44,5 @@ Epsilon is 0.01 up to 1M rows, and falls with the square of the row count to 1e-
 through both presets' settings. That gives up part of Adam's lead on Sparkov. From 10M rows nothing changes, because
 `regional` [needs Adam](routed-backbone.md). Between the two sizes, only 4M rows were measured.
 
-[Quality](../docs/results.md#backbones) and [attacks](../docs/defence-results.md#routed-preset) were then measured on other
+[Quality](../docs/results.md#backbones) and [attacks](earlier-measurements.md#routed-preset) were then measured on other
 seeds, with both paths. Commit e5e0777 has the attack tables of the earlier optimizer.

@@ -74,4 +74,4 @@ Five of those turns went to a panel, against none. `low_rate` at 16 steps adds w
 `fraud_score` at 0.1% against 17.0, with a standard error of 4. A ring of 10 banks still accepts one of three `heavy`
 turns of 32 steps, so that test remains an expected failure.
 
-[The results](../docs/defence-results.md#short-turns) have the routed preset's rings on other seeds.
+[The results](earlier-measurements.md#short-turns) have the routed preset's rings on other seeds.

@@ -11,7 +11,7 @@ publication and the replicas' links hold with 1,000 banks? Either ring needs abo
 Each run had 13 AMD EPYC virtual machines with 8 cores, 32 GiB, bfloat16 and VNNI: 3 for the replicas, of which the leader uses 7 threads,
 and 10 for the banks. **Their hosts are shared, and at times took over half of a machine's time.** Their traffic crosses tunnels that use their cores, and one connection carried 430 to
 680 Mbit/s. Each column is one run, so a difference under a quarter says nothing about the code.
-[benchmarks.md](../docs/benchmarks.md#where-the-time-went) defines the measures.
+[benchmarks/README.md](../benchmarks/README.md#where-the-time-went) defines the measures.
 
 ```sh
 ringvet bench ring --machines ... --model routed --banks 240 --rows 2000000 --zipf 0 --malicious-banks 24 \

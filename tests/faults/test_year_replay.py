@@ -1,4 +1,4 @@
-"""The replay at its smallest. docs/fault-testing.md has the figures of a whole year."""
+"""The replay at its smallest. docs/results.md has the figures of a whole year."""
 
 import re
 

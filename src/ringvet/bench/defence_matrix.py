@@ -1,4 +1,4 @@
-"""The full table and the plot of every attack and policy. See docs/defence-results.md."""
+"""The full table and the plot of every attack and policy. See benchmarks/README.md."""
 
 import itertools
 from collections.abc import Sequence
@@ -89,7 +89,8 @@ def format_matrix(comparisons: Sequence[Comparison]) -> str:
     introduction = (
         "# Defence matrix\n\nWritten by `ringvet bench defence --report-only --matrix FILE`. A "
         "score's columns are the points of\nattack success above the attacker-free run: mean of "
-        "the seeds / worst seed.\n[defence-results.md](defence-results.md) explains the others.\n\n"
+        "the seeds / worst seed.\n"
+        "[The method](../benchmarks/README.md#the-matrix) explains the others.\n\n"
     )
     return introduction + "".join(
         format_section(ring, list(itertools.starmap(format_row, attacks.items())))

@@ -20,7 +20,7 @@ from ringvet.transport.pool import ReplicaPool
 from ringvet.transport.versions import describe_call_error
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
-# Just outside the slowest link in docs/performance.md: 100 Mbit/s at 80 ms.
+# Just outside the slowest supported link: 100 Mbit/s at 80 ms.
 _MIN_BITS_PER_SECOND = 80e6
 _MAX_ROUND_TRIP_SECONDS = 0.1
 # Verification codes of OpenSSL, from x509_vfy.h.

@@ -55,7 +55,7 @@ class ModelConfig(Document):
     """Gradients below this size are not normalised, so a large value gives SGD with momentum.
     Weights that a bank's rows hardly use then hardly move."""
     mixed_precision: bool = False
-    """Permit int8 in the branches and bfloat16, on devices that have them (docs/performance.md)."""
+    """Permit int8 in the branches and bfloat16, on devices that have them."""
     cut_encoding: CutEncoding = "float32"
     """The wire format of activations and gradients."""
     delta_bit_count: DeltaBitCount = 4

@@ -1,1 +1,1 @@
-"""Seeded fault injection into a local cluster. See docs/fault-testing.md."""
+"""Seeded fault injection into a local cluster. See benchmarks/README.md."""

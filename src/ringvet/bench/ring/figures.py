@@ -1,4 +1,4 @@
-"""The result of a ring benchmark. docs/benchmarks.md defines each figure."""
+"""The result of a ring benchmark. benchmarks/README.md defines each figure."""
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence

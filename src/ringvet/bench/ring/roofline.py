@@ -1,4 +1,4 @@
-"""Lower bounds on a turn and a hand-off, from measured hardware. See docs/benchmarks.md."""
+"""Lower bounds on a turn and a hand-off, from measured hardware. See benchmarks/README.md."""
 
 import time
 from collections.abc import Callable, Iterable

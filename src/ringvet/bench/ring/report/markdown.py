@@ -1,4 +1,4 @@
-"""The report's tables. docs/benchmarks.md defines their columns."""
+"""The report's tables. benchmarks/README.md defines their columns."""
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
