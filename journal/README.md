@@ -26,6 +26,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [Limiting what a bank downloads](download-limit.md)
 - [A ledger that can gain fields](ledger-evolution.md)
 - [The protocol version](protocol-version.md)
+- [Dashboard pages, and a refresh in place](dashboard-pages.md)
 
 ## Storage and recovery
 
