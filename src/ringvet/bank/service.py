@@ -35,6 +35,7 @@ from ringvet.data.dataset import Dataset
 from ringvet.model.codec.delta import compile_codec
 from ringvet.model.exception_rules.description import describe_rules
 from ringvet.model.frozen_backbone import compile_frozen_backbone
+from ringvet.model.linear import limit_kernel_caches
 from ringvet.model.schedule import MIN_LARGE_BATCH_ROW_COUNT
 from ringvet.model.sessions.optimizer import verify_adam_kernel
 from ringvet.model.sessions.preloading import load_step_kernels
@@ -89,6 +90,8 @@ async def _serve_ring(
     settings, seed = load_bank_settings(config), load_end_layer_seed(config.kit_directory)
     await _create_state_directories(config.state_directory)
     private_seed = load_private_seed(config.state_directory, credentials)
+    if not settings.model.routed_layer_count:  # Branches reuse hundreds of kernels.
+        limit_kernel_caches()
     set_thread_count(settings.model, config.thread_count, settings.training.batch_row_count)
     reserve_threads()
     verify_adam_kernel()

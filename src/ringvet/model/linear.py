@@ -4,6 +4,7 @@ PyTorch sends them to MKL, which does not use AVX-512 on AMD processors. oneDNN 
 as fast there.
 """
 
+import os
 from functools import cache
 from typing import Any, Literal
 
@@ -12,6 +13,17 @@ from torch import Tensor, nn
 
 # Below this many multiplications, oneDNN's call overhead exceeds its gain.
 _MIN_MULTIPLICATION_COUNT = 2_000_000
+KERNEL_CACHE_CAPACITY = 64
+
+
+def limit_kernel_caches() -> None:
+    """Call before the first product. PyTorch and oneDNN each cache 1,024 kernels by default.
+
+    A kernel takes about 0.6 MB, and each row count has its own, so verdicts and audits would fill
+    a gigabyte with kernels that they use once.
+    """
+    for name in ("LRU_CACHE_CAPACITY", "ONEDNN_PRIMITIVE_CACHE_CAPACITY"):
+        os.environ.setdefault(name, str(KERNEL_CACHE_CAPACITY))
 
 
 def _prefers_onednn(inputs: Tensor, weight: Tensor) -> bool:
