@@ -373,14 +373,15 @@ async def export_release(
             "--allow-no-floor."
         )
     reach_failpoint("bank.before_export")
-    write_export(release, directory)
+    warnings = write_export(release, directory)
     logger.info(
         "release_exported", checkpoint_id=release.id, digest=release.provenance.get("digest")
     )
-    return release
+    return replace(release, warnings=(*release.warnings, *warnings))
 
 
-def write_export(release: Release, directory: Path) -> None:
+def write_export(release: Release, directory: Path) -> tuple[str, ...]:
+    """Write the model and its card. Return the warnings of write_model_card."""
     manifest = export_model(
         directory,
         release.settings.model,
@@ -393,4 +394,6 @@ def write_export(release: Release, directory: Path) -> None:
         release.profile,
         release.ensemble,
     )
-    write_model_card(directory, manifest, release.settings, release.card_facts, release.warnings)
+    return write_model_card(
+        directory, manifest, release.settings, release.card_facts, release.warnings
+    )

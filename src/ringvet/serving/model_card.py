@@ -1,8 +1,10 @@
 """The Markdown file that describes an export to those who approve or audit it. Nothing reads it."""
 
+import os
 import re
 import textwrap
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -21,6 +23,7 @@ from ringvet.vetting.context import Quality
 from ringvet.vetting.quality import MIN_USABLE_RECALL, summarize_quality
 
 CARD_FILE_NAME = "model-card.md"
+_TITLE_PATTERN = re.compile(rb"# Model card of [0-9a-f]{16}\n\nThis model scores transactions")
 
 _TURN_LIMITS = {
     "split": "Turns are split: the leading replica can recover every training label and most "
@@ -67,15 +70,32 @@ async def fetch_audit(client: RingClient, state: RingState, release_id: int) -> 
     return None
 
 
+def delete_model_card(directory: Path) -> bool:
+    """Delete a card that ringvet wrote. Return False if another file has its name, and stays."""
+    path = directory / CARD_FILE_NAME
+    with suppress(OSError):
+        if path.is_file() and not path.is_symlink() and _TITLE_PATTERN.match(path.read_bytes()):
+            path.unlink()
+    return not os.path.lexists(path)
+
+
 def write_model_card(
     directory: Path,
     manifest: Manifest,
     settings: LearningSettings,
     facts: CardFacts,
     warnings: Sequence[str],
-) -> None:
-    """Call once the export is written. A failure leaves no card of an earlier export."""
-    (path := directory / CARD_FILE_NAME).unlink(missing_ok=True)
+) -> tuple[str, ...]:
+    """Call once the export is written. A failure leaves no card of an earlier export.
+
+    Return a warning instead of replacing a user's file.
+    """
+    path = directory / CARD_FILE_NAME
+    if not delete_model_card(directory):
+        return (
+            f"the export has no model card, because {path} exists and ringvet did not write it. "
+            "Rename that file and export again.",
+        )
     release_id, state = manifest.release.get("checkpoint_id"), facts.state
     release = state.checkpoints[int(release_id)] if state and release_id else None
     sections = {
@@ -100,6 +120,7 @@ def write_model_card(
         values["rules"] = state.rules.model_dump(mode="json", exclude_none=True)
     blocks += ["## Settings", textwrap.indent(tomli_w.dumps(values), "    ")]
     write_atomically(path, "\n\n".join(blocks).encode(), PRIVATE_FILE_MODE)
+    return ()
 
 
 def quote_text(value: object) -> str:

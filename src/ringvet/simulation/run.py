@@ -44,7 +44,7 @@ from ringvet.protocol.records import CandidateSealed, CommandApplied, RingPaused
 from ringvet.protocol.state import RingState
 from ringvet.protocol.summary import LedgerSummary
 from ringvet.serving.assembly import export_release
-from ringvet.serving.model_card import CARD_FILE_NAME
+from ringvet.serving.model_card import delete_model_card
 from ringvet.serving.release_download import select_parts
 from ringvet.simulation.amendments import advance_amendment
 from ringvet.simulation.cluster import ClusterSpec, LocalCluster
@@ -341,7 +341,7 @@ def _list_sealed_ids(ledger_lines: Sequence[bytes], digest: str) -> list[int]:
 
 
 def _delete_model(path: Path) -> None:
-    (path / CARD_FILE_NAME).unlink(missing_ok=True)
+    delete_model_card(path)
     (path / MODEL_FILE_NAME).unlink()
     with suppress(OSError):  # It may be a link, or hold a user's files.
         path.rmdir()

@@ -103,6 +103,32 @@ def test_facts_of_the_card_do_not_change_the_export(ring, tmp_path):
     assert "could not be read" in (tmp_path / "second" / CARD_FILE_NAME).read_text()
 
 
+def test_second_export_replaces_the_card(ring, tmp_path):
+    first_card = export_card(create_release(ring), tmp_path)
+
+    assert write_export(create_release(ring, seed=1), tmp_path) == ()
+    card = (tmp_path / CARD_FILE_NAME).read_text()
+    assert load_manifest(tmp_path).identity.model_id in card and card != first_card
+    assert model_card.delete_model_card(tmp_path) and not (tmp_path / CARD_FILE_NAME).exists()
+
+
+@pytest.mark.parametrize("kind", ["file", "link", "directory"])
+def test_users_own_card_is_kept(ring, tmp_path, kind):
+    path, text = tmp_path / CARD_FILE_NAME, "# Model card of our fraud model\n\nApproved.\n"
+    if kind == "link":
+        path.symlink_to("approval.md")
+    elif kind == "directory":
+        path.mkdir()
+        path /= "approval.md"
+    path.write_text(text)
+
+    (warning,) = write_export(create_release(ring), tmp_path)
+
+    assert str(tmp_path / CARD_FILE_NAME) in warning and load_manifest(tmp_path)
+    assert not model_card.delete_model_card(tmp_path)
+    assert path.read_text() == text
+
+
 def test_full_disk_leaves_no_card_of_the_replaced_export(ring, tmp_path, monkeypatch):
     def raise_disk_full(*_):
         raise DiskFullError("no space")
