@@ -38,6 +38,9 @@ Only the chosen one was built.
   which happens only at the machine that has its address.
 - The control `test_unsupervised_etcd_loses_acknowledged_entries` stopped losing entries with an old disk, because it restarted the replica after the copy.
   It now copies the disk of a paused member.
+- If a replica died between its two changes, and another lost its disk, the ring waited for `replica recover`: both empty members had one member too many
+  in `initial-cluster`, and the one that was no member kept the other from starting. A random fault run hit that. An empty member now takes the list from
+  a running peer's peer port, which answers without a quorum, and one that is not listed ranks last in the admission. The quorum's size is unchanged.
 
 ## The swapped directory
 
@@ -66,5 +69,3 @@ Seconds as the median (maximum) of 9 restarts of 3 ledger-only replicas on loopb
 
 - A process that is restored with its memory, and a copied disk that resumes beside its running original, are in the threat model.
 - The watch reports an entry a moment after the member has acknowledged it. A swap for a copy that lacks only that entry, with etcd's exit in the same moment, passes.
-- If a replica dies between its two changes, and then the quorum stops and another disk is emptied, the empty member's `initial-cluster` has one
-  member too many. By reading, the ring then waits for `replica recover`, which loses nothing with every replica up. It was not run.

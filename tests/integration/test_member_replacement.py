@@ -139,3 +139,23 @@ async def test_old_disk_with_a_removed_member_yields_to_a_lagging_member(
 
         await cluster.check_entries(cluster.names)
         assert (cluster.configs["b"].state_directory / "etcd.replaced").exists()
+
+
+@pytest.mark.parametrize("is_holder_restarted", [False, True])
+@run_in_event_loop
+async def test_ring_resumes_after_a_disk_is_lost_during_another_replicas_replacement(
+    tmp_path, monkeypatch, is_holder_restarted
+):
+    """b sorts before c among the empty members, and only c is still a member."""
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 3)
+        await interrupt_join(cluster, monkeypatch, "b")
+        await cluster.append("a")
+        await cluster.kill(names := "ac" if is_holder_restarted else "c")
+        cluster.replace_disk("c", "empty")
+
+        await cluster.start(f"b{names}")
+
+        await cluster.append("b")
+        await cluster.check_entries(cluster.names)
+        assert len(await list_member_ids(cluster)) == 3

@@ -5,14 +5,16 @@ import http.client
 import json
 import socket
 import ssl
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
+from typing import Any
 
 from ringvet.ledger.etcd_binary import EtcdVersion, EtcdVersionError
 from ringvet.ledger.etcd_settings import EtcdSettings
 from ringvet.ledger.ledger import LedgerUnavailableError
 
 REQUEST_TIMEOUT_SECONDS = 3.0
+_REQUEST_ERRORS = (OSError, http.client.HTTPException, ValueError, KeyError)
 
 
 def _bind_address(stack: ExitStack, key: str, address: str) -> str:
@@ -49,26 +51,38 @@ def resolve_bind_addresses(settings: EtcdSettings) -> EtcdSettings:
     return replace(settings, peer_bind_address=peer, client_bind_address=client)
 
 
-def _fetch_cluster_version(settings: EtcdSettings, peer_name: str) -> EtcdVersion | None:
-    """etcd reports this over HTTP only. It is the lowest release that any member last ran."""
+def _fetch_json(settings: EtcdSettings, address: str, path: str) -> Any:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False  # Only replicas are trusted, and any of them may answer.
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     context.load_verify_locations(cadata=settings.get_trusted_pem().decode())
     context.load_cert_chain(settings.identity_path)
     connection = http.client.HTTPSConnection(
-        settings.client_addresses[peer_name], timeout=REQUEST_TIMEOUT_SECONDS, context=context
+        address, timeout=REQUEST_TIMEOUT_SECONDS, context=context
     )
     with closing(connection):
-        connection.request("GET", "/version")
-        return EtcdVersion.parse(json.load(connection.getresponse())["etcdcluster"])
+        connection.request("GET", path)
+        return json.load(connection.getresponse())
+
+
+def fetch_member_urls(settings: EtcdSettings, peer_name: str) -> list[str]:
+    """Return the peer URL of each member that the member of peer_name knows, or none on failure.
+
+    Unlike its client port, its peer port answers before it has had a quorum.
+    """
+    with suppress(*_REQUEST_ERRORS):
+        members = _fetch_json(settings, settings.peer_addresses[peer_name], "/members")
+        return [member["peerURLs"][0] for member in members]
+    return []
 
 
 def check_cluster_version(settings: EtcdSettings, peer_name: str) -> None:
     """Raise EtcdVersionError if the cluster of peer_name would refuse this member's etcd."""
     try:
-        version = _fetch_cluster_version(settings, peer_name)
-    except (OSError, http.client.HTTPException, ValueError, KeyError) as error:
+        # etcd reports this over HTTP only. It is the lowest release that any member last ran.
+        reply = _fetch_json(settings, settings.client_addresses[peer_name], "/version")
+        version = EtcdVersion.parse(reply["etcdcluster"])
+    except _REQUEST_ERRORS as error:
         raise LedgerUnavailableError(
             f"etcd: no version from {peer_name} at etcd_client_address = "
             f"{settings.client_addresses[peer_name]!r}: {error}"

@@ -70,6 +70,8 @@ class PeerStatus(Document):
     is_member_running: bool = False
     """Also true once the replica has announced the member's start."""
     is_member_failing: bool = False
+    is_member_unregistered: bool = False
+    """An interrupted replacement has removed the member, so only a quorum can add it again."""
     has_quorum: bool = False
     position: LogPosition | None = None
     """The end of the member's Raft log, read since it last had a quorum."""
@@ -226,6 +228,7 @@ def decide_start(
         key=lambda status: (
             not status.is_member_running,
             status.is_member_running and status is own,
+            status.is_member_unregistered,
             status.is_member_failing,
             ends[status.name] == NO_LOG,
             status.name,

@@ -10,7 +10,11 @@ from dataclasses import replace
 import structlog
 
 from ringvet.ledger.etcd_binary import EtcdVersionError
-from ringvet.ledger.etcd_checks import check_cluster_version, resolve_bind_addresses
+from ringvet.ledger.etcd_checks import (
+    check_cluster_version,
+    fetch_member_urls,
+    resolve_bind_addresses,
+)
 from ringvet.ledger.etcd_client import EtcdClient
 from ringvet.ledger.etcd_membership import replace_member
 from ringvet.ledger.etcd_process import DISK_FULL_MESSAGE, EtcdProcess, remove_member_data
@@ -47,8 +51,11 @@ class EtcdSupervisor:
         """The end of the Raft log just after the last run, if it may resume after a full disk."""
         self.removal_time: float | None = None
         """The monotonic time of the last run's end, if the cluster had removed the member."""
+        self.is_unregistered = False
+        """The member has no log, and is not among the members that a peer last listed."""
         self._clients = clients
         self._join_addresses = settings.peer_addresses
+        """The initial-cluster of the next start."""
         self._peer_failure_times: dict[str, float] = {}
         self._process: EtcdProcess | None = None
         self._is_restarting = False
@@ -109,6 +116,20 @@ class EtcdSupervisor:
             raise
         # etcd refuses to join with any other list, and [[replicas]] may lag behind a peer's move.
         self._join_addresses = {peer: url.removeprefix("https://") for peer, url in urls.items()}
+
+    async def prepare_empty_start(self, peer_name: str) -> None:
+        """Take the members from peer_name, which has no quorum. Call only without a Raft log.
+
+        An interrupted replacement leaves them different from [[replicas]].
+        """
+        name, own_url = self.settings.name, self.settings.get_peer_url(self.settings.name)
+        if urls := await asyncio.to_thread(fetch_member_urls, self.settings, peer_name):
+            self.is_unregistered = own_url not in urls
+            if not self.is_unregistered:
+                self._join_addresses = {
+                    name if url == own_url else f"{name}.peer-{index}": url.removeprefix("https://")
+                    for index, url in enumerate(urls)
+                }
 
     async def _has_reported_entries(self, position: LogPosition) -> bool:
         """Return whether the stopped member's files hold every entry that it has reported."""
@@ -183,8 +204,9 @@ class EtcdSupervisor:
     async def run(self, start: Start, cluster_token: str) -> AsyncIterator[None]:
         self.full_disk_position = self.removal_time = None
         settings = await asyncio.to_thread(resolve_bind_addresses, self.settings)
-        if start is Start.JOIN:
+        if start is not Start.BOOTSTRAP:
             settings = replace(settings, peer_addresses=self._join_addresses)
+        self._join_addresses, self.is_unregistered = self.settings.peer_addresses, False
         version = str(settings.program.version)
         logger.info(
             "etcd_starting", mode=start.name.lower(), position=self.position, version=version

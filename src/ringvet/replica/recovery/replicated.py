@@ -163,6 +163,7 @@ class ReplicatedLedger(ReplicaLedger):
             witnessed_length=self._get_witnessed_length(),
             is_member_running=self._member.is_running or self._startup.is_announced,
             is_member_failing=bool(self._member.failure or self._fork_reason),
+            is_member_unregistered=self._member.is_unregistered,
             has_quorum=self._has_quorum,
             position=self._startup.get_position(),
             position_age_seconds=self._startup.get_position_age_seconds(),

@@ -8,7 +8,13 @@ from collections.abc import Callable, Sequence
 
 from ringvet.ledger.etcd_wal import LogPosition
 from ringvet.ledger.ledger import LedgerUnavailableError
-from ringvet.replica.recovery.admission import PeerStatus, Start, decide_start, format_names
+from ringvet.replica.recovery.admission import (
+    FOUNDING_TERM,
+    PeerStatus,
+    Start,
+    decide_start,
+    format_names,
+)
 from ringvet.replica.recovery.etcd_supervisor import EtcdSupervisor
 from ringvet.replica.recovery.forced import NextEpoch
 from ringvet.replica.recovery.layout import StateLayout
@@ -91,6 +97,16 @@ class MemberStartup:
         if decision is Start.JOIN:
             return await self._prepare_join(quorum_names)
         if decision is Start.ANNOUNCE:
+            holders = [
+                peer
+                for peer in peers
+                if peer.is_member_running and peer.position and peer.position.term > FOUNDING_TERM
+            ]
+            if holders and not (own.position and own.position.raft_index):
+                holder = max(holders, key=lambda peer: peer.position or LogPosition())
+                await self._member.prepare_empty_start(holder.name)
+                if self._member.is_unregistered:
+                    return f"{holder.name} to have a quorum, which can add this replica's member"
             self.is_announced, self._request_time = True, time.monotonic()
             return None
         if isinstance(decision, str) and all(peer.position for peer in peers):
