@@ -56,6 +56,22 @@ def test_turn_that_the_policy_passes_over_is_not_shown_as_accepted(page):
     assert page.inner_text(f"#attempt-{attempt.id} .badge") == "not in the lineage"
 
 
+def test_withdrawal_is_shown_until_the_next_release(page):
+    (ring := RequeueingDriver(5, lap_count=1)).complete_run()
+    release_id = ring.state.release.id
+    apply_action(ring, commands.WithdrawBanks(names=("bank-01",)))
+    load_page(page, ring)
+
+    assert "the release still has the turns of bank-01." in page.inner_text("#withdrawal")
+    assert page.inner_text(f"#attempt-{release_id} .badge") == "released"
+
+    ring.complete_run()
+    load_page(page, ring)
+
+    assert page.locator("#withdrawal").count() == 0
+    assert page.inner_text(f"#attempt-{release_id} .badge") == "flagged"
+
+
 def test_flag_marks_only_its_own_turn_and_refuses_none(page):
     ring = RequeueingDriver(8, lap_count=1)
     turn_ids, attempt = ring.accept_attempts(3), ring.open_vote()

@@ -39,7 +39,7 @@ def create_badges(summary: LedgerSummary, kept_ids: Container[int]) -> dict[int,
     statuses = get_checkpoint_statuses(state)
 
     def create_badge(attempt: AttemptSummary) -> Badge:
-        if attempt.is_flagged:
+        if attempt.is_flagged and attempt.id not in state.releases:  # As during a withdrawal.
             status = statuses[attempt.id]
             return Badge("flagged" if status == "flagged" else "rolled-back", status)
         if attempt.reason == ROLLED_BACK:
