@@ -11,6 +11,7 @@ from pathlib import Path
 
 import tomli_w
 
+from ringvet.model.ensemble.config import MAX_DELTA, MAX_EPSILON
 from ringvet.model.export import Manifest
 from ringvet.model.weights import count_parameters
 from ringvet.protocol.records import CheckpointAccepted
@@ -103,7 +104,7 @@ def write_model_card(
         "Data period": _describe_period(manifest, facts),
         "Quality": _describe_quality(release, facts.audit),
         "Limits": _describe_limits(manifest, settings, state, warnings),
-        "Privacy budget": _describe_budget(settings),
+        "Privacy budget": _describe_budget(settings, state),
         "Contributors": _list_contributors(manifest, state, release),
     }
     blocks = [
@@ -218,17 +219,32 @@ def _describe_limits(
             "The charter has been amended. Earlier turns and experts may have had another kind of "
             "turn, privacy budget or settings than this card shows."
         )
+    if state and (names := ", ".join(map(quote_text, state.withdrawing_banks))):
+        yield (
+            f"**A withdrawal is in progress:** {names}. Export again once it is complete, since "
+            "their turns and experts then count as flagged."
+        )
     yield "A part may have been flagged since the export. `ringvet model check` asks the ring."
     yield "Thresholds hold only for this model ID, and for rows that resemble this bank's."
     yield "Fairness was not assessed: no figure is broken down by group of customers."
 
 
-def _describe_budget(settings: LearningSettings) -> Iterator[str]:
+def _describe_budget(settings: LearningSettings, state: RingState | None) -> Iterator[str]:
     if settings.has_experts:
+        # A lower budget does not return what experts have spent, and state has no earlier values.
+        is_amended = bool(state and state.amendments.enacted_id)
+        own = settings.ensemble
+        epsilon, delta = (MAX_EPSILON, MAX_DELTA) if is_amended else (own.epsilon, own.delta)
         yield (
-            f"Experts are differentially private, with epsilon {settings.ensemble.epsilon:g} and "
-            f"delta {settings.ensemble.delta:g} for each row, over all experts of its bank."
+            f"Experts are differentially private, with epsilon {epsilon:g} and delta {delta:g} "
+            "for each row, over all experts of its bank."
         )
+        if (epsilon, delta) != (own.epsilon, own.delta):
+            yield (
+                "These are the largest values that a charter allows, since this one has been "
+                "amended, and an expert may have had another budget. This bank's present budget "
+                f"is epsilon {own.epsilon:g} and delta {own.delta:g}."
+            )
     yield (
         "The backbone, the end layers and the local model have no such guarantee, and can reveal "
         "training rows."

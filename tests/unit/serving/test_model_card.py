@@ -13,6 +13,7 @@ from ringvet.data.options import DEFAULT_INPUT_OPTIONS
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.export import MODEL_FILE_NAME, load_manifest
 from ringvet.model.weights import create_initial_weights
+from ringvet.protocol.amendments.documents import Amendments
 from ringvet.serving import model_card
 from ringvet.serving.assembly import Release, write_export
 from ringvet.serving.model_card import CARD_FILE_NAME, CardFacts, ReleaseAudit, fetch_audit
@@ -92,6 +93,31 @@ def test_card_has_the_values_of_the_export_and_no_row_count(ring, tmp_path):
 def test_card_advises_against_a_backbone_near_chance(ring, tmp_path):
     audit = ReleaseAudit(1e300, 15, QUALITY.model_copy(update={"recall_at_1_percent": 0.02}))
     assert "Do not use this model" in export_card(create_release(ring, audit=audit), tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("enacted_id", "expected"), [(0, "2 and delta 1e-07"), (9, "8 and delta 1e-05")]
+)
+def test_amendment_does_not_lower_the_stated_privacy_loss(ring, tmp_path, enacted_id, expected):
+    ensemble = SETTINGS.ensemble.model_copy(update={"epsilon": 2, "delta": 1e-7})
+    state = ring.state.model_copy(update={"amendments": Amendments(enacted_id=enacted_id)})
+    release = replace(
+        create_release(ring),
+        settings=SETTINGS.model_copy(update={"ensemble": ensemble}),
+        card_facts=CardFacts(state),
+    )
+    card = export_card(release, tmp_path)
+
+    assert f"differentially private, with epsilon {expected} for each row" in card
+    assert ("present budget is epsilon 2 and delta 1e-07" in card) == bool(enacted_id)
+
+
+def test_card_names_a_withdrawal_in_progress(ring, tmp_path):
+    state = ring.state.model_copy(update={"withdrawing_banks": ["bank-01"]})
+    release = replace(create_release(ring), card_facts=CardFacts(state))
+
+    assert "withdrawal is in progress:** `bank-01`." in export_card(release, tmp_path)
+    assert "withdrawal" not in export_card(create_release(ring), tmp_path)
 
 
 def test_facts_of_the_card_do_not_change_the_export(ring, tmp_path):
