@@ -203,10 +203,14 @@ def create_bank_backup(
     """Copy the end layers, rows, local model, spent budget and seed. The bank may run."""
     from ringvet.bank import backup
 
-    manifest, damaged_paths = backup.create_bank_backup(load_config(config), output_directory)
+    bank_config = load_config(config)
+    manifest, damaged_paths = backup.create_bank_backup(bank_config, output_directory)
     for path in damaged_paths:
         print_warning(f"{path} is damaged, and is not in this backup. Restore an earlier backup.")
     print(f"Versions of the end layers copied to {output_directory}: {len(manifest.digests)}")
+    print(f"Files of the privacy budget: {len(manifest.budget_digests)}")
+    if bank_config.input.id_columns and manifest.has_rows:
+        print("The backup holds the stored rows, so it is as confidential as they are.")
     if manifest.pruned_ranges:
         print(f"The older ones are only in {', '.join(manifest.pruned_ranges)}.")
 

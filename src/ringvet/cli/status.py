@@ -86,7 +86,8 @@ def describe_status(status: "ClusterStatus") -> Iterator[tuple[str, str]]:
         awaited += f", from {format_names(activity.awaiting_from)}"
     if status.deadline:
         local_time = status.deadline.astimezone()
-        awaited += f", until {local_time:%H:%M:%S} (in {activity.remaining_seconds:.0f} s)"
+        time_format = "%T" if (activity.remaining_seconds or 0) < 3600 else "%F %T"
+        awaited += f", until {local_time:{time_format}} (in {activity.remaining_seconds:.0f} s)"
     yield "Awaiting", awaited
     if status.audit_activity:
         yield "Audit", status.audit_activity.describe()

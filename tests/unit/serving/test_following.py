@@ -96,7 +96,8 @@ def test_flagged_release_scores_only_for_the_grace_period_if_nothing_else_is_loa
 def test_flagged_experts_are_left_out_without_the_loader(plan_file, tmp_path):
     directory = export_trained_model(tmp_path, row_count=5000, has_distinct_experts=True)
     source = ModelSource(directory=directory)
-    switch, frame = ModelSwitch(plan_file, 0.01, lambda *_: None), generate_frame(200, seed=1)
+    frame, events = generate_frame(200, seed=1), []
+    switch = ModelSwitch(plan_file, 0.01, lambda *event: events.append(event))
     plan_file.write_plan(ServingPlan(model=source))
     switch.load_planned_models()
     whole = switch.select_model().model
@@ -116,6 +117,9 @@ def test_flagged_experts_are_left_out_without_the_loader(plan_file, tmp_path):
     logits = model.ensemble.experts.compute_logits(rows)
     assert logits == pytest.approx(expected_experts.compute_logits(rows), abs=1e-5)
     assert (model.compute_logits(rows) <= whole.scorer.model.compute_logits(rows) + 1e-9).all()
+    model_ids = {"model_id": switch.select_model().get_scorer().model_id}
+    model_ids["source_model_id"] = whole.scorer.model_id
+    assert events[1:] == [("experts_excluded", model_ids | {"authors": "b"})]
     assert whole.exclude_experts(whole.expert_authors).scorer.score_frame(frame).height == 200
 
 

@@ -36,6 +36,8 @@ class LoadedModel:
     release_key: str | None = None
     expert_authors: dict[str, str] = field(default_factory=dict)
     """By part key."""
+    exclusion: dict[str, str] | None = None
+    """If flagged experts are left out, how this model ID follows from a stored one."""
     _reduced_models: dict[frozenset[str], "LoadedModel"] = field(default_factory=dict)
 
     def get_flag_time(self, plan: ServingPlan) -> float:
@@ -49,7 +51,12 @@ class LoadedModel:
             return self
         if (reduced := self._reduced_models.get(authors)) is None:
             scorer = Scorer(self.scorer.model.exclude_experts(authors), self.scorer.alert_rate)
-            reduced = replace(self, scorer=scorer, _reduced_models={})
+            exclusion = {
+                "model_id": scorer.model_id,
+                "source_model_id": self.scorer.model_id,
+                "authors": ", ".join(sorted(authors)),
+            }
+            reduced = replace(self, scorer=scorer, exclusion=exclusion, _reduced_models={})
             self._reduced_models[authors] = reduced
         model = reduced.scorer.model
         has_local_model = model.ensemble and model.ensemble.local_model
@@ -115,6 +122,8 @@ class ModelSwitch:
         if (now := read_clock()) > selection.expiry_time:
             plan = self._plan_file.read_plan() or selection.plan
             model = self._choose_model(plan, now)
+            if model and model.exclusion and model is not selection.model:
+                self._report_event("experts_excluded", model.exclusion)
             self._selection = selection = Selection(plan, model, now + REFRESH_INTERVAL_SECONDS)
         return selection
 
