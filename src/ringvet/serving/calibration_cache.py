@@ -22,7 +22,7 @@ from ringvet.storage.files import (
 
 CALIBRATION_DIRECTORY = "calibrations"
 MAX_ENTRY_COUNT = 4
-CALIBRATION_VERSION = 8
+CALIBRATION_VERSION = 9
 """Part of each entry's key. Increment it when the same inputs give another calibration."""
 
 

@@ -39,7 +39,7 @@ def test_calibration_equals_the_recorded_output_of_its_version(tmp_path):
     curves = calibration.signal_curves | {"logit": calibration.logit_curve}
     outputs = [curves[name].map_values(np.array([1.0, 4.0, 7.0])) for name in sorted(curves)]
 
-    assert CALIBRATION_VERSION == 8
+    assert CALIBRATION_VERSION == 9
     assert calibration.value_ranges[:3] == ((-4, 4), (0, 1), (0, 4))
     assert calibration.expert_penalties == pytest.approx([4.927, 1.569], abs=2e-3)
     np.testing.assert_allclose(

@@ -30,6 +30,8 @@ class ScoreCalibration(Document):
     value_ranges: Items[tuple[float, float]]
     malicious_count: NonNegativeInt
     expert_penalties: Items[NonNegativeFloat]
+    support_weight: NonNegativeFloat = Field(default=0, exclude_if=lambda weight: not weight)
+    """Of the local model's logit in the backbone's signal. 0 before 0.5.0."""
     signal_curves: dict[Signal, Curve]
     """From each signal to its rank."""
     logit_curve: Curve

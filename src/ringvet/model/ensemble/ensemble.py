@@ -10,6 +10,7 @@ from ringvet.model.ensemble.config import EnsembleConfig
 from ringvet.model.ensemble.fitting import fit_calibration
 from ringvet.model.ensemble.local_model import LocalModel
 from ringvet.model.ensemble.patterns import calibrate_patterns
+from ringvet.model.ensemble.shares import fit_support_weight
 from ringvet.model.ensemble.signals import (
     compute_penalties,
     rank_experts,
@@ -63,8 +64,9 @@ def fit_ensemble(
         patterns = calibrate_patterns(pattern_logits, recent_logits, *origins, signals, is_fraud)
         signals |= PatternSignals(patterns).compute_signals(pattern_logits)
     value_ranges = ValueDomain(schema, rows).list_ranges()
+    weight = fit_support_weight(signals, is_fraud)
     calibration = fit_calibration(
-        signals, is_fraud, config, value_ranges, malicious_count, penalties
+        signals, is_fraud, config, value_ranges, malicious_count, penalties, weight
     )
     reference_rows = create_reference_rows(rows.numpy()[~is_fraud])
     calibration = calibration.model_copy(

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ringvet.model.arrays import AnyArray, convert_to_numpy
+from ringvet.model.ensemble.curves import Values
 
 Signal = Literal["backbone", "local", "consensus", "minority", "pattern", "confirmed_pattern"]
 """consensus leaves out as many of a row's highest experts as may be malicious; minority is them.
@@ -18,8 +19,16 @@ MAX_EXPERT_LOGIT = 12.0
 FLOODING_EXCESS, FLOODING_SLOPE = 7.0, 5.0
 """The penalty steepens once an expert is at its highest on about 0.7% of legitimate rows."""
 MAX_BACKBONE_LOGIT = 1e4
+MIN_SUPPORT_LOGIT = 1.0
+"""The local model's logit counts as at least this in the backbone's signal. A lower one says
+nothing about a pattern that only other banks have seen."""
 SHARPNESS = 3.0
 """How near the combination is to a maximum. At 1, the backbone crowds out the floor."""
+
+
+def add_local_support(backbone: Values, local: Values, weight: float) -> Values:
+    """Return the backbone's signal, which is higher where the local model agrees with it."""
+    return backbone + weight * np.maximum(local, MIN_SUPPORT_LOGIT) if weight else backbone
 
 
 def compute_penalties(legitimate_logits: AnyArray) -> tuple[float, ...]:

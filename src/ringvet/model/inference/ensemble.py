@@ -14,7 +14,7 @@ from ringvet.model.compilation import compile_kernel
 from ringvet.model.ensemble.calibration import ScoreCalibration
 from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT, Curve, Values
 from ringvet.model.ensemble.local_model import LocalModel
-from ringvet.model.ensemble.signals import Signal, apply_penalties, rank_experts
+from ringvet.model.ensemble.signals import Signal, add_local_support, apply_penalties, rank_experts
 from ringvet.model.experts.expert_set import ExpertSet
 from ringvet.model.inference.combination import (
     SIGNALS,
@@ -23,6 +23,8 @@ from ringvet.model.inference.combination import (
     compute_signals,
     tabulate_signals,
 )
+
+_BACKBONE = SIGNALS.index("backbone")
 
 
 @dataclass(frozen=True)
@@ -154,6 +156,9 @@ class Ensemble:
         count = self.calibration.malicious_count
         local, ranked, patterns = self._evaluate_parts(rows)
         signals = compute_signals(backbone_logits, local, ranked, count)
+        if "backbone" in signals and local is not None:
+            weight = self.calibration.support_weight
+            signals["backbone"] = add_local_support(signals["backbone"], signals["local"], weight)
         if patterns is not None:
             signals |= self._pattern_signals.compute_signals(patterns)
         return {name: curves[name].map_values(signals[name]) for name in signals.keys() & curves}
@@ -179,6 +184,8 @@ class Ensemble:
     ) -> Values:
         count = self.calibration.malicious_count
         table = tabulate_signals(backbone, local, ranked, count, silenced_count)
+        if (weight := self.calibration.support_weight) and local is not None:
+            table[_BACKBONE] = add_local_support(table[_BACKBONE], local, weight)
         if pattern_logits is not None:
             self._pattern_signals.fill_table(table, pattern_logits)
         return self._combiner.combine_table(table)
