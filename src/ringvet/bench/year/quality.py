@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from ringvet.bank.rows.bank_rows import load_bank_rows
@@ -55,13 +56,20 @@ class BankQuality(Document):
         )
 
 
-def compare_scores(scores: Tensor, others: Tensor, labels: Tensor) -> Comparison:
-    """Both are measured on each resample of the rows, so that the rows' difficulty cancels."""
-    generator, gains = torch.Generator().manual_seed(0), []
+def resample_pr_aucs(scores: Tensor, labels: Tensor) -> NDArray[np.float64]:
+    """Return the PR-AUC of each bootstrap sample. All scores get the same samples of the rows."""
+    rng, order = np.random.default_rng(0), np.argsort(-scores.numpy())
+    ranked, is_fraud = -scores.numpy()[order], labels.bool().numpy()[order]
+    ends, pr_aucs = np.searchsorted(ranked, ranked[is_fraud], "right") - 1, []
     for _ in range(RESAMPLE_COUNT):
-        indexes = torch.randint(len(labels), labels.shape, generator=generator)
-        first, second = (compute_pr_auc(i[indexes], labels[indexes]) for i in (scores, others))
-        gains.append(first - second)
+        counts = np.bincount(rng.integers(len(order), size=len(order)), minlength=len(order))[order]
+        precisions = (counts * is_fraud).cumsum()[ends] / counts.cumsum()[ends].clip(min=1)
+        pr_aucs.append(np.average(precisions, weights=counts[is_fraud]))
+    return np.array(pr_aucs)
+
+
+def compare_scores(scores: Tensor, others: Tensor, labels: Tensor) -> Comparison:
+    gains = resample_pr_aucs(scores, labels) - resample_pr_aucs(others, labels)
     return Comparison(
         pr_auc=compute_pr_auc(others, labels),
         recall=compute_recall(others, labels),
