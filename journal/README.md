@@ -137,6 +137,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 ## Testing and measuring
 
 - [Fault testing: the recorder, the checker and what they found](fault-testing.md)
+- [The promises of 0.5.0, and an independent check](promises.md)
 - [The history checker saw no operator procedure](checker-operator-procedures.md)
 - [The procedures of docs/operations.md as tests](operations-procedures.md)
 - [Replaying a year](year-replay.md)
