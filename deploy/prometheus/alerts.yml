@@ -56,15 +56,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most turns of the last hour were refused. `ringvet dashboard` lists the reasons.
-      # The series does not exist before the first flag, so increase() would miss that one.
       - alert: RingvetCheckpointFlagged
-        expr: >-
-          max(ringvet_records_total{type="checkpoints_flagged"})
-          > (max(ringvet_records_total{type="checkpoints_flagged"} offset 1h)
-          or 0 * max(ringvet_ledger_length offset 1h))
+        expr: max(ringvet_last_flag_index) > max(ringvet_last_flag_index offset 1h)
         labels: {severity: critical}
         annotations:
-          summary: Vetting flagged a checkpoint as poisoned. Have the banks run `ringvet model check` on their exports.
+          summary: Vetting, a review or an operator flagged a checkpoint. Have the banks run `ringvet model check` on their exports.
       - alert: RingvetRetraining
         expr: max(ringvet_retraining_turns) > 0
         labels: {severity: warning}

@@ -150,6 +150,7 @@ class RingMetrics(Collector):
                     count_awaited_owed_turns(state),
                 ),
                 ("failed_audits", "Failed audits of the next release.", state.failed_audit_count),
+                ("last_flag_index", "Ledger index of the newest flag.", state.last_flag_index),
                 ("is_paused", "1 while the ring is paused.", state.pause_reason is not None),
             ]
         return gauges

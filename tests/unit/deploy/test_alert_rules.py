@@ -14,7 +14,7 @@ DAY = 86_400
 REPLICA_UP, BANK_UP, SCORER_UP = (
     f'up{{job="ringvet-{role}"}}' for role in ("replica", "bank", "scorer")
 )
-FLAGS = 'ringvet_records_total{type="checkpoints_flagged"}'
+FLAGS = "ringvet_last_flag_index"
 
 # A value is a constant, or promtool's notation with one sample every 5 minutes from time 0.
 HEALTHY_SERIES = {
@@ -24,7 +24,6 @@ HEALTHY_SERIES = {
     "ringvet_is_leader": 1,
     "ringvet_is_ready": 1,
     "ringvet_is_paused": 0,
-    "ringvet_ledger_length": "0+9x400",
     "ringvet_lost_deltas": 2,
     "ringvet_lost_experts": 0,
     "ringvet_archive_problems": 0,
@@ -78,8 +77,8 @@ CASES = [
     ({"ringvet_connected_banks": 35}, "BanksDisconnected"),
     ({'ringvet_attempts_total{kind="train", outcome="accepted"}': "_"}, "TurnsRefused"),
     ({FLAGS: "1x20 2x5"}, "CheckpointFlagged"),
-    ({FLAGS: "_x20 1x5"}, "CheckpointFlagged"),
-    ({FLAGS: "_x20 1x5", "ringvet_ledger_length": "_x20 9x5"}, ""),  # A new Prometheus server.
+    ({FLAGS: "0x20 1x5"}, "CheckpointFlagged"),
+    ({FLAGS: "_x20 1x5"}, ""),  # A new Prometheus server.
     ({"ringvet_retraining_turns": 7}, "Retraining"),
     ({"ringvet_failed_audits": 3}, "AuditsFailing"),
     ({"ringvet_refused_bank_processes_total": "0x20 1x5"}, "DuplicateBankProcess"),

@@ -1,6 +1,7 @@
 """Reviews at the end of a run, their limits, and the circuit breaker."""
 
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -17,6 +18,7 @@ from ringvet.protocol.timeouts import Timeouts
 from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.fold import is_flag
 from ringvet.replica.leader.next_record import Advice, choose_next_record
+from ringvet.replica.metrics import RingMetrics
 from ringvet.replica.row_claims import RowClaim
 from ringvet.vetting.policy import Policy
 from tests.support.ledger_cluster import run_in_event_loop
@@ -278,3 +280,16 @@ def test_ring_pauses_after_the_review_that_exceeds_the_rollback_limit(limit):
     ring.append(record)
     ring.append(ring.build_command(commands.ResumeRing()))
     assert choose_record(ring).kind is AttemptKind.TRAIN
+
+
+@pytest.mark.parametrize("confirmed", [True, False])
+@run_in_event_loop
+async def test_metric_of_the_flag_alert_rises_with_a_confirmed_review(confirmed):
+    ring = RingDriver(BANK_COUNT)
+    raise_objections(ring, ring.accept_attempts(3)[-1])
+    conclude_review(ring, confirmed)
+    replica = MagicMock(log=SimpleNamespace(length=ring.state.length, state=ring.state))
+
+    gauges = {name: value for name, _, value in RingMetrics(replica, None)._read_gauges(True)}
+
+    assert gauges["last_flag_index"] == (ring.entries[-1].index if confirmed else 0)
