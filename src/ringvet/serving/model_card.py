@@ -159,7 +159,9 @@ def _describe_parts(manifest: Manifest, release: Checkpoint | None) -> Iterator[
 def _describe_period(manifest: Manifest, facts: CardFacts) -> Iterator[str]:
     if facts.data_period:
         first, last = (_format_time(item, "%F") for item in facts.data_period)
-        yield f"The local model and the calibration use this bank's rows from {first} to {last}."
+        subject = "local model and the calibration use"
+        subject = subject if manifest.local_model_digest else "calibration uses"
+        yield f"The {subject} this bank's rows from {first} to {last}."
     elif manifest.calibration:
         yield (
             "The period of this bank's rows is unknown: they have no time column, or a version of "
@@ -206,10 +208,13 @@ def _describe_limits(
         yield f"**Warning of this export:** {quote_text(warning)}"
     if settings.policy != "ringvet":
         yield f"**The policy is {quote_text(settings.policy)},** not ringvet's own vetting."
-    if manifest.calibration:
+    if (calibration := manifest.calibration) and (
+        manifest.local_model_digest
+        or len(manifest.expert_digests) >= 3 * calibration.malicious_count
+    ):
         yield (
             "Vetting can miss a backdoor. The floor limits how far one can lower a score, if at "
-            f"most {manifest.calibration.malicious_count} of the experts are malicious."
+            f"most {calibration.malicious_count} of the experts are malicious."
         )
     else:
         yield "**The model has no floor,** so a backdoor could hide any fraud."

@@ -9,6 +9,7 @@ from ringvet.data.options import DEFAULT_INPUT_OPTIONS
 from ringvet.model.export import MODEL_FILE_NAME, SerializedEnsemble, load_model
 from ringvet.serving import assembly
 from ringvet.serving.assembly import NoFloorError, Release, export_release
+from ringvet.serving.model_card import CARD_FILE_NAME
 from tests.support.bank_calibration_cache import SETTINGS
 from tests.support.model_ensemble import HONEST_EXPERT, fit_experts
 
@@ -46,3 +47,13 @@ def test_model_without_a_floor_replaces_an_export_only_on_request(
 
     export_to_tmp_path(release, require_floor=False)
     assert len(load_model(tmp_path).expert_digests) == expert_count
+
+
+@pytest.mark.parametrize(("expert_count", "has_floor"), [(2, False), (3, True)])
+def test_card_claims_a_floor_only_with_enough_experts(
+    export_to_tmp_path, tmp_path, expert_count, has_floor
+):
+    export_to_tmp_path(create_release(expert_count), require_floor=has_floor)
+    card = (tmp_path / CARD_FILE_NAME).read_text()
+
+    assert ("The floor limits" in card, "has no floor" not in card) == (has_floor, has_floor)
