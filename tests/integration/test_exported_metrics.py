@@ -88,13 +88,14 @@ def test_every_metric_of_the_rules_and_the_dashboard_is_exported(cluster):
 
 
 def test_metrics_of_a_bank_agree_with_the_ledger(cluster):
-    release_id = get_state(cluster).release.id
+    release_id = (state := get_state(cluster)).release.id
     (entry,) = call_ring(cluster.operator_config, lambda client: client.read_entries(release_id, 1))
     expected = {
         ("ringvet_bank_release_timestamp_seconds",): entry.unix_seconds,
         ("ringvet_bank_connected_replicas",): 1,
         ("ringvet_bank_held_imports",): 0,
-        ("ringvet_bank_privacy_unspent_share",): 0,
+        # A noisy count of the fraud rows decides whether the bank trains an expert.
+        ("ringvet_bank_privacy_unspent_share",): int(state.experts[BANK].status == "empty"),
         ("ringvet_bank_privacy_epsilon",): 8,
     }
     wait_until(lambda: expected.items() <= read_samples(cluster, BANK).items())
