@@ -99,6 +99,8 @@ class BuildScheduler:
         return compute_digest(encode_json([_VERSION, selection_digest, versions, options]))
 
     async def _run_builder(self, key: str) -> None:
+        """The builder yields to scoring, unless nothing scores until it has stored a model."""
+        has_model = await run_in_daemon_thread(self._store.list_records)
         command = [sys.executable, "-Pm", "ringvet.serving.following.builder", self._config_path]
         process = await asyncio.create_subprocess_exec(
             *build_launcher_arguments(),
@@ -108,7 +110,7 @@ class BuildScheduler:
         )
         try:
             with suppress(OSError):
-                priority = os.getpriority(os.PRIO_PROCESS, 0) + NICE_INCREMENT
+                priority = os.getpriority(os.PRIO_PROCESS, 0) + (NICE_INCREMENT if has_model else 0)
                 os.setpriority(os.PRIO_PROCESS, process.pid, priority)
             output, _ = await asyncio.wait_for(process.communicate(), BUILD_TIMEOUT_SECONDS)
         except TimeoutError:
