@@ -41,6 +41,8 @@ Only the chosen one was built.
 - If a replica died between its two changes, and another lost its disk, the ring waited for `replica recover`: both empty members had one member too many
   in `initial-cluster`, and the one that was no member kept the other from starting. A random fault run hit that. An empty member now takes the list from
   a running peer's peer port, which answers without a quorum, and one that is not listed ranks last in the admission. The quorum's size is unchanged.
+- etcd learns that its id was removed only by reaching a peer. In another such run an old disk knew only a moved peer's old address, ran for ever, and kept the third
+  member from starting. After 5 heartbeat timeouts without a quorum, a lagging member now looks for its id in that list, and stops if it is absent.
 
 ## The swapped directory
 
@@ -69,3 +71,4 @@ Seconds as the median (maximum) of 9 restarts of 3 ledger-only replicas on loopb
 
 - A process that is restored with its memory, and a copied disk that resumes beside its running original, are in the threat model.
 - The watch reports an entry a moment after the member has acknowledged it. A swap for a copy that lacks only that entry, with etcd's exit in the same moment, passes.
+- A moved member that resumes with its log keeps its old peer URL until its next join. Its peers then reach it only over the connections that it opens.

@@ -8,6 +8,7 @@ import pytest
 from ringvet.ledger.etcd_client import EtcdClient
 from ringvet.ledger.etcd_membership import replace_member
 from ringvet.protocol.voting import get_majority
+from ringvet.simulation.cluster import find_free_address
 from tests.support.etcd_programs import TESTED_RELEASES, select_etcd_release
 from tests.support.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 
@@ -159,3 +160,24 @@ async def test_ring_resumes_after_a_disk_is_lost_during_another_replicas_replace
         await cluster.append("b")
         await cluster.check_entries(cluster.names)
         assert len(await list_member_ids(cluster)) == 3
+
+
+@run_in_event_loop
+async def test_old_disk_with_a_removed_member_yields_although_the_holder_has_moved(tmp_path):
+    """b dials a's old address, so etcd never tells it that its member was removed."""
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 3)
+        await cluster.kill("b")
+        cluster.copy_disk("b")
+        await cluster.start("b")
+        await cluster.check_entries(cluster.names)
+        await cluster.kill("c")
+        await cluster.append("a", 3)
+        await cluster.kill("ab")
+        cluster.replace_disk("b", "old")
+        addresses = {name: config.bind_address for name, config in cluster.configs.items()}
+        cluster.configure(addresses | {"a": find_free_address()})
+
+        await cluster.start(cluster.names)
+
+        await cluster.check_entries(cluster.names)

@@ -65,15 +65,15 @@ def _fetch_json(settings: EtcdSettings, address: str, path: str) -> Any:
         return json.load(connection.getresponse())
 
 
-def fetch_member_urls(settings: EtcdSettings, peer_name: str) -> list[str]:
-    """Return the peer URL of each member that the member of peer_name knows, or none on failure.
+def fetch_member_urls(settings: EtcdSettings, peer_name: str) -> dict[int, str]:
+    """Return by id the peer URL of each member that peer_name's knows, or none on failure.
 
     Unlike its client port, its peer port answers before it has had a quorum.
     """
     with suppress(*_REQUEST_ERRORS):
         members = _fetch_json(settings, settings.peer_addresses[peer_name], "/members")
-        return [member["peerURLs"][0] for member in members]
-    return []
+        return {member["id"]: member["peerURLs"][0] for member in members}
+    return {}
 
 
 def check_cluster_version(settings: EtcdSettings, peer_name: str) -> None:

@@ -103,6 +103,12 @@ def iterate_records(data_directory: Path) -> Iterator[WalRecord]:
                 yield WalRecord(record_type, data, crc, segment, end_offset)
 
 
+def read_member_id(data_directory: Path) -> int | None:
+    records = iterate_records(data_directory)
+    metadata = next((item for item in records if item.record_type is RecordType.METADATA), None)
+    return parse_message(metadata.data)[0].get(1) if metadata else None
+
+
 def read_raft_log(data_directory: Path) -> list[RaftEntry]:
     """Return the newest entries that etcd would start with, after a placeholder at index 0."""
     return _replay_records(data_directory)[0]

@@ -71,7 +71,7 @@ class PeerStatus(Document):
     """Also true once the replica has announced the member's start."""
     is_member_failing: bool = False
     is_member_unregistered: bool = False
-    """An interrupted replacement has removed the member, so only a quorum can add it again."""
+    """A replacement has removed the member, so only a quorum can add it again."""
     has_quorum: bool = False
     position: LogPosition | None = None
     """The end of the member's Raft log, read since it last had a quorum."""

@@ -20,7 +20,7 @@ from ringvet.ledger.etcd_membership import replace_member
 from ringvet.ledger.etcd_process import DISK_FULL_MESSAGE, EtcdProcess, remove_member_data
 from ringvet.ledger.etcd_salvage import contains_entry
 from ringvet.ledger.etcd_settings import EtcdSettings
-from ringvet.ledger.etcd_wal import LogPosition, read_log_position
+from ringvet.ledger.etcd_wal import LogPosition, read_log_position, read_member_id
 from ringvet.ledger.ledger import LedgerUnavailableError
 from ringvet.replica.recovery.admission import Start
 
@@ -52,7 +52,7 @@ class EtcdSupervisor:
         self.removal_time: float | None = None
         """The monotonic time of the last run's end, if the cluster had removed the member."""
         self.is_unregistered = False
-        """The member has no log, and is not among the members that a peer last listed."""
+        """The member is not among the members that a peer last listed."""
         self._clients = clients
         self._join_addresses = settings.peer_addresses
         """The initial-cluster of the next start."""
@@ -124,12 +124,18 @@ class EtcdSupervisor:
         """
         name, own_url = self.settings.name, self.settings.get_peer_url(self.settings.name)
         if urls := await asyncio.to_thread(fetch_member_urls, self.settings, peer_name):
-            self.is_unregistered = own_url not in urls
+            self.is_unregistered = own_url not in urls.values()
             if not self.is_unregistered:
                 self._join_addresses = {
-                    name if url == own_url else f"{name}.peer-{index}": url.removeprefix("https://")
-                    for index, url in enumerate(urls)
+                    name if url == own_url else f"{name}.{key:x}": url.removeprefix("https://")
+                    for key, url in urls.items()
                 }
+
+    async def check_registration(self, peer_name: str) -> None:
+        """Set is_unregistered if the member of peer_name does not list this one's id."""
+        urls = await asyncio.to_thread(fetch_member_urls, self.settings, peer_name)
+        member_id = await asyncio.to_thread(read_member_id, self.settings.data_directory)
+        self.is_unregistered = bool(urls and member_id and member_id not in urls)
 
     async def _has_reported_entries(self, position: LogPosition) -> bool:
         """Return whether the stopped member's files hold every entry that it has reported."""

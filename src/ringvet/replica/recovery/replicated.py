@@ -392,7 +392,10 @@ class ReplicatedLedger(ReplicaLedger):
             except (LedgerUnavailableError, EntryLogError) as error:
                 is_log_failing = isinstance(error, EntryLogError)
                 failure_time = failure_time or time.monotonic()
-                await self._handle_failure(error, time.monotonic() - failure_time)
+                await self._handle_failure(error, seconds := time.monotonic() - failure_time)
+                is_overdue = seconds >= CLUSTER_STALL_FACTOR * self._timeout_seconds
+                if is_overdue and await self._startup.is_blocking_admission():
+                    return
             self._member.record_uptime(time.monotonic() - start_time)
             is_waiting = self._is_behind_quorum() or self._is_starting()
             is_stalled = is_waiting and self._log.length == previous_length

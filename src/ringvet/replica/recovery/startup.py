@@ -28,6 +28,18 @@ REPLACED_REASON = (
 )
 
 
+def _find_newer_member(own: PeerStatus, peers: Sequence[PeerStatus]) -> PeerStatus | None:
+    """Return the running member with the best log, if that is better than own's and a new one's."""
+    end = (own.position or LogPosition())[:2]
+    members = [
+        peer
+        for peer in peers
+        if peer.is_member_running and peer.position and peer.position.term > FOUNDING_TERM
+        if peer.position[:2] > end
+    ]
+    return max(members, key=lambda peer: peer.position or LogPosition(), default=None)
+
+
 class MemberStartup:
     """Call record_stop when the member has stopped, then try_admission until it returns a Start."""
 
@@ -97,13 +109,8 @@ class MemberStartup:
         if decision is Start.JOIN:
             return await self._prepare_join(quorum_names)
         if decision is Start.ANNOUNCE:
-            holders = [
-                peer
-                for peer in peers
-                if peer.is_member_running and peer.position and peer.position.term > FOUNDING_TERM
-            ]
-            if holders and not (own.position and own.position.raft_index):
-                holder = max(holders, key=lambda peer: peer.position or LogPosition())
+            holder = _find_newer_member(own, peers)
+            if holder and not (own.position and own.position.raft_index):
                 await self._member.prepare_empty_start(holder.name)
                 if self._member.is_unregistered:
                     return f"{holder.name} to have a quorum, which can add this replica's member"
@@ -112,6 +119,22 @@ class MemberStartup:
         if isinstance(decision, str) and all(peer.position for peer in peers):
             self.is_announced = False
         return decision
+
+    async def is_blocking_admission(self) -> bool:
+        """Return whether the running member has a removed id, and a stopped one could start.
+
+        etcd exits by itself only if it reaches a peer, and an old disk may have old addresses.
+        """
+        own = self._get_status()
+        peers = self._peers.list_statuses(epoch=own.epoch)
+        is_peer_waiting = (
+            len(peers) + 1 == len(self._replica_names)
+            and not any(peer.has_quorum for peer in peers)
+            and not all(peer.is_member_running for peer in peers)
+        )
+        if is_peer_waiting and own.position and (holder := _find_newer_member(own, peers)):
+            await self._member.check_registration(holder.name)
+        return self._member.is_unregistered
 
     async def _discard_log(self, is_redundant: bool, archive_suffix: str | None = None) -> None:
         """Remove the Raft log. Unless is_redundant, a log that was lost still counts as lost."""
