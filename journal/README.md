@@ -20,12 +20,14 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [Continuous training](continuous-training.md)
 - [Amendments](amendments.md)
 - [A planned withdrawal](planned-withdrawal.md)
+- [The dry run of a flag](flag-preview.md)
 - [Adding, moving and removing replicas](replica-changes.md)
 - [Identity, enrolment and access control](identity-and-enrolment.md)
 - [Revoking a replica's key, and renewing after expiry](key-rotation.md)
 - [Limiting what a bank downloads](download-limit.md)
 - [A ledger that can gain fields](ledger-evolution.md)
 - [The protocol version](protocol-version.md)
+- [Upgrading members one at a time](rolling-upgrades.md)
 - [Dashboard pages, and a refresh in place](dashboard-pages.md)
 
 ## Storage and recovery
@@ -44,6 +46,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [A ledger of a million turns](long-ledger.md)
 - [Restarting a replica with a long ledger](replica-restart.md)
 - [A repeated backup appends, and survives a forced recovery](repeated-backups.md)
+- [A backup without some of the ledger's segments](backup-without-segments.md)
 
 ## Vetting
 

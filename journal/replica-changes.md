@@ -42,6 +42,12 @@ The operator also refuses to sign a set with a name that its own roster lists as
 From the entry N to the next leader: 2.6, 2.7, 2.7 and 3.1 s, for 3 to 4, 4 to 3, 3 to 2 and 2 to 3 replicas. This is one run
 with the tiny model, 3 banks, two archives and etcd 3.4.23, on 4 cores of a busy machine (load average 100).
 
+## Under random faults
+
+`bench faults --change-replicas` replaces and moves replicas beside the other faults. Its first runs found three ways in which the ring stopped until an operator acted,
+and none that lost an entry. Two concern [member ids](member-ids.md). In the third, only `etcd/` returned from an old copy, after the switch. The file that names
+its cluster is beside that directory, so the old cluster's Raft log counted as the newest. A marker inside `etcd/` now names the cluster too, and data without it counts as lost.
+
 ## Open
 
 - The switch reopens the whole replica, which loads its fold snapshot again. On a long ledger it should take as long as a restart of all
@@ -54,4 +60,4 @@ with the tiny model, 3 banks, two archives and etcd 3.4.23, on 4 cores of a busy
   lost, which banks would detect. Delete that replica's `replica-certificates.json` and state before starting it.
   The operator must repeat such a removal, like any command that a recovery undid. Taking the set from a bank was rejected: a bank could present one that is not yet in force.
 - The archive key is never rotated, so a removed replica's kit still decrypts the archives.
-- Random fault runs and the one-year replay include no change of the replicas, and no run had more than 3 banks.
+- In random fault runs, all connections to an added or moved replica share one emulated link, so a fault on a bank does not cut them.

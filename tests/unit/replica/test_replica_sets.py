@@ -16,7 +16,7 @@ from ringvet.protocol.identity import Role
 from ringvet.protocol.records import LedgerRecovered
 from ringvet.replica.log import RingLog
 from ringvet.replica.object_index import ObjectIndex
-from ringvet.replica.recovery.cluster_switch import enter_cluster, load_stored_set
+from ringvet.replica.recovery.cluster_switch import enter_cluster, load_stored_set, mark_member_data
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.replica_sets import ReplicaSetFollower
 from ringvet.transport.client import RequestRefusedError
@@ -124,7 +124,7 @@ def test_etcd_data_is_set_aside_only_for_other_voters(tmp_path):
     assert not layout.discarded_log_marker_path.exists()  # A log that was lost still counts.
     assert load_stored_set(layout) == smaller
 
-    (tmp_path / "etcd").mkdir()
+    mark_member_data(layout, smaller)
     enter_cluster(layout, smaller)
     assert (tmp_path / "etcd").exists()
 
@@ -144,3 +144,22 @@ def test_operator_signs_no_set_that_brings_back_a_replica_that_its_roster_knows_
     replica_set = replica_changes._submit_set(config, AUTHORITY, state, REPLICAS[1:], [])
 
     assert replica_set.removed_names == REPLICAS[:1]
+
+
+def test_etcd_directory_that_is_restored_from_an_earlier_cluster_counts_as_lost(tmp_path):
+    state, layout = RingDriver(4).state, StateLayout(tmp_path)
+    earlier, later = build_set(state, REPLICAS[:2]), build_set(state, REPLICAS[1:], revision=2)
+    later = later.model_copy(update={"cluster_revision": 2})
+    enter_cluster(layout, earlier)
+    mark_member_data(layout, earlier)
+    enter_cluster(layout, later)
+    mark_member_data(layout, later)
+    enter_cluster(layout, later)
+    assert (tmp_path / "etcd").exists()
+
+    (tmp_path / "etcd").rename(tmp_path / "lost")
+    (tmp_path / "etcd.previous-replicas").rename(tmp_path / "etcd")
+    enter_cluster(layout, later)
+
+    assert not (tmp_path / "etcd").exists()
+    assert not layout.discarded_log_marker_path.exists()

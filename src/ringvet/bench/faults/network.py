@@ -40,7 +40,7 @@ class FaultNetwork:
         """Listen on an etcd member's advertised peer address. Return the one that it must bind."""
         target, bind_address = get_etcd_name(replica_name), find_free_address()
         sources = {get_etcd_name(name): f"/{name}/" for name in self._replica_names}
-        sources[ANY_SOURCE] = "/replicas/"  # For a member that is added later.
+        sources[ANY_SOURCE] = ""  # A member that is added later, or a replica that lists members.
         self._pairs.update((source, target) for source in sources)
         markers = {f"{source}>{target}": marker for source, marker in sources.items()}
         self._emulator.add_shared_route(markers, bind_address, split_address(advertised_address)[1])

@@ -1,6 +1,7 @@
 """Keeps the Raft log of one set of voters out of the etcd cluster of another."""
 
 from contextlib import suppress
+from pathlib import Path
 
 import structlog
 from pydantic import ValidationError
@@ -11,7 +12,7 @@ from ringvet.ledger.etcd_wal import read_log_position
 from ringvet.protocol.replica_set import ReplicaSet
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.storage.failpoints import reach_failpoint
-from ringvet.storage.files import write_atomically
+from ringvet.storage.files import create_directory, write_atomically
 
 logger = structlog.get_logger()
 
@@ -27,6 +28,20 @@ def load_stored_set(layout: StateLayout) -> ReplicaSet | None:
         return None
 
 
+def _get_marker_path(layout: StateLayout, replica_set: ReplicaSet) -> Path:
+    return layout.directory / DATA_DIRECTORY_NAME / f"cluster-{replica_set.cluster_revision}"
+
+
+def mark_member_data(layout: StateLayout, replica_set: ReplicaSet) -> None:
+    """Name the cluster inside etcd/, which may be restored by itself. Call before each start."""
+    if (
+        replica_set.cluster_revision
+        and not (path := _get_marker_path(layout, replica_set)).exists()
+    ):
+        create_directory(path.parent, 0o700)
+        write_atomically(path, b"")
+
+
 def enter_cluster(layout: StateLayout, replica_set: ReplicaSet) -> None:
     """Set the stopped member's data aside unless it belongs to the cluster of replica_set.
 
@@ -35,6 +50,8 @@ def enter_cluster(layout: StateLayout, replica_set: ReplicaSet) -> None:
     """
     stored, data_directory = load_stored_set(layout), layout.directory / DATA_DIRECTORY_NAME
     if stored and stored.cluster_revision == replica_set.cluster_revision:
+        if stored.cluster_revision and not _get_marker_path(layout, stored).exists():
+            remove_member_data(data_directory, "unmarked")  # Only etcd/ is old. It counts as lost.
         return
     has_log = False
     with suppress(OSError):  # An unreadable log counts as lost data.

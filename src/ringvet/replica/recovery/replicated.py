@@ -28,6 +28,7 @@ from ringvet.replica.recovery.admission import (
     describe_missing_entries,
     format_names,
 )
+from ringvet.replica.recovery.cluster_switch import mark_member_data
 from ringvet.replica.recovery.etcd_supervisor import EtcdSupervisor
 from ringvet.replica.recovery.forced import ForcedRecovery, LedgerAbandonedError
 from ringvet.replica.recovery.health import HealthMonitor
@@ -364,6 +365,7 @@ class ReplicatedLedger(ReplicaLedger):
         return Start.BOOTSTRAP if self._startup.is_announced else None
 
     async def _run_member(self, start: Start) -> None:
+        await asyncio.to_thread(mark_member_data, self._layout, self.replica_set)
         self._startup.record_start()
         if not self._member.failure:
             self._close("this replica's etcd member to catch up")
