@@ -32,6 +32,7 @@ from tests.support.live_cluster import (
 RELEASE_INTERVAL_TURNS = 3
 MAX_FAILED_AUDIT_COUNT = 4
 SEARCHED_ENTRY_COUNT = 32
+QUALITY_LOSS = re.compile(r"quality index is (?P<drop>[\d.]+) below the (?P<baseline>[\d.]+) ")
 
 
 def create_procedure_spec(directory, replica_count=3, bank_count=3, **options):
@@ -124,7 +125,7 @@ def wait_for_release(cluster, predicate):
     """Accept a worse model, as an operator would, if the quality check alone keeps refusing it.
 
     This ring trains on a few rows for as long as a test takes, so it can fall below an early
-    release for good. Any other reason for a refused release still fails the test.
+    release for good. A ruined model, or any other reason for a refusal, still fails the test.
     """
 
     def is_reached(state):
@@ -134,7 +135,8 @@ def wait_for_release(cluster, predicate):
                 lambda client: client.read_entries(max(0, state.length - SEARCHED_ENTRY_COUNT)),
             )
             details = (getattr(entry.record, "detail", None) or "" for entry in entries)
-            if any(detail.startswith("quality index is") for detail in details):
+            losses = filter(None, map(QUALITY_LOSS.match, details))
+            if any(float(loss["drop"]) < float(loss["baseline"]) / 2 for loss in losses):
                 reason = f"at entry {state.length}"
                 run_as_operator(cluster, "checkpoint", "reset-reference", "--reason", reason)
         return state.release and predicate(state.release)
