@@ -19,14 +19,9 @@ from ringvet.vetting.calibration import (
     count_opening_turns,
 )
 from ringvet.vetting.stream.recurrence import TrackedDirections
-from ringvet.vetting.stream.similarity import TurnSketches
 from ringvet.vetting.stream.spectra import METRIC_NAMES, RIDGE, Reference, create_reference
 from ringvet.vetting.stream.summary import MeasuredTurn, StreamSummary
-from ringvet.vetting.stream.suspects import (
-    add_shared_directions,
-    find_suspect_directions,
-    select_directions,
-)
+from ringvet.vetting.stream.suspects import find_suspect_directions, select_directions
 
 MAX_MOMENT = 1e12
 """Far above any honest value, and low enough that whitening cannot overflow float32."""
@@ -112,11 +107,6 @@ class StreamState:
             return TrackedDirections((), torch.empty(0))
         return TrackedDirections.from_turns(self.turns[-TRACKED_TURN_COUNT:], self.reference)
 
-    @cached_property
-    def _sketches(self) -> TurnSketches:
-        turns = self.turns[-TRACKED_TURN_COUNT:]
-        return TurnSketches.from_turns((bank, turn.sketch) for bank, turn in turns)
-
     def set_bank_count(self, bank_count: int) -> "StreamState":
         """Return the state for a ring whose membership may have changed."""
         return replace(self, bank_count=bank_count)
@@ -124,7 +114,7 @@ class StreamState:
     def compute_cached_values(self) -> None:
         """Call while a turn trains, so that the hand-off does not wait for them."""
         if self.reference:
-            _ = self.limits, self.suspect_directions, self._tracked_directions, self._sketches
+            _ = self.limits, self.suspect_directions, self._tracked_directions
 
     def measure_turn(
         self, bank: str, moments: StreamMoments
@@ -159,10 +149,6 @@ class StreamState:
         if self.is_provisional:
             turn_index = self.turn_count if self.reference else 0
             return measurement, StreamSummary(turn_index, turn, moments=moments)
-        shared = self._sketches.find_shared_directions(
-            bank, moments.downward, spectra[0], reference
-        )
-        turn = add_shared_directions(turn, shared)
         is_due = self.turn_count % STORED_REFERENCE_INTERVAL == 0
         return measurement, StreamSummary(
             self.turn_count, turn, reference.moment if is_due else None

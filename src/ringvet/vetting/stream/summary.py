@@ -18,9 +18,6 @@ class MeasuredTurn:
     """As rows, the eigenvectors whose eigenvalues came close to a limit."""
     weights: Tensor
     metric_indexes: Tensor
-    """The index in METRIC_NAMES of each direction, or SHARED_METRIC_INDEX."""
-    sketch: Tensor | None = None
-    """The result of create_sketch. Earlier summaries have none."""
 
 
 @dataclass(frozen=True)
@@ -39,16 +36,14 @@ class StreamSummary:
         if self.reference is not None:
             matrices["reference"] = self.reference
         tensors = {name: item[_mask_triangle(len(item))] for name, item in matrices.items()}
-        tensors |= {name: item for name, item in vars(self.turn).items() if item is not None}
-        tensors["turn_index"] = torch.tensor(self.turn_index)
+        tensors |= vars(self.turn) | {"turn_index": torch.tensor(self.turn_index)}
         return safetensors.torch.save({name: item.contiguous() for name, item in tensors.items()})
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "StreamSummary":
         tensors = safetensors.torch.load(data)
         turn_index = int(tensors.pop("turn_index"))
-        names = filter(tensors.__contains__, MeasuredTurn.__match_args__)
-        turn = MeasuredTurn(**{name: tensors.pop(name) for name in names})
+        turn = MeasuredTurn(*map(tensors.pop, MeasuredTurn.__match_args__))
         matrices = {name: _unpack_triangle(item) for name, item in tensors.items()}
         reference = matrices.pop("reference", None)
         return cls(turn_index, turn, reference, StreamMoments(**matrices) if matrices else None)

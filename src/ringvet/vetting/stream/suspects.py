@@ -5,14 +5,12 @@ direction in many turns.
 """
 
 from collections.abc import Sequence
-from dataclasses import replace
 from itertools import chain, zip_longest
 
 import torch
 from torch import Tensor
 from torch.nn import functional
 
-from ringvet.vetting.stream.similarity import create_sketch
 from ringvet.vetting.stream.spectra import (
     METRIC_NAMES,
     Reference,
@@ -31,8 +29,6 @@ MIN_BANK_WEIGHT = 0.15
 MIN_TOTAL_WEIGHT = 1.2
 """Twice what one turn can add."""
 ROTATION_ITERATION_COUNT = 16
-SHARED_METRIC_INDEX = len(METRIC_NAMES)
-"""Marks the directions of similarity.py. They are published like the others, but limit no turn."""
 
 
 def select_directions(
@@ -48,18 +44,6 @@ def select_directions(
         directions=functional.normalize(directions).half(),
         weights=ratios[is_large] - EXCESS_THRESHOLD,
         metric_indexes=is_large.nonzero()[:, 0],
-        sketch=create_sketch(spectra[0]),
-    )
-
-
-def add_shared_directions(turn: MeasuredTurn, directions: Tensor) -> MeasuredTurn:
-    """Return turn with directions, each at the weight of an eigenvector that reaches its limit."""
-    shape = (len(directions),)
-    return replace(
-        turn,
-        directions=torch.cat([turn.directions, functional.normalize(directions).half()]),
-        weights=torch.cat([turn.weights, torch.full(shape, 1 - EXCESS_THRESHOLD)]),
-        metric_indexes=torch.cat([turn.metric_indexes, torch.full(shape, SHARED_METRIC_INDEX)]),
     )
 
 
@@ -81,7 +65,7 @@ def find_suspect_directions(
     rows *= weights.sqrt()[:, None]
     mean = reference.moment[-1, :-1] / reference.moment[-1, -1]
     groups = []
-    for index in range(SHARED_METRIC_INDEX + 1):
+    for index in range(len(METRIC_NAMES)):
         mask = metric_indexes == index
         recurring = (
             _find_recurring_directions(rows[mask], bank_indexes[mask]) @ reference.coloring.T
