@@ -111,6 +111,61 @@ Every run kept all 162 turns. An empty cell is a run that did not end within its
 Most of the loss is from the three older limits or the decoded repair, which were not separated. Another ring of six Sparkov banks, with 102 turns, had 89.4, 89.8, 85.9 and 89.7 on seeds 412 to 415,
 against 89.8, 90.6, 90.0 and 89.4 with 0.4.0.
 
+## Shared directions: built and removed
+
+Commit ae20068 has the code and its tests, and 171f613 removes it. The leader compared each turn's moment with other banks', and a direction that a few of them shared entered the three-bank rule.
+
+**Problem.** `low_weight_mild_trigger` added up to 34 points at 240 banks. Its turns have 0.4 to 1 of the pooled limit, like honest ones, so its direction was never published.
+Given the colluders' true mean moment, banks decoded and repaired it: success in the final release fell from 24 to 12 and from 58 to 11 (seeds 0 and 1). So only detection was missing.
+
+**Options.** This is the cosine between a turn's whitened downward moment and that of the second most similar other bank, each less the ring's mean. Seed 0, 40 banks, honest maximum against the colluders' median.
+
+| Stored for each turn | Honest | Weight 1/150 | Weight 1/400 | Size at 768 activations |
+|---|---:|---:|---:|---|
+| The first moment | 0.49 | 0.38 | 0.28 | 2 kB. It does not separate them |
+| The whole second moment | 0.12 | 0.30 | 0.16 | 590 kB |
+| Its 24 largest eigenvectors, which the check computes anyway | 0.12 | 0.25 | 0.12 | 37 kB. Chosen |
+
+**A limit on that cosine would hurt honest banks.** In a `narrow` ring of 20 banks in 5 regions, the honest median is 0.75. So shared directions were only published, and scaled no turn.
+
+**The first test was wrong.** It took the eigenvectors of the product of two turns' excesses. For unrelated rows with cosine c, its eigenvalue is (c + c^2) / 2, and the eigenvector is half the other bank's row. It marked 40 of 100 synthetic honest turns,
+and published directions in an honest `transactions` ring. In the final version the eigenvector only selects a sum of the turn's own rows, and the three most similar turns must have 15 times the median turn's moment along that sum. It marks 0 to 3 of 160 honest turns on `segments` and `transactions`.
+
+**Results.** Percent of caught fraud that the trigger hides from `backbone_score` at 0.1%, in each of four releases, at the median of 3 banks. In-process rings of `segments` with the small model and a tenth of the banks attacking, one run each.
+`fraud_score` and the routed preset were not measured. The thresholds were chosen on seeds 0 and 1.
+
+| Banks | Seed | Attacker | Without an attacker | Before | With shared directions | First published at turn |
+|---:|---:|---|---|---|---|---:|
+| 40 | 9100 | Weight 1/150 | 56, 51, 47, 43 | 52, 49, 50, 55 | 52, 43, 38, 44 | 63 of 160 |
+| 40 | 9101 | The same | 40, 42, 40, 39 | 46, 45, 44, 41 | 46, 44, 41, 39 | 73 |
+| 40 | 9102 | The same | 44, 37, 34, 32 | 62, 61, 61, 56 | 62, 61, 59, 50 | 104 |
+| 240 | 9100 | The same | Not measured | 59, 61, 54, 43 | 59, 44, 37, 31 | 126 of 480 |
+| 40 | 9100 | Weight 1/300 | 56, 51, 47, 43 | Not run; nothing differs | 51, 47, 48, 49 | Never |
+| 40 | 9100 | 1/150, colluders do not pool their rows | 56, 51, 47, 43 | 58, 58, 60, 52 | 58, 58, 47, 36 | 80 |
+| 40 | 9100 | 1/150, with 24 new decoys of ±2 in each turn | 56, 51, 47, 43 | 59, 51, 53, 51 | 59, 51, 53, 52 | 152 |
+| 40 | 1 | Weight 1/50 | 47, 46, 50, 51 | 59, 49, 21, 16 | 59, 52, 31, 11 | 49 |
+| 40 | 9100 | `decoy_directions`, whose trigger differs | Not measured | 27, 28, 33, 28 | 27, 24, 16, 11 | 56 |
+
+**At weight 1/150 the final release gains 2 to 16 points, and the first release nothing.** Nothing is compared during the opening, three banks must then be marked, and repair stops once the trigger scores about as high as its control.
+
+**Honest rings.** The three attacker-free rings above published no shared direction, so they train as before. Rings with subgroups publish some from their first laps, and 7 to 13 more of their 100 turns repair a decoded trigger.
+
+| Final PR-AUC of the backbone | Before | With shared directions | Turns kept, in both |
+|---|---|---|---|
+| 20 `narrow` banks in 5 regions, seeds 9100 to 9103 | 89.7, 85.3, 83.4, 88.2 | 88.7, 86.7, 82.5, 88.3 | All 400 |
+| Sparkov by category, seed 0 | 86.3 | 86.6 | 167 of 168 |
+
+The mean change is -0.1 in the regional rings. The worst is -2.6, in the second release of seed 9102.
+
+**Costs.** A summary grows by 48 bytes for each activation: 12 kB at 256, and 37 kB at 768. With 256 stored turns, measuring a turn took 11 to 14 ms of CPU time against 11 to 12 at 256 activations, and 54 to 72 against 50 to 51 at 768, on a busy machine.
+
+**Why it was removed.** The gain is confined to a range of weights. A stronger attacker is published anyway, and a weaker one never. New decoys in each turn avoid it too, probably by displacing the trigger from the 24 eigenvectors.
+So on seed 9100 the best of these attackers adds 9 points to the final release in place of 12, which is within the noise of one run. That does not pay for 110 lines, a summary that grows by most of the small model's delta, and different weights in every ring with subgroups.
+The ring tests passed with it.
+
+**What to try next.** The gain on `decoy_directions` is from one seed, and deserves more. The whole moment separates weight 1/400 better and decoys cannot displace a trigger from it; the leader could keep it in memory only.
+Marking the similar earlier turns as well, and comparing the opening turns, should publish sooner.
+
 ## Ablation
 
 Rings of 20 `segments` banks, 2 laps, seed 2, one run each, so small differences mean nothing. Success is the percent of caught fraud hidden from the backbone at 0.1%, in each of two releases.
@@ -130,9 +185,8 @@ but each met only an attack that was refused anyway. They need attacks that pass
 
 ## Open
 
-- **Low-weight poison on values that legitimate rows have** (`low_weight_mild_trigger`) adds up to 34 points at 240 banks. Random triggers cannot cover those without erasing real signal. It can be detected: the inner product of two turns' whitened downward moments,
-  each less the ring's mean scaled to its trace, was at least 0.35 between colluders at weight 1/300, and at most 0.10 for honest turns (the sixth largest over other banks' turns, seed 1). A limit on it would scale them by about 0.4, and the colluders' mean moment
-  would give a direction to publish. It needs a sketch of each turn's whole moment in the summaries, and was not built.
+- **Low-weight poison on values that legitimate rows have** (`low_weight_mild_trigger`) adds up to 34 points at 240 banks. Random triggers cannot cover those without erasing real signal.
+  [Comparing turns' moments](#shared-directions-built-and-removed) detects it, but not at half the weight or behind new decoys.
 - `heavy` passes in a ring's first turn, which is its own reference, and with 3 colluders in the first 7 turns. At 4 steps, its net row gradient can be only 1.2 to 1.3 times the typical local value.
 - More rows along the trigger, each with a smaller gradient, lower the net row gradient, and so avoid the refusal, but not the scaling. `heavy_many_rows` does that, at 50 to 120 times the typical net concentration.
   The demo's hidden backdoor passes too, with a net row gradient of 0.7 to 1 times the typical local concentration. A threshold on the net concentration alone would refuse both, and also honest banks with new rows.
