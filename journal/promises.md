@@ -27,7 +27,7 @@ majority of the disks, or decrypt from both archives. The checks detected all 19
 Settings are the defaults, with these exceptions. Archiving starts after 8 checkpoints and 64 entries. The rings with a lap count release every 24
 turns, or 8 with `routed`. The restarted scorer's `max_knowledge_age_seconds` is 20. Banks have about 8,000 synthetic rows, and none is malicious.
 
-## Results
+## Results at f3e93e3
 
 These runs are of f3e93e3 with seed 2, on 6 saturated cores. The rings of 6 banks change to the other kind of turn by an amendment.
 
@@ -61,6 +61,46 @@ aef1d4a and 1c49d40 were upgraded to 25e42fe, and the others to f3e93e3. This fo
 **Installing.** In new virtual environments without etcd, `schema infer`, `simulate`, `predict`, `ledger verify`, `serve` and `Scorer` ran on four Sparkov files of at most 20,000
 rows: from a wheel of 25e42fe, with `demo`, and from a git URL at f3e93e3.
 
+## Results at ce672b1
+
+After the last fixes, a second tester that wrote neither the product nor the check repeated it once, with seed 3 and unchanged scripts. No part showed a violation,
+and all 19 planted ones were detected. The runs shared 16 cores with a test suite, at a load average of 37 to 242 on the 32-core machine.
+With this seed, the power loss among the six first faults hits a follower instead of the leader.
+
+| | `small`, split | `small`, local, continuous | `routed`, split |
+|---|---:|---:|---:|
+| Accepted turns | 358 | 159 | 83 |
+| Faults of the ring, the scorer and the archives | 15 | 14 | 9 |
+| Import commands, and those with a fault | 42, 18 | 43, 21 | 34, 22 |
+| Scores compared, all equal | 102,768 | 106,453 | 95,897 |
+| Longest use of a flagged part by a connected scorer | 0.9 s | 1.6 s | 0.8 s |
+| Use of a flagged release after the scorer's partition ended | 3.9 s | 2.0 s | Not tested |
+| From the first review of experts to a new server's first score | 49 s | 44 s | 90 s |
+| Violations | 0 | 0 | 0 |
+
+V4 held in this run, which does not show that the earlier 5.4 s cannot recur.
+
+**Upgrades and installing.** All four released commits were upgraded to ce672b1, and their exports scored within 4e-6. The installation check passed from a wheel, with `demo`,
+and from a git URL. It runs the README's `ringvet` commands and its `Scorer` calls, but not `make demo` or `make test`.
+
+**The local model's support.** Only one model of these rings had a nonzero `support_weight`, and its 1,993 scores are among those compared. So this run added five such exports:
+
+```sh
+ringvet data generate --output data --generator mixed --banks 5 --rows 30000 --zipf-exponent 0 --test-rows 20000 --seed 3
+ringvet simulate --data data/banks --schema data/schema.toml --output run --seed 3
+```
+
+Their weights were 0.5, 0.5, 0.04, 0.003 and 0.31. Each scored 22,349 rows: the test set, 349 triggered rows, and 2,000 with missing, out-of-range or unseen values.
+
+- `predict`, `predict --parts`, `Scorer.score_row`, `score_frame` and `serve` gave identical scores and alerts. `predict`, `Scorer` and `serve` named the same model ID.
+- No `fraud_score` was below its `floor_score`. That proves little, since the product caps the floor at the score. So the backbone's logit was also replaced,
+  through the Python classes, with 0, -20, -10,000, minus infinity and NaN. No score fell below the floor that `predict --parts` had written.
+- At an alert rate of 1%, 0.82 to 0.95% of the test set's legitimate rows were alerts. Each score's PR-AUC, 0.78 to 0.87, was above that of its backbone and its local model.
+
+**Still not tested:** archives with `routed`; the scores of the 207 to 347 replies in each ring whose model lacked a flagged expert and was not stored; and every promise
+that the tables below mark so. That includes the cases of three fixes since f3e93e3: a disk lost during another replica's rejoin (24bb1de), a removed etcd member
+whose peers have moved (85ed1c0), and an etcd directory restored from before a change of the replicas (080268e). The model card's content was not checked.
+
 ## New promises
 
 ### Imports
@@ -86,7 +126,7 @@ rows: from a wheel of 25e42fe, with `demo`, and from a git URL at f3e93e3.
 | V1 | `Scorer` and the server give a row the score of `predict` to 1e-5, and the same `is_alert`, alone or in any batch. One model, which the reply names, scores a whole request. | Held | python-api, serving |
 | V2 | `bank serve` takes up each new release, expert and local model by itself. | Held | serving |
 | V3 | No request fails because of a model swap, a flag or a failure of the ring. A restarted server answers again. | Held | serving |
-| V4 | A flagged release or expert stops scoring within 5 s, and the newest unflagged parts replace it. | Held while connected; **broken** once, by 0.4 s, after a partition | serving |
+| V4 | A flagged release or expert stops scoring within 5 s, and the newest unflagged parts replace it. | Held while connected; **broken** once at f3e93e3, by 0.4 s, after a partition | serving |
 | V5 | A server that cannot reach the ring keeps scoring and reports the age of its knowledge. Past `max_knowledge_age_seconds` it leaves the backbone out. | Held | serving |
 | V6 | A pin never overrides a flag. | Held | serving |
 | V7 | With a ring configured, `predict` and `serve` refuse a flagged export, and `model check` exits with 1. | Held | scoring |
