@@ -23,9 +23,12 @@ def replay_year(
     seed: Annotated[int, typer.Option(min=0)] = 0,
 ) -> None:
     """Replay daily files with late labels, drift, attackers and faults, and check every promise."""
+    import torch
+
     from ringvet.bench.year.replay import run_replay
     from ringvet.bench.year.workload import ReplayConfig
 
+    torch.set_num_threads(1)  # On busy cores, threads make the checker over ten times slower.
     config = ReplayConfig(
         day_count=days,
         day_seconds=day_seconds,
