@@ -120,11 +120,12 @@ def test_no_message_and_no_replica_file_contains_a_secret(tmp_path, turn_kind):
     assert len(captures) == len(spec.bank_files) + spec.replica_count
     assert all(path.stat().st_size > 100_000 for path in captures)
     secrets = collect_secrets(tmp_path, spec) | collect_local_secrets(configs)
-    detector = LeakDetector(secrets, collect_expert_weights(configs, spec))
+    expert_weights = collect_expert_weights(configs, spec)
+    detector = LeakDetector(secrets, expert_weights)
     for path in filter(Path.is_file, [*captures, *(tmp_path / "replicas").rglob("*")]):
         assert detector.find_leaks(path.read_bytes().rstrip(b"\0")) == set(), path
     frames = [path.read_bytes() for path in tmp_path.glob("bank-*.frames")]
-    frame_detector = LeakDetector({"per-row values": frames})
+    frame_detector = LeakDetector({"per-row values": frames}, expert_weights)
     has_frames = any(frame_detector.find_leaks(path.read_bytes()) for path in captures)
     assert has_frames == (turn_kind == "split")
     # Objects cross the network compressed, and the search must see inside them.
