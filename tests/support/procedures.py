@@ -122,22 +122,26 @@ def wait_for_state(cluster, predicate):
 
 
 def wait_for_release(cluster, predicate):
-    """Accept a worse model, as an operator would, if the quality check alone keeps refusing it.
+    """Accept a worse model, as an operator would, if the quality check keeps refusing it.
 
     This ring trains on a few rows for as long as a test takes, so it can fall below an early
-    release for good. A ruined model, or any other reason for a refusal, still fails the test.
+    release for good. The reference is reset at most once, and only if each recent loss is under
+    half. So these tests do not detect a smaller loss that a procedure causes.
     """
+    is_reset = False
 
     def is_reached(state):
-        if state.failed_audit_count >= MAX_FAILED_AUDIT_COUNT:
+        nonlocal is_reset
+        if not is_reset and state.failed_audit_count >= MAX_FAILED_AUDIT_COUNT:
             entries = call_ring(
                 cluster.operator_config,
                 lambda client: client.read_entries(max(0, state.length - SEARCHED_ENTRY_COUNT)),
             )
             details = (getattr(entry.record, "detail", None) or "" for entry in entries)
             losses = filter(None, map(QUALITY_LOSS.match, details))
-            if any(float(loss["drop"]) < float(loss["baseline"]) / 2 for loss in losses):
-                reason = f"at entry {state.length}"
+            are_small = [float(loss["drop"]) < float(loss["baseline"]) / 2 for loss in losses]
+            if are_small and all(are_small):
+                is_reset, reason = True, f"at entry {state.length}"
                 run_as_operator(cluster, "checkpoint", "reset-reference", "--reason", reason)
         return state.release and predicate(state.release)
 
