@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from ringvet.ledger.etcd_salvage import replay_raft_log
-from ringvet.protocol.records import LEDGER_VERSION
+from ringvet.protocol.records import FIRST_ROLLING_VERSION
 from tests.support.commands import run_command
 from tests.support.stored_archives import ARCHIVE_DIRECTORY, STORED_DIRECTORY
 from tests.support.stored_deployment import start_member
@@ -42,7 +42,7 @@ def resume_run(run, directories):
         ledger = (run / "operator/ledger.jsonl").read_bytes()
         assert ledger.startswith((run / "ledger.jsonl").read_bytes())
         assert b'"pause_ring"' in ledger
-        assert json.loads(ledger.splitlines()[-1])["version"] == LEDGER_VERSION
+        assert json.loads(ledger.splitlines()[-1])["version"] == FIRST_ROLLING_VERSION
         yield ledger
 
 

@@ -11,6 +11,7 @@ from pydantic import Field
 from ringvet.protocol import commands
 from ringvet.protocol.document import Document, compute_digest
 from ringvet.protocol.replica_set import ChangeReplicas
+from ringvet.protocol.rollback import find_first_interim_release
 from ringvet.protocol.state import RingState
 from ringvet.protocol.validation import (
     get_current_role,
@@ -73,15 +74,16 @@ def is_in_effect(state: RingState, action: commands.Action) -> bool:
         case commands.FlagBanks() | commands.WithdrawBanks():
             archived = map(state.archive.iterate_updates, action.names)
             checkpoints = chain(state.checkpoints.values(), *archived)
-            has_turn = any(
-                item.bank in action.names and not item.is_removed for item in checkpoints
-            )
+            turns = [item for item in checkpoints if item.bank in action.names]
+            has_turn = not all(item.is_removed for item in turns)
             # The flag aborts an open turn, which would be accepted if its bank were resumed.
             has_turn |= state.attempt is not None and state.attempt.opening.bank in action.names
             experts = (state.experts[name] for name in action.names if name in state.experts)
             has_expert = any(expert.status != "withdrawn" for expert in experts)
             if isinstance(action, commands.WithdrawBanks):
                 has_expert &= not set(action.names) <= set(state.withdrawing_banks)
+            elif find_first_interim_release(state, {item.id for item in turns}):
+                return False  # A withdrawal has removed the turns, but they still score.
             return not (has_turn or has_expert or any(map(state.is_active, action.names)))
         case commands.ResetReference():
             # A release follows a reset at once. A retry must not exempt the next one as well.

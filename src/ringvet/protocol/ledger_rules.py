@@ -37,5 +37,7 @@ class LedgerRule(Enum):
     REPLICA_CHANGES = 5, "An operator can admit, promote and remove replicas."
     STREAM_MEASUREMENTS = 5, "A sealed turn may carry the result of the stream check."
 
+    INTERIM_FLAGS_BY_ANCESTRY = 6, "A flag stops only the interim releases that contain its target."
+
     def __init__(self, first_version: int, description: str) -> None:
         self.first_version, self.description = first_version, description

@@ -33,7 +33,7 @@ from ringvet.protocol.replica_set import ReplicasRestored
 from ringvet.protocol.rules import RingRules
 from ringvet.protocol.statements import Completion, Name, Receipt, Verdict
 
-LEDGER_VERSION: Final = 5
+LEDGER_VERSION: Final = 6
 """The newest that this release can fold."""
 FIRST_ROLLING_VERSION: Final = 5
 """A leader moves an older ledger to this version by itself. Later ones need UpgradeLedger."""

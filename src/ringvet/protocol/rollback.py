@@ -94,8 +94,7 @@ def roll_back_checkpoints(
     state.abort_attempts(state.attempt, state.audit)
     flagged_ids = set(checkpoint_ids)
     if flagged_ids and not is_planned:
-        first_id = min(flagged_ids)
-        state.interim_release_ids = [item for item in state.interim_release_ids if item < first_id]
+        state.interim_release_ids = list_kept_interim_releases(state, flagged_ids)
     flagged_ids |= load_descendants(state, flagged_ids)
     for checkpoint in state.checkpoints.values():
         if checkpoint.id in flagged_ids or checkpoint.parent_id in flagged_ids:
@@ -108,6 +107,32 @@ def roll_back_checkpoints(
     refill_state(state)
     update_served_releases(state)
     return rolled_back
+
+
+def list_kept_interim_releases(state: RingState, flagged_ids: set[int]) -> list[int]:
+    """Return the interim releases that a flag of flagged_ids leaves in service."""
+    if not state.has_rule(LedgerRule.INTERIM_FLAGS_BY_ANCESTRY):
+        first_id = min(flagged_ids)
+        return [item for item in state.interim_release_ids if item < first_id]
+    update_ids = {
+        item for item in flagged_ids if state.get_checkpoint(item).kind is not AttemptKind.RELEASE
+    }
+    # Interim releases share one lineage, so each has the turns of all earlier ones.
+    first_id = find_first_interim_release(state, update_ids) or state.length
+    return [i for i in state.interim_release_ids if i < first_id and i not in flagged_ids]
+
+
+def find_first_interim_release(state: RingState, ancestor_ids: set[int]) -> int | None:
+    """Return the oldest interim release that is built on one of ancestor_ids."""
+    first_id, visited_ids = min(ancestor_ids, default=state.length), set[int]()
+    for release_id in (item for item in state.interim_release_ids if item > first_id):
+        for checkpoint in state.iterate_ancestors(release_id):
+            if checkpoint.id in ancestor_ids:
+                return release_id
+            if checkpoint.id < first_id or checkpoint.id in visited_ids:
+                break
+            visited_ids.add(checkpoint.id)
+    return None
 
 
 def schedule_retraining(state: RingState, rolled_back: Sequence[Checkpoint]) -> None:

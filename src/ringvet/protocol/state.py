@@ -180,7 +180,7 @@ class RingState(MutableState):
     withdrawing_banks: list[str] = []
     """Those in a planned withdrawal, which lasts until a release without their turns is served."""
     interim_release_ids: list[int] = []
-    """The releases that were unflagged when it began, and precede every later flag's target."""
+    """The releases that were unflagged when it began, and contain no later flag's target."""
     unreleasable_digests: list[str] = []
     """Of the parent of each release that was flagged by itself. It would give the same again."""
     reference_index: int = 0

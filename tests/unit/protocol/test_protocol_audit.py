@@ -215,7 +215,7 @@ def test_release_that_is_open_at_the_upgrade_continues_beside_the_turns(version)
     with pytest.raises(InvalidRecordError, match="the open release must be decided first"):
         ring.append(ring.build_opening())
 
-    ring.append(records.LedgerUpgraded(version=records.LEDGER_VERSION))
+    ring.append(records.LedgerUpgraded(version=records.FIRST_ROLLING_VERSION))
     ring.accept_attempts(2)
     ring.append(build_audit_acceptance(ring))
 

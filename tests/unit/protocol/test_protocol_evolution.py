@@ -55,8 +55,8 @@ def test_named_artifacts_stay_with_their_checkpoint():
     assert ring.state.tip.artifacts == artifacts
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
 def test_entry_cannot_return_to_the_rules_of_an_earlier_version(version):
     ring = RingDriver()
-    with pytest.raises(InvalidRecordError, match="expected version 5"):
+    with pytest.raises(InvalidRecordError, match="expected version 6"):
         ring.append_entry(ring.build_entry(ring.build_opening(), version=version))

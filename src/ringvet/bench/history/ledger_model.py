@@ -1,7 +1,7 @@
 """The checker's own reading of an exported ledger."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from copy import deepcopy
 from dataclasses import dataclass, field
 
@@ -183,14 +183,14 @@ class LedgerModel:
         """A withdrawal lasts while the newest release that may score has been rolled back."""
         newest = [self.attempts[item] for item in self.releases[-1:]]
         if self.withdrawing_banks and not any(item.flagged_index for item in newest):
-            self._retire_releases(index)
+            self._retire_releases(index, self.attempts)
             self.experts.withdraw_experts(sorted(self.withdrawing_banks))
             self.withdrawing_banks = set()
 
-    def _retire_releases(self, index: int, first_id: int = 0) -> None:
-        """Stop the rolled-back releases from first_id on."""
+    def _retire_releases(self, index: int, release_ids: Container[int]) -> None:
+        """Stop the rolled-back releases among release_ids."""
         for release in self.list_accepted_releases():
-            if release.flagged_index and release.id >= first_id:
+            if release.flagged_index and release.id in release_ids:
                 release.retired_index = release.retired_index or index
         self.releases[:] = [item for item in self.releases if not self.attempts[item].retired_index]
 
@@ -269,7 +269,9 @@ class LedgerModel:
             ids[:] = [item for item in ids if item not in flagged_ids]
         self.releases[:] = [i for i in self.releases if i in served_ids or i not in flagged_ids]
         if not is_planned:
-            self._retire_releases(index, first_id)
+            self._retire_releases(
+                index, flagged_ids if self._version >= 6 else range(first_id, index)
+            )
 
     def _abort_attempts(self, index: int, kind: str | None = None) -> None:
         for attempt in list(self.open_attempts.values()):
