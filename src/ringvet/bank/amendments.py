@@ -5,6 +5,14 @@ from contextlib import suppress
 
 import structlog
 
+from ringvet.bank.consent import (
+    ConsentHistory,
+    adopt_settings,
+    digest_settings,
+    fetch_history,
+    get_settled_consent_index,
+    list_consent_terms,
+)
 from ringvet.bank.view import RingView
 from ringvet.consortium.amendments import parse_amended_charter
 from ringvet.consortium.bank_settings import (
@@ -15,17 +23,15 @@ from ringvet.consortium.bank_settings import (
     list_terms,
     load_adopted_settings,
     load_bank_settings,
+    lock_adopted_settings,
     store_adopted_settings,
 )
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.settings import validate_local_turn_size
 from ringvet.errors import RingvetError
-from ringvet.protocol.amendments.documents import Consent, ConsentGiven
-from ringvet.protocol.document import compute_digest
+from ringvet.protocol.amendments.documents import Consent
 from ringvet.protocol.state import RingState
 from ringvet.settings import LearningSettings
-from ringvet.storage.files import create_directory
-from ringvet.storage.locks import create_file_lock
 from ringvet.transport.client import RingClient
 
 logger = structlog.get_logger()
@@ -33,69 +39,43 @@ logger = structlog.get_logger()
 POLL_INTERVAL_SECONDS = 2.0
 
 
-def digest_settings(state: RingState) -> str:
-    return compute_digest(state.settings.encode())
-
-
-def adopt_settings(
-    adopted: AdoptedSettings, state: RingState, consent: Consent | None = None
-) -> AdoptedSettings:
-    """Return what follows from adopted, the ring's settings and the bank's own consent."""
-    amendment_id, terms = adopted.amendment_id, adopted.terms
-    if consent and consent.amendment_id > amendment_id:
-        amendment_id, terms = consent.amendment_id, consent.terms
-    if not terms and adopted.ring_digest == digest_settings(state):
-        return adopted
-    ring = LearningSettings.model_validate_json(state.settings)
-    settings = constrain_settings(adopted.settings, ring, terms)
-    # A term is used once. Otherwise the ring could return to an earlier value without asking.
-    is_pending = state.amendments.pending and state.amendments.latest_id == amendment_id
-    open_terms = terms.items() - list_terms(settings).items() if is_pending else ()
-    return AdoptedSettings(
-        ring_digest=digest_settings(state),
-        settings=settings,
-        amendment_id=amendment_id,
-        terms=dict(sorted(open_terms)),
+def is_outdated(adopted: AdoptedSettings, state: RingState) -> bool:
+    """The ring can also have left the adopted settings, and returned with a need for consent."""
+    has_returned = adopted.enacted_id is not None and (
+        adopted.enacted_id < state.amendments.revealing_id
     )
-
-
-async def fetch_own_consent(client: RingClient, state: RingState) -> Consent | None:
-    """Return the bank's newest consent in the ledger, which a lost or old disk does not have.
-
-    Only the present key counts, since the operator could certify another in the bank's name.
-    """
-    identity = client.credentials.identity
-    index = state.amendments.consent_indexes.get(identity.name)
-    for entry in await client.read_entries(index, limit=1) if index else ():
-        if isinstance(entry.record, ConsentGiven):
-            consent = entry.record.consent
-            if consent.run_id == state.run_id and consent.is_signed_by(identity.public_key):
-                return consent
-    return None
+    return has_returned or adopted.ring_digest != digest_settings(state)
 
 
 async def fetch_bank_settings(
     config: BankConfig, client: RingClient, state: RingState
 ) -> AdoptedSettings:
-    """Return the bank's settings under state, without storing them."""
-    consent = await fetch_own_consent(client, state)
-    return adopt_settings(load_adopted_settings(config), state, consent)
+    """Return the bank's settings under state, without storing them. No row is sent with these."""
+    adopted = load_adopted_settings(config)
+    if adopted.enacted_id is None and not is_outdated(adopted, state):
+        return adopted
+    try:
+        history = await fetch_history(client, state, adopted)
+    except RingvetError:  # Scoring and a new consent must not depend on archived entries.
+        history = ConsentHistory(adopted.consent_index)
+    return adopt_settings(adopted, state, history)
 
 
-def store_settings(
-    config: BankConfig, state: RingState, consent: Consent | None, is_confirmed: bool = False
-) -> AdoptedSettings:
-    """Adopt the settings of state on the disk. With is_confirmed, accept all that are in force."""
-    path = get_adopted_path(config)
-    create_directory(path.parent, 0o700)
-    with create_file_lock(path.with_suffix(".lock")):
-        adopted = stored = load_adopted_settings(config)
-        if is_confirmed:
-            terms = list_terms(LearningSettings.model_validate_json(state.settings))
-            update = {"terms": terms, "amendment_id": 0}  # A forced recovery reuses ids.
-            adopted = adopt_settings(stored.model_copy(update=update), state)
-        if (adopted := adopt_settings(adopted, state, consent)) != stored:
-            store_adopted_settings(config, adopted)
+def replace_settings(config: BankConfig, expected: AdoptedSettings, new: AdoptedSettings) -> bool:
+    """Store new, unless another process has replaced expected. Return whether it is stored."""
+    with lock_adopted_settings(config):
+        if (is_unchanged := load_adopted_settings(config) == expected) and new != expected:
+            store_adopted_settings(config, new)
+    return is_unchanged
+
+
+def accept_settings(config: BankConfig, state: RingState) -> AdoptedSettings:
+    """Accept, on the disk, all that is in force. It supersedes the bank's earlier consents."""
+    terms = list_terms(LearningSettings.model_validate_json(state.settings))
+    index = get_settled_consent_index(state, config.load_credentials().identity.name)
+    with lock_adopted_settings(config):
+        adopted = adopt_settings(load_adopted_settings(config), state, ConsentHistory(index, terms))
+        store_adopted_settings(config, adopted)
     return adopted
 
 
@@ -105,12 +85,13 @@ def get_proposed_settings(state: RingState) -> LearningSettings:
     return LearningSettings.model_validate_json(state.settings)
 
 
-def describe_awaited_consent(adopted: AdoptedSettings, state: RingState) -> list[str]:
+def describe_awaited_consent(adopted: AdoptedSettings, state: RingState, bank: str) -> list[str]:
     """Return one line for each change that give_consent would accept. No replica words them."""
     in_force = LearningSettings.model_validate_json(state.settings)
     proposed = get_proposed_settings(state)
     own = constrain_settings(adopted.settings, in_force, list_terms(in_force))
-    own = constrain_settings(own, proposed, adopted.terms)
+    is_accepted = state.amendments.has_consented(bank, state.amendments.latest_id)
+    own = constrain_settings(own, proposed, list_terms(proposed) if is_accepted else {})
     lines = [f"{line} (pending)" for line in describe_differences(own, proposed)]
     return describe_differences(adopted.settings, in_force) + lines
 
@@ -134,17 +115,21 @@ async def give_consent(
     state = state or await client.get_state()
     if not (amendment_id := state.amendments.latest_id):
         # A forced recovery can undo every amendment, and so return to the charter's settings.
-        await asyncio.to_thread(store_settings, config, state, None, is_confirmed=True)
+        await asyncio.to_thread(accept_settings, config, state)
         return
     proposed = get_proposed_settings(state)
     if proposed.turn_kind == "local" != load_bank_settings(config).turn_kind:
         validate_local_turn_size(proposed.training)
+    terms = list_consent_terms(LearningSettings.model_validate_json(state.settings), proposed)
     consent = Consent.create(
-        client.credentials, state.run_id, amendment_id=amendment_id, terms=list_terms(proposed)
+        client.credentials, state.run_id, amendment_id=amendment_id, terms=terms
     )
-    # In this order, the ring never enacts a kind of turn that this bank would decline.
-    await asyncio.to_thread(store_settings, config, state, consent, is_confirmed=True)
+    adopted = await asyncio.to_thread(accept_settings, config, state)
     await client.submit_consent(consent)
+    with suppress(RingvetError, OSError):  # Otherwise the bank's next start reads the consent.
+        state = await client.get_state()
+        new = adopt_settings(adopted, state, await fetch_history(client, state, adopted))
+        await asyncio.to_thread(replace_settings, config, adopted, new)
 
 
 class SettingsFollower:
@@ -154,11 +139,29 @@ class SettingsFollower:
         self._config, self._client, self._view = config, client, view
         self.adopted = load_adopted_settings(config)
         self._handled_report_count = 0
+        self._handled_position, self._is_adoption_due = (0, 0), False
+        self._outdated_file: AdoptedSettings | None = None
+        """The stored settings, if a failed write has left them behind adopted."""
 
     def is_current(self, state: RingState) -> bool:
         """Return whether state has the adopted settings. If not, wait_for_change returns."""
-        self._view.observe_settings(digest := digest_settings(state))
-        return digest == self.adopted.ring_digest
+        self._observe_position(state)
+        self._view.observe_settings(digest_settings(state))
+        return not (self._is_adoption_due or is_outdated(self.adopted, state))
+
+    def _get_position(self, state: RingState) -> tuple[int, int]:
+        name = self._client.credentials.identity.name
+        return state.amendments.revealing_id, get_settled_consent_index(state, name)
+
+    def _observe_position(self, state: RingState) -> None:
+        """An old disk lacks amendments and consents, even if the ring's settings are the same."""
+        adopted, position = self.adopted, self._get_position(state)
+        if adopted.enacted_id is None or position == self._handled_position:
+            return
+        # A running bank gets its later consents from `ringvet bank consent`, through the file.
+        lacks_consent = not any(self._handled_position) and position[1] > adopted.consent_index
+        self._is_adoption_due |= lacks_consent or position[0] > adopted.enacted_id
+        self._handled_position = position
 
     async def wait_for_change(self) -> None:
         view, path = self._view, get_adopted_path(self._config)
@@ -169,6 +172,10 @@ class SettingsFollower:
             view.settings_report_count == self._handled_report_count
             or view.settings_digest == self.adopted.ring_digest
         ):
+            if view.state and view.state.amendments.revealing_id > self._handled_position[0]:
+                self._observe_position(view.state)
+            if self._is_adoption_due:
+                return
             await view.changes.wait(POLL_INTERVAL_SECONDS)
             if loop.time() < poll_time or self._is_training():
                 continue
@@ -182,21 +189,40 @@ class SettingsFollower:
         attempt = self._view.state.attempt if self._view.leader and self._view.state else None
         return bool(attempt and attempt.opening.bank == self._client.credentials.identity.name)
 
-    async def adopt_changes(self) -> None:
-        while True:
-            self._handled_report_count = self._view.settings_report_count
-            try:
-                state = await self._client.get_state()
-                consent = await fetch_own_consent(self._client, state)
-                break
-            except RingvetError as error:
-                logger.warning("settings_not_fetched", error=str(error))
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+    async def _try_adoption(self) -> RingState | None:
+        state = await self._client.get_state()
+        stored = self.adopted
+        with suppress(OSError):
+            stored = await asyncio.to_thread(load_adopted_settings, self._config)
+        adopted = self.adopted if stored == self._outdated_file else stored
         try:
-            self.adopted = await asyncio.to_thread(store_settings, self._config, state, consent)
+            adopted = adopt_settings(
+                adopted, state, await fetch_history(self._client, state, adopted)
+            )
+        except RingvetError:
+            if is_outdated(adopted, state):
+                raise
+        try:
+            if not await asyncio.to_thread(replace_settings, self._config, stored, adopted):
+                return None
+            self._outdated_file = None
         except (RingvetError, OSError) as error:  # A full disk must not keep the old settings.
             logger.error("settings_not_stored", error=str(error))
-            self.adopted = adopt_settings(self.adopted, state, consent)
+            self._outdated_file = stored
+        self.adopted = adopted
+        return state
+
+    async def adopt_changes(self) -> None:
+        state = None
+        while state is None:
+            self._handled_report_count = self._view.settings_report_count
+            try:
+                state = await self._try_adoption()
+            except RingvetError as error:
+                advice = "if old entries are lost, run `ringvet bank consent`"
+                logger.warning("settings_not_fetched", error=str(error), detail=advice)
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        self._is_adoption_due = False
         ring = LearningSettings.model_validate_json(state.settings)
         logger.info("settings_adopted", amendment_id=state.amendments.enacted_id)
         for change in describe_differences(self.adopted.settings, ring):

@@ -36,7 +36,13 @@ from ringvet.bank.rows.bank_rows import load_bank_rows
 from ringvet.bank.rows.manifest import Manifest, get_stored_options, load_manifest
 from ringvet.bank.rows.profile_store import PROFILE_DIRECTORY, ProfileStore, has_valid_digest
 from ringvet.bank.rows.store_backup import copy_stored_rows, restore_stored_rows
-from ringvet.consortium.bank_settings import load_bank_settings
+from ringvet.consortium.bank_settings import (
+    ADOPTED_SETTINGS_FILE,
+    get_adopted_path,
+    load_bank_settings,
+    read_adopted_settings,
+    restore_adopted_settings,
+)
 from ringvet.consortium.config import BankConfig
 from ringvet.consortium.documents import load_document, save_document
 from ringvet.data.options import InputOptions
@@ -162,6 +168,7 @@ def create_bank_backup(
             local_model = {}
     for name, data in (profiles | budget | local_model | samples | seed_file).items():
         write_atomically(output_directory / name, data, PRIVATE_FILE_MODE)
+    damaged_settings = _copy_adopted_settings(config, output_directory)
     manifest = EndLayerBackup(
         bank=credentials.identity.name,
         root_fingerprint=compute_fingerprint(credentials.root_pem),
@@ -185,7 +192,18 @@ def create_bank_backup(
         *damaged_seed,
         *damaged_rows,
         *damaged_samples,
+        *damaged_settings,
     ]
+
+
+def _copy_adopted_settings(config: BankConfig, output_directory: Path) -> list[Path]:
+    """Return the file if it is damaged. It has its own checksum, so the manifest omits it."""
+    if not (path := get_adopted_path(config)).exists():
+        return []
+    if read_adopted_settings(path) is None:
+        return [path]
+    _write_file(output_directory / path.name, path.read_bytes())
+    return []
 
 
 def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreResult:
@@ -213,6 +231,14 @@ def restore_end_layers(config: BankConfig, backup_directory: Path) -> RestoreRes
     stored_stems = set(map(get_stem, _read_versions(directory / END_LAYER_DIRECTORY)[0]))
     is_seed_replaced, batch_count = False, 0
     errors = _list_input_errors(config, manifest)
+    if (settings_path := backup_directory / ADOPTED_SETTINGS_FILE).exists():
+        adopted = None
+        with suppress(OSError):
+            adopted = read_adopted_settings(settings_path)
+        if adopted:
+            restore_adopted_settings(config, adopted)
+        else:
+            damaged_names.append(ADOPTED_SETTINGS_FILE)
     if manifest.has_rows:
         schema = load_bank_settings(config).data_schema
         batch_count, damaged_rows = restore_stored_rows(config, schema, backup_directory)

@@ -158,7 +158,7 @@ def give_consent(
     if amendment_id not in (None, latest_id):
         raise RingvetError(f"the latest amendment is {latest_id}, not {amendment_id}")
     adopted = call_ring(bank, lambda client: amendments.fetch_bank_settings(bank, client, state))
-    lines = amendments.describe_awaited_consent(adopted, state)
+    lines = amendments.describe_awaited_consent(adopted, state, name)
     pending = state.amendments.pending
     awaited_id = (
         latest_id if pending and pending.consent != "none" else state.amendments.revealing_id

@@ -9,9 +9,10 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import structlog
+from filelock import BaseFileLock
 from pydantic import Field
 
 from ringvet.consortium.amendable_keys import KEY_RULES, list_values
@@ -21,7 +22,8 @@ from ringvet.data.schema import Column, Schema
 from ringvet.data.schema_growth import describe_added_column
 from ringvet.protocol.document import Document, compute_digest
 from ringvet.settings import LearningSettings
-from ringvet.storage.files import PRIVATE_FILE_MODE, write_atomically
+from ringvet.storage.files import PRIVATE_FILE_MODE, create_directory, write_atomically
+from ringvet.storage.locks import create_file_lock
 
 logger = structlog.get_logger()
 
@@ -36,25 +38,65 @@ class AdoptedSettings(Document):
     """Of the ring's settings from which these follow."""
     settings: LearningSettings
     amendment_id: int = 0
-    """The newest amendment to which the bank has consented."""
+    """In a file of 0.5.0, the newest amendment to which the bank had consented."""
     terms: dict[str, str] = Field(default_factory=dict)
-    """What it has accepted of that amendment, and the ring has yet to enact."""
+    """Holds enacted_id and consent_index. 0.5.0 reads no other field, and drops these two."""
+
+    @classmethod
+    def create(
+        cls, ring_digest: str, settings: LearningSettings, enacted_id: int, consent_index: int
+    ) -> Self:
+        terms = {"enacted_id": str(enacted_id), "consent_index": str(consent_index)}
+        return cls(ring_digest=ring_digest, settings=settings, terms=terms)
+
+    @property
+    def enacted_id(self) -> int | None:
+        """The newest amendment that settings reflects, or None in a file of 0.5.0."""
+        return int(self.terms["enacted_id"]) if "enacted_id" in self.terms else None
+
+    @property
+    def consent_index(self) -> int:
+        """The bank's consents up to this ledger index have been applied."""
+        return int(self.terms.get("consent_index", 0))
 
 
 def get_adopted_path(config: BankConfig) -> Path:
     return config.state_directory / ADOPTED_SETTINGS_FILE
 
 
-def load_adopted_settings(config: BankConfig) -> AdoptedSettings:
-    """Without an intact file, return the kit's. The ring's then replace them, as on a new disk."""
+def read_adopted_settings(path: Path) -> AdoptedSettings | None:
+    """Return None if the file is absent or damaged."""
     with suppress(FileNotFoundError, NotADirectoryError):
-        checksum, _, data = (path := get_adopted_path(config)).read_bytes().partition(b"\n")
+        checksum, _, data = path.read_bytes().partition(b"\n")
         if checksum == compute_digest(data).encode():
             return AdoptedSettings.model_validate_json(data)
         logger.error("private_file_damaged", path=str(path))
-    settings = load_settings(config.kit_directory)
+    return None
+
+
+def load_adopted_settings(config: BankConfig) -> AdoptedSettings:
+    """Without an intact file, return the kit's. The ring's then replace them, as on a new disk."""
+    if adopted := read_adopted_settings(get_adopted_path(config)):
+        return adopted
     digest = compute_digest((config.kit_directory / SETTINGS_FILE).read_bytes())
-    return AdoptedSettings(ring_digest=digest, settings=settings)
+    return AdoptedSettings.create(digest, load_settings(config.kit_directory), 0, 0)
+
+
+def lock_adopted_settings(config: BankConfig) -> BaseFileLock:
+    create_directory(config.state_directory, 0o700)
+    return create_file_lock(get_adopted_path(config).with_suffix(".lock"))
+
+
+def restore_adopted_settings(config: BankConfig, restored: AdoptedSettings) -> None:
+    """Keep the stored settings if they follow from a later consent or amendment."""
+
+    def get_position(item: AdoptedSettings) -> tuple[int, int]:
+        return item.consent_index or item.amendment_id, item.enacted_id or 0
+
+    with lock_adopted_settings(config):
+        stored = read_adopted_settings(get_adopted_path(config))
+        if stored is None or get_position(restored) > get_position(stored):
+            store_adopted_settings(config, restored)
 
 
 def store_adopted_settings(config: BankConfig, adopted: AdoptedSettings) -> None:
@@ -89,14 +131,17 @@ def list_terms(settings: LearningSettings) -> dict[str, str]:
 def constrain_settings(
     own: LearningSettings, ring: LearningSettings, terms: Terms
 ) -> LearningSettings:
-    """Return ring, but with own's value where a change is fixed, or reveals more without terms."""
-    own_values, offered_terms = list_values(own), list_terms(ring)
+    """Return ring, but with the value of terms, or else of own, where ring's reveals more.
+
+    A fixed key keeps own's value.
+    """
+    own_values = list_values(own)
     tables: dict[str, Any] = ring.model_dump(exclude={"data_schema"})
     for key, value in list_values(ring).items():
         rule, (table, _, name) = KEY_RULES[key], key.rpartition(".")
-        is_revealing = rule.is_revealing(own_values[key], value)
-        if rule.fixed_reason or (is_revealing and terms.get(key) != offered_terms[key]):
-            (tables[table] if table else tables)[name] = own_values[key]
+        permitted = json.loads(terms[key]) if key in terms else own_values[key]
+        if rule.fixed_reason or rule.is_revealing(permitted, value):
+            (tables[table] if table else tables)[name] = permitted
     schema = _constrain_schema(own, ring.data_schema, terms)
     return LearningSettings.model_validate(tables | {"data_schema": schema})
 

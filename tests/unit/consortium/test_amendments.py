@@ -6,8 +6,6 @@ import pytest
 from typer import BadParameter
 
 from ringvet.bank.amendments import (
-    adopt_settings,
-    describe_awaited_consent,
     exposes_added_columns,
     give_consent,
 )
@@ -28,12 +26,11 @@ from ringvet.data.schema import CategoricalColumn, NumericColumn
 from ringvet.data.schema_growth import collapse_schema, grow_schema
 from ringvet.errors import RingvetError
 from ringvet.model.schedule import TrainingConfig, is_plan_permitted, plan_turn, restrict_plan
-from ringvet.protocol.amendments.documents import Consent
 from ringvet.protocol.amendments.rules import apply_enactment, find_enactment
 from ringvet.protocol.rules import RingRules
 from ringvet.settings import LearningSettings
 from tests.support.bank_rows import SCHEMA, SETTINGS, StoredBank
-from tests.support.ring_driver import RUN_ID, RingDriver, get_member
+from tests.support.ring_driver import RingDriver
 
 AMOUNT, AGE, SHOP, *TIMES = SCHEMA.columns
 RISK = NumericColumn(name="risk")
@@ -64,11 +61,6 @@ def enact(ring, values=None, schema=None):
     ring.state.amendments.consent_indexes.update(dict.fromkeys(ring.banks, ring.state.length))
     apply_enactment(ring.state, find_enactment(ring.state))
     return LearningSettings.model_validate_json(ring.state.settings)
-
-
-def create_consent(ring, settings):
-    fields = {"amendment_id": ring.state.amendments.latest_id, "terms": list_terms(settings)}
-    return Consent.create(get_member("bank-00"), RUN_ID, **fields)
 
 
 def test_every_key_of_the_rules_and_settings_is_classified():
@@ -240,44 +232,6 @@ def test_consent_to_one_column_does_not_cover_another_in_its_position():
     assert not constrain_settings(
         own, swapped, list_terms(offered)
     ).data_schema.optional_source_names
-
-
-def test_ring_cannot_return_to_a_more_revealing_value_without_a_new_consent():
-    ring, adopted = create_ring(), AdoptedSettings(ring_digest="", settings=SETTINGS)
-    propose(ring, {"turn_kind": "local"})
-    assert describe_awaited_consent(adopted, ring.state) == ["turn_kind: split -> local (pending)"]
-    consent = create_consent(ring, SETTINGS.model_copy(update={"turn_kind": "local"}))
-    adopted = adopt_settings(adopted, ring.state, consent)
-    assert (adopted.settings.turn_kind, describe_awaited_consent(adopted, ring.state)) == (
-        "split",
-        [],
-    )
-    enact(ring)
-    adopted = adopt_settings(adopted, ring.state, consent)
-    enact(ring, {"ensemble.epsilon": 2})
-    adopted = adopt_settings(adopted, ring.state, consent)
-
-    enact(ring, {"turn_kind": "split", "ensemble.epsilon": 8})
-    adopted = adopt_settings(adopted, ring.state, consent)
-
-    assert (adopted.settings.turn_kind, adopted.settings.ensemble.epsilon) == ("local", 2)
-    assert describe_awaited_consent(adopted, ring.state) == [
-        "turn_kind: local -> split",
-        "ensemble.epsilon: 2.0 -> 8.0",
-    ]
-
-
-def test_consent_to_a_withdrawn_amendment_lapses():
-    ring, adopted = create_ring(), AdoptedSettings(ring_digest="", settings=SETTINGS)
-    propose(ring, {"turn_kind": "local"})
-    consent = create_consent(ring, SETTINGS.model_copy(update={"turn_kind": "local"}))
-    adopted = adopt_settings(adopted, ring.state, consent)
-    propose(ring)
-    adopted = adopt_settings(adopted, ring.state, consent)
-
-    enact(ring, {"turn_kind": "local"})
-
-    assert adopt_settings(adopted, ring.state, consent).settings.turn_kind == "split"
 
 
 def test_bank_without_consent_trains_the_leaders_plan_within_its_own_limits():

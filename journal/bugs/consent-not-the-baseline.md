@@ -1,0 +1,23 @@
+# A bank's consent was not its baseline
+
+Found by independent tests of the ring and of archives.
+
+| Script | What happened |
+|---|---|
+| `ring-withdrawn-consent-reused` | Consent to local turns with a column and no row noise was applied to a later amendment that had only the column and the noise. |
+| `ring-restore-resumes-split-turns` | After a lost disk, a bank took the split turns that it had refused. |
+| `ring-consent-lost-after-lower-value` | After a lost disk, a bank that had accepted 40 steps declined 24. |
+| `archive-consent-entry-stops-banks` | Every adoption and every export read the consent's entry, so an archive outage stopped them. |
+
+**Cause.** The bank compared the ring's settings with a file, and used its consent only as a list of values that it may switch to.
+The result depended on which amendments the process had seen. Without the file it started from the charter, and nothing checked that the consent's amendment was enacted.
+
+**Fix.** `bank/consent.py` derives the settings in one function. The newest consent is the baseline. Its amendment's own terms count only if the chain of enacted amendments has it.
+Each later amendment can only lower a term. The file is a cache with a position, so only newer entries are read. `bank backup` copies it, for a lost key or a forced recovery.
+A bank with neither file nor consent declines turns if `turn_kind` or a shared step size has ever changed, until it consents.
+
+Keeping the consents in the ring state would have needed a new ledger version before any bank was safe, and about 2 kB a bank in each snapshot.
+
+**Cost.** A bank without the file and without a backup reads the amendments since its consent, and so waits if they are archived and no target answers. `bank consent` ends that wait.
+
+**Test.** `tests/unit/bank/test_consent.py`, which also compares random histories with a bank that never stops.
