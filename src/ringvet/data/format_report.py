@@ -12,7 +12,7 @@ from ringvet.data.conversion import create_converters
 from ringvet.data.detection import FormatDetector
 from ringvet.data.errors import CellError, DataError, quote_text
 from ringvet.data.format import ColumnFormat
-from ringvet.data.inference.choices import Kind, create_converter
+from ringvet.data.inference.choices import SCHEMA_VERSION, Kind, create_converter
 from ringvet.data.inference.kinds import classify_column
 from ringvet.data.inference.samples import FileSample
 from ringvet.data.inference.times import NUMERIC_TIME, UNKNOWN_TIME
@@ -66,9 +66,8 @@ class FormatReport:
 
 def detect_formats(path: Path, schema: Schema | None, options: InputOptions) -> FormatReport:
     """Read the columns of schema or, without one, those that `schema infer` would consider."""
-    table = open_table(
-        path, options, [*schema.required_source_names, schema.label] if schema else ()
-    )
+    names = [*schema.required_source_names, schema.label] if schema else []
+    table = open_table(path, options, names, schema.version if schema else SCHEMA_VERSION)
     converters = create_converters(schema, options) if schema else _classify_columns(table)
     errors: list[DataError] = []
     while converters:

@@ -5,7 +5,7 @@ import unicodedata
 from collections.abc import Iterable, Set
 from typing import Literal
 
-CodeType = Literal["integer", "text"]
+CodeType = Literal["integer", "decimal", "text"]
 
 MISSING_SPELLINGS = frozenset(
     {"", "na", "n/a", "n.a", "n.a.", "#n/a", "<na>", "nan", "nat", "null", "(null)", "none", "\\n"}
@@ -69,7 +69,7 @@ def normalize_decimal_level(value: object) -> str:
 
 
 def normalize_code(value: object, code_type: CodeType) -> str:
-    """Return a code of a version 4 schema without case or padding, and with ASCII punctuation.
+    """Return a code that has a code_type without case or padding, and with ASCII punctuation.
 
     Only an integer code loses its leading zeros and its zero decimals.
     """

@@ -65,12 +65,17 @@ def create_column(name: str, values: Sequence[Any]) -> pl.Series:
     elif isinstance(value, int) and max(map(abs, values)) > _MAX_INTEGER:
         values = list(map(str, values))
     elif isinstance(value, Decimal):
-        _, digits, exponent = value.as_tuple()
-        if len(digits) + abs(int(exponent)) > _MAX_DECIMAL_DIGIT_COUNT:
+        if is_long_decimal(value):
             values = list(map(float, values))
     elif not isinstance(value, str | bytes | int | float | date | time | timedelta):
         raise TypeError(f"has the type {type(value).__name__}, which is not a single value.")
     return pl.Series(name, values)
+
+
+def is_long_decimal(value: Decimal) -> bool:
+    """Return whether the finite value may not fit the decimal type of polars."""
+    _, digits, exponent = value.as_tuple()
+    return len(digits) + abs(int(exponent)) > _MAX_DECIMAL_DIGIT_COUNT
 
 
 def list_present_names(schema: Schema, header: Sequence[str]) -> list[str]:
@@ -91,11 +96,11 @@ def import_columns(frame: Any, schema: Schema, source: Path) -> list[pl.Series |
         header, import_column = frame.columns, partial(_import_polars_column, frame)
     elif hasattr(frame, "iloc") and hasattr(frame, "columns"):
         header = list(map(str, frame.columns))
-        import_column = lambda index: _import_pandas_column(frame.iloc[:, index])  # noqa: E731
+        import_column = partial(_import_pandas_column, frame, schema.version)
     elif hasattr(frame, "__arrow_c_stream__"):
         table = pyarrow.table(frame)
         header = table.column_names
-        import_column = lambda index: _import_arrow_column(table.column(index))  # noqa: E731
+        import_column = lambda index: _import_arrow_column(table[index], schema.version)  # noqa: E731
     else:
         raise TypeError(
             f"frame is a {type(frame).__name__}, expected a polars or pandas DataFrame or an Arrow "
@@ -112,19 +117,22 @@ def _import_polars_column(frame: pl.DataFrame, index: int) -> pl.Series | list[A
     return column.to_list() if column.dtype == pl.Object else column
 
 
-def _import_pandas_column(column: Any) -> pl.Series | list[Any]:
+def _import_pandas_column(frame: Any, schema_version: int, index: int) -> pl.Series | list[Any]:
+    column = frame.iloc[:, index]
     if column.dtype == object and column.dropna().map(type).unique().tolist() not in ([], [str]):
         return list(column)  # Arrow would give all values the type and the zone of the first.
     try:
-        return _import_arrow_column(pyarrow.array(column, from_pandas=True))
+        return _import_arrow_column(pyarrow.array(column, from_pandas=True), schema_version)
     except (pyarrow.ArrowException, TypeError, ValueError):
         return list(column)
 
 
-def _import_arrow_column(array: pyarrow.Array | pyarrow.ChunkedArray) -> pl.Series:
+def _import_arrow_column(
+    array: pyarrow.Array | pyarrow.ChunkedArray, schema_version: int
+) -> pl.Series:
     is_dictionary = pyarrow.types.is_dictionary(array.type)
     if is_dictionary and array.type.value_type == pyarrow.string_view():  # Arrow cannot decode it.
         array = array.cast(pyarrow.dictionary(array.type.index_type, pyarrow.large_string()))
     if isinstance(array, pyarrow.ChunkedArray):
         array = array.combine_chunks()
-    return import_array(array.dictionary_decode() if is_dictionary else array)
+    return import_array(array.dictionary_decode() if is_dictionary else array, schema_version)

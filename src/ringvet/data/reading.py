@@ -9,13 +9,14 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from ringvet.data.canonical_text import CANONICAL_SCHEMA_VERSION
 from ringvet.data.conversion import create_converters
 from ringvet.data.detection import FormatDetector
 from ringvet.data.encoding import add_absent_sources, encode_features
 from ringvet.data.format import FileFormat
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.ids import parse_ids, reject_empty_ids
-from ringvet.data.parsing.labels import LabelParser
+from ringvet.data.parsing.labels import LabelParser, reject_misspelled_label
 from ringvet.data.parsing.totals import TotalRowDetector
 from ringvet.data.schema import Schema
 from ringvet.data.tables import open_table
@@ -44,8 +45,14 @@ class FileReader:
 
     def __init__(self, path: Path, schema: Schema, options: InputOptions) -> None:
         self._source_status = get_source_status(Path(path))
-        self.table = open_table(Path(path), options, [*schema.required_source_names, schema.label])
+        names, added_names = (
+            [*schema.required_source_names, schema.label],
+            schema.optional_source_names,
+        )
+        self.table = open_table(Path(path), options, names, schema.version, added_names)
         self._schema = schema
+        self.rejects_lone_f = True
+        """Whether a file whose only label is F needs an option, or a stored format that has T."""
         self.assumed_utc_columns: list[str] = []
         """After a pass: the columns of Unix times that were read as UTC for lack of time_zone."""
         self.resolved_format = FileFormat(separator=self.table.separator, columns={})
@@ -56,8 +63,12 @@ class FileReader:
 
         Some errors are raised after the last batch, so act on no batch irreversibly before then.
         """
-        label_mode: LabelMode = "optional" if self.table.has_column(self._schema.label) else "none"
-        return self.select_batches(label_mode, self.table.options.id_columns)
+        table, label = self.table, self._schema.label
+        reject_misspelled_label(
+            table, label, [*self._schema.source_names, *table.options.id_columns]
+        )
+        label_mode: LabelMode = "optional" if table.has_column(label) else "none"
+        return self.select_batches(label_mode, table.options.id_columns)
 
     def iterate_frames(
         self, require_label: bool
@@ -106,7 +117,10 @@ class FileReader:
             )
             yield RowBatch(frame, parse_ids(batch, id_names), labels, batch)
         totals.reject_total_row()
-        self.resolved_format = detector.resolve_format()
+        resolved_format = detector.resolve_format()
+        if label_mode == "optional" and self.rejects_lone_f:
+            label_parser.reject_lone_f(table.path)
+        self.resolved_format = label_parser.attach_spellings(resolved_format)
         self.assumed_utc_columns = detector.list_assumed_utc_columns()
 
     def iterate_labelled_rows(self) -> Iterator[tuple[NDArray[np.float32], NDArray[np.float32]]]:
@@ -121,12 +135,17 @@ class FileReader:
             yield encode_features(frame, self._schema)
 
 
-def iterate_label_batches(path: Path, label: str, options: InputOptions) -> Iterator[RowBatch]:
+def iterate_label_batches(
+    path: Path,
+    label: str,
+    options: InputOptions,
+    schema_version: int = CANONICAL_SCHEMA_VERSION - 1,
+) -> Iterator[RowBatch]:
     """Yield the ids and the labels of a file, which needs no feature column."""
     names = [*options.id_columns, label]
     parser = LabelParser(label, options)
     with require_unchanged_sources({path: get_source_status(path)}):
-        for batch in open_table(path, options, names).iterate_batches(names):
+        for batch in open_table(path, options, names, schema_version).iterate_batches(names):
             labels = parser.parse_column(batch, allow_missing=True)
             yield RowBatch(pl.DataFrame(), parse_ids(batch, options.id_columns), labels, batch)
     parser.reject_unconfirmed_value(path)

@@ -9,6 +9,7 @@ from typing import Literal, Self
 import tomli_w
 from pydantic import Field, ValidationError, model_validator
 
+from ringvet.data.canonical_text import CANONICAL_SCHEMA_VERSION, canonicalize_text
 from ringvet.data.columns import (
     ENCODED_LIMIT,
     FIRST_LEVEL_INDEX,
@@ -71,9 +72,10 @@ class Schema(Document):
     Version 2 adds hash buckets, and needs the bank's time zone to read Unix times.
     Version 3 reads the typographic quotes and dashes in a category as ASCII.
     Version 4 adds code_type, so that only integer codes are read as numbers.
+    Version 5 gives a UUID, a timestamp or a number one text, as a code and as an id.
     """
 
-    version: Literal[1, 2, 3, 4] = 1
+    version: Literal[1, 2, 3, 4, 5] = 1
     label: EscapedName
     columns: tuple[Column, ...] = Field(min_length=1)
 
@@ -98,6 +100,23 @@ class Schema(Document):
                             f'column "{column.name}": write level "{level}" with ASCII quotes '
                             "and dashes, which also match the typographic ones"
                         )
+        return self
+
+    @model_validator(mode="after")
+    def validate_canonical_levels(self) -> Self:
+        for column in (item for item in self.columns if item.kind == "categorical"):
+            is_decimal = column.code_type == "decimal"
+            if self.version < CANONICAL_SCHEMA_VERSION:
+                if is_decimal:
+                    raise ValueError(f'column "{column.name}": "decimal" needs version = 5')
+                continue
+            for level in column.levels:
+                text = canonicalize_text(level, is_decimal)
+                if text != level and column.normalize_value(text) != column.normalize_value(level):
+                    raise ValueError(
+                        f'column "{column.name}": write level "{level}" as "{text}", which '
+                        "matches every spelling of that value"
+                    )
         return self
 
     @model_validator(mode="after")

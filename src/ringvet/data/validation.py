@@ -13,7 +13,7 @@ from ringvet.data.encoding import encode_features
 from ringvet.data.errors import DataError, quote_text
 from ringvet.data.names import normalize_name
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
-from ringvet.data.parsing.ids import reject_conflicting_ids
+from ringvet.data.parsing.ids import canonicalize_ids, reject_conflicting_ids
 from ringvet.data.reading import FileReader
 from ringvet.data.schema import ENCODED_LIMIT, MISSING_INDEX, UNSEEN_INDEX, Schema
 from ringvet.protocol.document import Document
@@ -66,6 +66,7 @@ def validate_file(
     A label may be empty. A bank's file may also have no label column, or no rows.
     """
     reader = CheckedReader(path, schema, options)
+    reader.rejects_lone_f = not is_bank_file  # The import knows the bank's earlier files.
     is_categorical = np.array(schema.level_counts) > 0
     spare_starts = [
         item.first_bucket_index if item.kind == "categorical" and item.has_spare_buckets else np.inf
@@ -116,7 +117,8 @@ def _iterate_training_rows(reader: FileReader) -> Iterator[tuple[pl.DataFrame, p
     indexes = []
     for batch in reader.iterate_batches():
         if batch.ids.width:
-            hashes = {"key": batch.ids.hash_rows(), "value_hash": batch.features.hash_rows()}
+            ids = canonicalize_ids(batch.ids)
+            hashes = {"key": ids.hash_rows(), "value_hash": batch.features.hash_rows()}
             indexes.append(pl.DataFrame({**hashes, "label": batch.labels}))
         yield batch.features, batch.labels
     if indexes:

@@ -22,7 +22,7 @@ from ringvet.data.conversion import SOURCE_NAME, ColumnPlan
 from ringvet.data.errors import CellError, DataError, create_cell_error
 from ringvet.data.parsing.codes import CodeConverter
 from ringvet.data.parsing.numbers import NumberConverter
-from ringvet.data.python_values import create_column, simplify_value
+from ringvet.data.python_values import create_column, is_long_decimal, simplify_value
 
 _CACHED_VALUE_COUNT = 8192
 PREFETCH_ROW_COUNT = 1024
@@ -68,6 +68,12 @@ class TextCache(dict[Any, Any]):
 
 def _is_long_text(value: object) -> bool:
     return isinstance(value, str | bytes) and len(value) > MAX_CACHED_TEXT_LENGTH
+
+
+def _is_exact_only_as_text(value: Decimal) -> bool:
+    """create_column would give a float for value. A greater exponent would give a huge text."""
+    is_bounded = value.is_finite() and abs(value.adjusted()) < MAX_CACHED_TEXT_LENGTH
+    return is_bounded and is_long_decimal(value)
 
 
 def _create_sample(text: str) -> str:
@@ -215,6 +221,7 @@ class CodeReader(ValueReader):
     def __init__(self, plan: ColumnPlan) -> None:
         super().__init__(plan)
         assert isinstance(plan.converter, CodeConverter)
+        self._converter = plan.converter
         self._is_verbatim = TextCache(plan.converter.is_verbatim)
         self._has_integers = plan.converter.column.code_type == "integer"
         self._digit_counts = TextCache(self._count_code_digits)
@@ -225,13 +232,15 @@ class CodeReader(ValueReader):
         is_integer = kind is int or (kind is float and self._has_integers and value.is_integer())
         if is_integer and 0 < abs(value) < 1e11:
             value = str(int(value))
-        elif kind is not str:
+        elif kind is Decimal and self._converter.is_canonical and _is_exact_only_as_text(value):
+            value = self._converter.canonicalize_code(f"{value:f}")
+        elif kind is not str or self._converter.is_rounded(value):
             return None
         elif self._has_integers and not (self._is_verbatim[value] or _is_long_text(value)):
             stem = value.rstrip("0")  # Zeros may be decimals, which no other digit may be.
             digit_count = self._digit_counts[_create_sample(stem) + value[len(stem) :]]
             value = _NON_DIGITS.sub("", value)[:digit_count] if digit_count else value
-        return value if self._is_verbatim[value] else None
+        return self._converter.canonicalize_code(value) if self._is_verbatim[value] else None
 
     def _count_code_digits(self, sample: str) -> int:
         """Return how many digits of a formatted integer like sample are its code, or 0."""

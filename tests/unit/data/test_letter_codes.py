@@ -47,5 +47,5 @@ def test_only_integer_codes_are_read_as_numbers(tmp_path, codes, code_type, leve
     path = write_codes(tmp_path / "bank.csv", codes * 50)
     schema = infer_schema([path], "y", categorical=["scope"]).schema
 
-    assert (schema.version, schema.columns[0].code_type) == (4, code_type)
+    assert (schema.version, schema.columns[0].code_type) == (5, code_type)
     assert len(set(read_first_column(path, schema))) == level_count

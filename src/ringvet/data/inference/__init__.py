@@ -65,7 +65,7 @@ def infer_schema(
     """
     required_names = [label, *categorical, *numeric, *times, *shared, *options.id_columns]
     statuses = {path: get_source_status(path) for path in map(Path, paths)}
-    tables = [open_table(path, options, required_names) for path in paths]
+    tables = [open_table(path, options, required_names, SCHEMA_VERSION) for path in paths]
     names = _list_column_names(tables)
     keys = names.keys()
     label = names.get(normalize_name(label), label)

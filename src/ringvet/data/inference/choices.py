@@ -15,7 +15,7 @@ from ringvet.data.parsing.converter import Converter
 from ringvet.data.parsing.numbers import NumberConverter
 from ringvet.data.parsing.timestamps import TimeConverter
 
-SCHEMA_VERSION: Final = 4
+SCHEMA_VERSION: Final = 5
 
 
 class Kind(Enum):

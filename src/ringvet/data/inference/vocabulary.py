@@ -89,19 +89,28 @@ def has_repeated_values(row_counts: Sequence[int]) -> bool:
 
 
 def choose_code_type(name: str, samples: Sequence[FileSample]) -> CodeType:
-    """Return "integer" if the column has integers, and reading them as such merges no codes."""
+    """Return a numeric type if the column has numbers, and reading them so merges no codes."""
     has_integers = False
-    for sample in samples:
-        text = strip_text(sample.get_values(name).cast(pl.String).unique()).drop_nulls().unique()
+    columns = (sample.get_values(name).cast(pl.String).unique() for sample in samples)
+    texts = [strip_text(values).drop_nulls().unique() for values in columns]
+    for text in texts:
         is_integer = match_integer_codes(text)
         if (match_numbers(text) & ~is_integer & text.str.contains("[.,]")).any():
-            return "text"
+            return "decimal" if all(map(_is_decimal_column, texts)) else "text"
         # Among alphanumeric codes, 007 and 7 differ. Among integers, they are two spellings.
         digits = text.filter(text.str.contains("^[0-9]+$"))
         if not is_integer.all() and digits.str.strip_chars_start("0").is_duplicated().any():
             return "text"
         has_integers |= is_integer.any()
     return "integer" if has_integers else "text"
+
+
+def _is_decimal_column(text: pl.Series) -> bool:
+    """Return whether text has floats, or decimals of one scale, unlike 1.2 and 1.10."""
+    scales = text.str.extract(r"\.([0-9]+)$").str.len_bytes().fill_null(0)
+    has_padding = text.str.contains(r"\.[0-9]+0$").any()
+    is_number = text.str.contains(r"^-?[0-9]+(?:\.[0-9]+)?$")
+    return is_number.all() and (not has_padding or scales.n_unique() == 1)
 
 
 def count_levels(

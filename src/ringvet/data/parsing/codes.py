@@ -6,6 +6,13 @@ from functools import cached_property
 
 import polars as pl
 
+from ringvet.data.canonical_text import (
+    CANONICAL_SCHEMA_VERSION,
+    canonicalize_column,
+    canonicalize_text,
+    is_rounded_text,
+    match_rounded_numbers,
+)
 from ringvet.data.columns import CategoricalColumn
 from ringvet.data.encoding import map_distinct_values
 from ringvet.data.errors import describe_column_option
@@ -35,6 +42,10 @@ class CodeConverter(Converter):
     ) -> None:
         super().__init__(column.name, options)
         self.column, self._schema_version = column, schema_version
+        self.is_canonical = schema_version >= CANONICAL_SCHEMA_VERSION
+        self._strips_zeros = column.code_type == "decimal"
+        # Earlier schemas read 1.2E+17 as any other text, unless the codes are integers.
+        self._rejects_rounded_text = self.is_canonical or column.code_type == "integer"
 
     def list_formats(self) -> list[ColumnFormat]:
         if self.column.code_type != "integer":
@@ -43,45 +54,71 @@ class CodeConverter(Converter):
         return [item for item in DECIMAL_FORMATS if separator in (None, item.decimal_separator)]
 
     def read_values(self, values: pl.Series, formats: Sequence[ColumnFormat]) -> list[Reading]:
+        readings = self._read_codes(values, formats)
+        if not (is_rounded := self._match_rounded_codes(values)).any():
+            return readings
+        is_rounded &= readings[0].values.is_not_null()
+        return [
+            Reading(item.values, item.is_invalid | is_rounded).remove_values(is_rounded)
+            for item in readings
+        ]
+
+    def is_rounded(self, text: str) -> bool:
+        return self._rejects_rounded_text and is_rounded_text(text)
+
+    def canonicalize_code(self, text: str) -> str:
+        """Return the text that read_values gives for text, if that is verbatim."""
+        return canonicalize_text(text, self._strips_zeros) if self.is_canonical else text
+
+    def _match_rounded_codes(self, values: pl.Series) -> pl.Series:
+        is_checked = self._rejects_rounded_text or values.dtype.is_float()
+        return match_rounded_numbers(values) if is_checked else create_mask(values)
+
+    def _read_codes(self, values: pl.Series, formats: Sequence[ColumnFormat]) -> list[Reading]:
         is_invalid = create_mask(values)
         if self.column.code_type is None:
             values = mask_missing_values(values, self.options.missing_values)
             # Models with an earlier schema were trained on the hashes of the original punctuation.
             if self._schema_version >= 3:
                 values = normalize_punctuation(values, self.options, self.column.levels)
-            return [Reading(values.cast(pl.String), is_invalid)]
+            return [Reading(self._canonicalize_codes(values.cast(pl.String)), is_invalid)]
         text = values.cast(pl.String)
-        if self.column.code_type == "text" or not text.str.contains(r"[0-9][^0-9]+[0-9]").any():
-            return [self._remove_missing(Reading(text, is_invalid))] * len(formats)
+        if self.column.code_type != "integer" or not text.str.contains(r"[0-9][^0-9]+[0-9]").any():
+            return [self._create_reading(text, is_invalid)] * len(formats)
         text = expand_exponents(text)
         if values.dtype.is_numeric():
-            reading = Reading(text.str.replace(r"\.0+$", ""), is_invalid)
-            return [self._remove_missing(reading)] * len(formats)
+            return [self._create_reading(text.str.replace(r"\.0+$", ""), is_invalid)] * len(formats)
         matches = {key: text.str.contains(item) for key, item in _INTEGER_PATTERNS.items()}
         is_integer = (matches["."] | matches[","]).fill_null(False)
         readings = []
         for separator in (item.decimal_separator or "." for item in formats):
             digits = text.str.replace(rf"[{separator}]0+\s*$", "")
             digits = digits.str.replace_all(GROUP_CLASSES[separator], "").zip_with(is_integer, text)
-            readings.append(self._remove_missing(Reading(digits, is_integer & ~matches[separator])))
+            readings.append(self._create_reading(digits, is_integer & ~matches[separator]))
         return readings
 
     def is_verbatim(self, text: str) -> bool:
-        """Return True only if text is encoded as read_values's result for it would be."""
+        """Return True only if canonicalize_code(text) is encoded as read_values's result is."""
         code_type = self.column.code_type
         if not (text.isascii() or (code_type and text.isprintable())):
             return False
-        if code_type != "text" and _FORMATTED_NUMBER.fullmatch(text):
+        if code_type in (None, "integer") and _FORMATTED_NUMBER.fullmatch(text):
             return False
-        return not self._missing_keys or self.column.normalize_value(text) not in self._missing_keys
+        keys = self._missing_keys
+        return not keys or self.column.normalize_value(self.canonicalize_code(text)) not in keys
 
     @cached_property
     def _missing_keys(self) -> set[str]:
         table, values = str.maketrans(ASCII_PUNCTUATION), self.options.missing_values
         ascii_values = (value.translate(table) for value in values)
-        return set(map(self.column.normalize_value, (*values, *ascii_values)))
+        texts = (*values, *ascii_values)
+        return set(map(self.column.normalize_value, map(self.canonicalize_code, texts)))
 
-    def _remove_missing(self, reading: Reading) -> Reading:
+    def _canonicalize_codes(self, text: pl.Series) -> pl.Series:
+        return canonicalize_column(text, self._strips_zeros) if self.is_canonical else text
+
+    def _create_reading(self, text: pl.Series, is_invalid: pl.Series) -> Reading:
+        reading = Reading(self._canonicalize_codes(text), is_invalid)
         if not self.options.missing_values:
             return reading
         normalize, keys = self.column.normalize_value, self._missing_keys
@@ -91,6 +128,8 @@ class CodeConverter(Converter):
         return reading.remove_values(pl.Series(is_missing == 1))
 
     def explain_invalid_value(self, value: pl.Series, column_format: ColumnFormat) -> str:
+        if self._match_rounded_codes(value).any():
+            return "may be a rounded code. Pass the column as text or as integers."
         return (
             f"is not an integer with the decimal separator {column_format.decimal_separator!r}. "
             "Write the codes as digits only, or set "

@@ -1,16 +1,21 @@
-"""Transaction ids, which are compared as text."""
+"""Transaction ids, as the text that a file has for them."""
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import polars as pl
 
+from ringvet.data.canonical_text import canonicalize_column, match_rounded_numbers
 from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch
 
-_MAX_EXACT_FLOATS = {pl.Float32: 2.0**24, pl.Float64: 2.0**53}
+_Text = TypeVar("_Text", pl.Series, pl.Expr)
+
 _TEXT_MARKER = "'"
+_UUID_BYTE_COUNT = 16
+_CONTROL_PATTERN = r"[\x00-\x08\x0e-\x1f\x7f]"
 _EMPTY_PATTERN = r"^[\s']*(?i:|nan|null|none|\\n|#?n/a|<na>)\s*$"
 _ROUNDED_PATTERN = r"^[0-9](?:[.,][0-9]+[eE]\+?|[eE]\+)[0-9]+$"
 
@@ -21,6 +26,21 @@ def parse_ids(batch: RawBatch, names: Sequence[str]) -> pl.DataFrame:
     Raises DataError for an unusable id.
     """
     return pl.DataFrame([_parse_id_column(batch, name) for name in names])
+
+
+def canonicalize_ids(ids: pl.DataFrame) -> pl.DataFrame:
+    """Return the result of parse_ids with one text for all spellings of a value."""
+    columns = []
+    for text in ids:
+        # The bytes of a UUID have been read as text if they happen to be valid UTF-8.
+        is_binary = (text.str.len_bytes() == _UUID_BYTE_COUNT) & text.str.contains("[^ -~]")
+        digits = text.cast(pl.Binary).bin.encode("hex") if is_binary.any() else text
+        columns.append(canonicalize_column(digits.zip_with(is_binary, text)))
+    return pl.DataFrame(columns)
+
+
+def strip_ids(text: _Text) -> _Text:
+    return text.str.strip_chars().str.strip_chars_start(_TEXT_MARKER)
 
 
 def mark_ids_as_text(ids: pl.DataFrame) -> pl.DataFrame:
@@ -62,11 +82,13 @@ def _parse_id_column(batch: RawBatch, name: str) -> pl.Series:
     rounded_cause = "may be a rounded id. Export the column as text or as integers."
     if values.dtype.is_float():
         # pandas stores the integers of a column with a missing value as floats.
-        limit = _MAX_EXACT_FLOATS[pl.Float64 if values.dtype == pl.Float64 else pl.Float32]
-        batch.reject_values(name, (values.abs() >= limit) | (values % 1 != 0), rounded_cause)
+        batch.reject_values(name, match_rounded_numbers(values) | (values % 1 != 0), rounded_cause)
         values = values.cast(pl.Int64)
-    text = values.cast(pl.String).str.strip_chars().str.strip_chars_start(_TEXT_MARKER)
+    text = values.cast(pl.String)
+    is_binary = (text.str.len_bytes() == _UUID_BYTE_COUNT) & text.str.contains(_CONTROL_PATTERN)
+    text = text.zip_with(is_binary, strip_ids(text))  # Each byte of a UUID counts.
     if values.dtype == pl.Decimal:
         text = text.str.replace(r"\.0+$", "")
-    batch.reject_values(name, text.str.contains(_ROUNDED_PATTERN), rounded_cause)
+    is_rounded = text.str.contains(_ROUNDED_PATTERN) | match_rounded_numbers(text)
+    batch.reject_values(name, is_rounded, rounded_cause)
     return text

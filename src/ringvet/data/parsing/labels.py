@@ -1,14 +1,19 @@
 """The label column, in its built-in spellings or in those that the options name."""
 
+import re
+from collections.abc import Collection
+from difflib import get_close_matches
 from pathlib import Path
 
 import polars as pl
 
 from ringvet.data.errors import DataError, describe_option, quote_text
-from ringvet.data.names import BOOLEAN_SPELLINGS, MISSING_SPELLINGS, normalize_level
+from ringvet.data.format import ColumnFormat, FileFormat
+from ringvet.data.names import BOOLEAN_SPELLINGS, MISSING_SPELLINGS, normalize_level, normalize_name
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.text import map_spellings
-from ringvet.data.tables.base import RawBatch
+from ringvet.data.tables.base import RawBatch, Table
+from ringvet.data.tables.partitions import list_parent_keys
 
 _BUILT_IN_SPELLINGS = {
     **BOOLEAN_SPELLINGS,
@@ -18,6 +23,30 @@ _BUILT_IN_SPELLINGS = {
 # Beside any other spelling, such as N for normal, F may stand for fraud.
 _SPELLINGS_IN_WHICH_F_IS_FALSE = {"f", "false", "t", "true"}
 _FRAUD_HINT = describe_option("fraud_values", "VALUE")
+_TRUE_FALSE_FORMAT = ColumnFormat(true_values=("t",), false_values=("f",))
+_MIN_NAME_SIMILARITY = 0.8
+
+
+def reject_misspelled_label(table: Table, label: str, other_names: Collection[str]) -> None:
+    """Raise DataError for a file that lacks the column label, but has an unread similar one."""
+    label_key, other_keys = normalize_name(label), set(map(normalize_name, other_names))
+    for path, header in table.list_part_headers():
+        names = {normalize_name(name): name for name in (*list_parent_keys(table.path), *header)}
+        if label_key in names:
+            continue
+        unread = {_remove_separators(key): names[key] for key in names.keys() - other_keys}
+        for match in get_close_matches(
+            _remove_separators(label_key), unread, 1, _MIN_NAME_SIMILARITY
+        ):
+            raise DataError(
+                f"{path}: no column {quote_text(label)} (similar: {quote_text(unread[match])}). "
+                "Rename that column if it is the label. If the rows are unlabelled, remove it or "
+                f"add an empty column {quote_text(label)}."
+            )
+
+
+def _remove_separators(key: str) -> str:
+    return re.sub(r"[\W_]", "", key)
 
 
 class LabelParser:
@@ -55,6 +84,8 @@ class LabelParser:
 
         An unlisted value is therefore legitimate only beside one of fraud_values, or if it says so.
         """
+        if self._has_lone_f():
+            raise self._create_lone_f_error(path)
         fraud_values = self._options.fraud_values
         if not fraud_values or self._options.legitimate_values:
             return
@@ -67,6 +98,33 @@ class LabelParser:
                     f"({', '.join(map(quote_text, fraud_values))}). If it marks fraud, add it "
                     f"there. If it does not, set {describe_option('legitimate_values', key)}."
                 )
+
+    def reject_lone_f(self, path: Path) -> None:
+        """Call after the last batch of a file of rows. F is false if an earlier file had T."""
+        if self._has_lone_f() and not self._has_stored_true():
+            raise self._create_lone_f_error(path)
+
+    def attach_spellings(self, file_format: FileFormat) -> FileFormat:
+        """Return file_format, which then shows whether this file or an earlier one had T."""
+        if "t" not in self._seen_keys and not self._has_stored_true():
+            return file_format
+        columns = file_format.columns | {self._name: _TRUE_FALSE_FORMAT}
+        return file_format.model_copy(update={"columns": columns})
+
+    def _has_stored_true(self) -> bool:
+        stored = self._options.stored_format
+        return stored is not None and stored.columns.get(self._name) == _TRUE_FALSE_FORMAT
+
+    def _has_lone_f(self) -> bool:
+        stated = (*self._options.fraud_values, *self._options.legitimate_values)
+        return self._seen_keys == {"f"} and {"f", "t"}.isdisjoint(map(normalize_level, stated))
+
+    def _create_lone_f_error(self, path: Path) -> DataError:
+        return DataError(
+            f'{path}: every label is "F", which may mean fraud or false. If it marks fraud, set '
+            f"{describe_option('fraud_values', 'F')}. If it does not, set "
+            f"{describe_option('legitimate_values', 'F')}."
+        )
 
     def _add_spelling(self, key: str) -> str | None:
         """Return why the label key is invalid or ambiguous, or None."""

@@ -7,6 +7,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from ringvet.data.canonical_text import EXPONENT_PATTERN, MAX_UNROUNDED_DIGIT_COUNT
 from ringvet.data.encoding import map_distinct_values
 from ringvet.data.names import (
     ASCII_PUNCTUATION,
@@ -18,10 +19,6 @@ from ringvet.data.tables.base import RawBatch
 
 # A DECIMAL zero has an exponent only from a scale of 7, so 0E-1 is an alphanumeric code.
 DECIMAL_ZERO_PATTERN = r"^\s*-?0[eE]-(?:[7-9]|[1-9][0-9]{1,2})\s*$"
-# Without a decimal mark or the exponent's sign, 4E05 is an alphanumeric code.
-_EXPONENT_PATTERN = r"^\s*-?[0-9](?:[.,][0-9]{1,20}[eE][+-]?|[eE]\+)[0-9]{1,3}\s*$"
-# Spreadsheets round longer integers, so zeros that only the exponent gives are not real digits.
-_MAX_UNROUNDED_DIGIT_COUNT = 11
 
 
 def get_values(batch: RawBatch, name: str, options: InputOptions) -> pl.Series:
@@ -50,10 +47,10 @@ def normalize_punctuation(
 def expand_exponents(text: pl.Series) -> pl.Series:
     """Return text with each integer in scientific notation written in full."""
     integers = {}
-    has_exponent = text.str.contains(f"{_EXPONENT_PATTERN}|{DECIMAL_ZERO_PATTERN}")
+    has_exponent = text.str.contains(f"{EXPONENT_PATTERN}|{DECIMAL_ZERO_PATTERN}")
     for value in text.filter(has_exponent).unique():
         number = Decimal(value.replace(",", "."))
-        exact_digit_count = max(_MAX_UNROUNDED_DIGIT_COUNT, len(number.as_tuple().digits))
+        exact_digit_count = max(MAX_UNROUNDED_DIGIT_COUNT, len(number.as_tuple().digits))
         if number.adjusted() < exact_digit_count and number == int(number):
             integers[value] = str(int(number))
     return text.replace(integers) if integers else text

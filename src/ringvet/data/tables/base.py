@@ -96,6 +96,10 @@ class Table(ABC):
     def count_rows(self) -> int:
         """Return the number of data rows."""
 
+    def list_part_headers(self) -> list[tuple[Path, Sequence[str]]]:
+        """Return the path and the header of each file."""
+        return [(self.path, self.header)]
+
     def has_column(self, name: str) -> bool:
         return normalize_name(name) in map(normalize_name, self.header)
 

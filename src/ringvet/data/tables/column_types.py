@@ -1,10 +1,12 @@
 """Reducing the types of Parquet and of frames to number, datetime, text, null and nested."""
 
 import re
+from decimal import Decimal
 
 import polars as pl
 import pyarrow
 
+from ringvet.data.canonical_text import CANONICAL_SCHEMA_VERSION, UUID_PATTERN
 from ringvet.data.format import list_time_zones
 from ringvet.data.tables.base import RawBatch
 
@@ -12,21 +14,31 @@ from ringvet.data.tables.base import RawBatch
 _DAY_RANGE = (-719_528, 2_933_262)
 
 
-def import_array(array: pyarrow.Array) -> pl.Series:
-    """Return array with a simple type. polars knows no zone such as "+05:30"."""
+def import_array(array: pyarrow.Array, schema_version: int) -> pl.Series:
+    """Return array with a simple type. polars knows no zone such as "+05:30".
+
+    Before CANONICAL_SCHEMA_VERSION, models and stores have hashed a UUID as bytes, and a time with
+    such a zone without its fraction of a second.
+    """
+    is_canonical = schema_version >= CANONICAL_SCHEMA_VERSION
+    if is_canonical and array.type == pyarrow.uuid():
+        digits = pl.Series(array.storage).bin.encode("hex")
+        return digits.str.replace(UUID_PATTERN, "$1-$2-$3-$4-$5")
     if isinstance(array.type, pyarrow.BaseExtensionType):
-        return import_array(array.storage)
+        return import_array(array.storage, schema_version)
     if pyarrow.types.is_nested(array.type):
         # Only the presence of a value is used, and its items may have types that polars lacks.
         values = pl.Series([["..."]]).new_from_index(0, len(array))
         return values.zip_with(pl.Series(array.is_valid()), values.clear(len(array)))
     if pyarrow.types.is_decimal256(array.type):
-        return pl.Series(array.cast(pyarrow.string()))
+        text = pl.Series(array.cast(pyarrow.string()))
+        exponents = text.filter(text.str.contains("E")).unique() if is_canonical else ()
+        return text.replace({item: f"{Decimal(item):f}" for item in exponents})
     if (zone := getattr(array.type, "tz", None)) and zone not in list_time_zones():
         utc_times = pl.Series(array.cast(pyarrow.timestamp(array.type.unit)))
         if match := re.fullmatch(r"(?:UTC)?(([+-])(\d\d):?(\d\d))", zone):
             local_times = utc_times.dt.offset_by(f"{match[2]}{match[3]}h{match[4]}m".lstrip("+"))
-            return local_times.dt.to_string(f"%Y-%m-%dT%H:%M:%S{match[1]}")
+            return local_times.dt.to_string(f"%Y-%m-%dT%H:%M:%S{'%.f' * is_canonical}{match[1]}")
         return utc_times.dt.replace_time_zone("UTC")
     return simplify_column(pl.Series(array))
 

@@ -5,7 +5,6 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from io import BytesIO
 from pathlib import Path
-from urllib.parse import unquote
 
 import numpy as np
 import polars as pl
@@ -13,26 +12,26 @@ import pyarrow
 from pyarrow.parquet import ParquetFile
 
 from ringvet.data.errors import DataError
-from ringvet.data.names import has_undecodable_bytes, normalize_name
+from ringvet.data.names import normalize_name
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch, Table, find_columns, validate_column_count
 from ringvet.data.tables.column_types import import_array, reject_impossible_times
+from ringvet.data.tables.partitions import parse_partitions, reject_undecodable_partitions
 from ringvet.data.tables.sources import list_source_files
 
 _BATCH_CELL_COUNT = 3_500_000
 _BUFFER_BYTE_COUNT = 1 << 18
 _SPARK_SCHEMA_KEY = b"org.apache.spark.sql.parquet.row.metadata"
-_NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 
 
 class ParquetTable(Table):
     """Reads one slice at a time. The header holds the columns of all parts."""
 
-    def __init__(self, path: Path, options: InputOptions) -> None:
+    def __init__(self, path: Path, options: InputOptions, schema_version: int) -> None:
         self.path = path
         self.options = options
         self.separator = None
-        self._parts = [_Part(part, path) for part in list_source_files(path)]
+        self._parts = [_Part(part, path, schema_version) for part in list_source_files(path)]
         self.header = header = list(self._parts[0].header)
         keys = set(self._parts[0].keys)
         for part in self._parts[1:]:
@@ -44,6 +43,9 @@ class ParquetTable(Table):
                 unusable_columns[key] = f"{part.path.relative_to(path)} does not have it"
             for key in map(normalize_name, part.partition_values):
                 unusable_columns[key] = "it is a partition key, which a file to score lacks"
+
+    def list_part_headers(self) -> list[tuple[Path, Sequence[str]]]:
+        return [(part.path, part.header) for part in self._parts]
 
     def count_rows(self) -> int:
         return sum(part.row_count for part in self._parts)
@@ -96,23 +98,19 @@ def _merge_frames(frames: Iterable[pl.DataFrame], max_row_count: int) -> Iterato
 class _Part:
     """One file, with a text column for each key=value directory between root and it."""
 
-    def __init__(self, path: Path, root: Path) -> None:
-        self.path = path
+    def __init__(self, path: Path, root: Path, schema_version: int) -> None:
+        self.path, self._schema_version = path, schema_version
         with _open_file(path) as file:
             self._names = file.schema_arrow.names
             self.row_count: int = file.metadata.num_rows
         validate_column_count(len(self._names), path)
         self.keys = set(map(normalize_name, self._names))
-        self.partition_values: dict[str, str | None] = {}
-        for directory_name in path.relative_to(root).parts[:-1]:
-            fields = directory_name.partition("=")
-            key, mark, value = (unquote(field, errors="surrogateescape") for field in fields)
-            if mark and normalize_name(key) not in self.keys:
-                if has_undecodable_bytes(key + value):
-                    raise DataError(
-                        f"{root}: the partition {directory_name} is not UTF-8. Rename it."
-                    )
-                self.partition_values[key] = None if value == _NULL_PARTITION_VALUE else value
+        self.partition_values = {
+            key: value
+            for key, value in parse_partitions(path.relative_to(root).parts[:-1]).items()
+            if normalize_name(key) not in self.keys
+        }
+        reject_undecodable_partitions(self.partition_values, root)
         self.header = [*self._names, *self.partition_values]
         self.keys.update(map(normalize_name, self.partition_values))
 
@@ -132,7 +130,7 @@ class _Part:
                     elif source in interval_names:  # As a list, it is refused as a feature.
                         values = pl.Series([["INTERVAL"]]).new_from_index(0, batch.num_rows)
                     else:
-                        values = import_array(batch[source])
+                        values = import_array(batch[source], self._schema_version)
                     if source in utc_names and getattr(values.dtype, "time_zone", "") is None:
                         values = values.dt.replace_time_zone("UTC")
                     columns[name] = values

@@ -21,6 +21,7 @@ SIGNATURE_BYTE_COUNT = 512
 
 SourceStatus = list[tuple[Path, int, int, int]]
 
+_INCOMPLETE_SUFFIXES = (".tmp", ".part", ".partial", ".filepart", ".crdownload")
 _PARQUET_SIGNATURE = b"PAR1\x15"
 _DECOMPRESSORS: dict[bytes, Callable[[Path], Any]] = {
     rb"\x1f\x8b": gzip.open,
@@ -140,7 +141,11 @@ def _reject_versioned_table(directory: Path) -> None:
 
 
 def list_visible_files(directory: Path) -> list[Path]:
-    """Writers mark bookkeeping files, such as _SUCCESS, with a leading underscore or dot."""
+    """Return the files below directory in order, without those that are no complete data.
+
+    Writers mark bookkeeping files, such as _SUCCESS, with a leading underscore or dot, and a file
+    or directory that they are still writing with one of _INCOMPLETE_SUFFIXES.
+    """
     _reject_versioned_table(directory)
     paths = list(directory.iterdir())
     uncommitted_names = _list_uncommitted_names(directory, {path.name for path in paths})
@@ -148,7 +153,7 @@ def list_visible_files(directory: Path) -> list[Path]:
         entry
         for entry in paths
         if not entry.name.startswith((".", "_")) or re.match("_[^.]*=", entry.name)
-        if entry.name not in uncommitted_names
+        if entry.name not in uncommitted_names and entry.suffix.lower() not in _INCOMPLETE_SUFFIXES
     ]
     return [
         file
