@@ -9,8 +9,9 @@ import polars as pl
 
 from ringvet.bank.alert_sample_store import load_alert_samples, store_alert_sample
 from ringvet.bank.rows.bank_rows import BankRows, load_bank_rows
-from ringvet.bank.rows.hashing import hash_ids, load_id_key
+from ringvet.bank.rows.hashing import load_id_key
 from ringvet.bank.rows.history import KEY, is_in
+from ringvet.bank.rows.id_keys import IdResolver
 from ringvet.consortium.config import BankConfig
 from ringvet.data.file_lists import list_input_files
 from ringvet.data.options import InputOptions
@@ -67,8 +68,11 @@ def write_alert_sample(
         )
     if model.ensemble is None:
         raise AlertSampleError("the backbone scores alone, so there are no ranks to correct")
-    ids = _read_ids(paths, options)
-    id_keys = pl.Series(hash_ids(ids, load_id_key(config.kit_directory)))
+    ids = _read_ids(paths, options, model.schema.version)
+    resolver = IdResolver(
+        load_id_key(config.kit_directory), model.schema.version, rows.index["key"]
+    )
+    id_keys = pl.Series(resolver.resolve_keys(ids))
     window = _select_window(rows, id_keys)
     sample = sample_alerts(_compute_surprisals(model, rows, window), window["key"].to_numpy())
     store_alert_sample(config.state_directory, sample)
@@ -84,13 +88,13 @@ def write_alert_sample(
     return SampleSummary(window.height, len(keys), len(unlabelled))
 
 
-def _read_ids(paths: Sequence[Path], options: InputOptions) -> pl.DataFrame:
+def _read_ids(paths: Sequence[Path], options: InputOptions, schema_version: int) -> pl.DataFrame:
     names = options.id_columns
     frames = (
         parse_ids(batch, names)
         for path in paths
         for file in list_input_files(path, names)
-        for batch in open_table(file, options, names).iterate_batches(names)
+        for batch in open_table(file, options, names, schema_version).iterate_batches(names)
     )
     return pl.concat([pl.DataFrame(schema=dict.fromkeys(names, pl.String)), *frames])
 

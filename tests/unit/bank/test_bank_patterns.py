@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,6 +13,7 @@ import torch
 from ringvet.bank.experts import pattern_jobs, pattern_publication, privacy_budget
 from ringvet.bank.experts.pattern_jobs import create_pattern_record
 from ringvet.bank.experts.pattern_publication import create_pattern_entry
+from ringvet.bank.experts.pattern_records import PatternRecord
 from ringvet.bank.experts.privacy_budget import (
     BUDGET_DIRECTORY,
     BudgetStore,
@@ -222,6 +224,54 @@ def test_reversed_labels_retract_a_pattern(tmp_path, reversed_count, pattern_cou
     assert bank.count_used_rows("counted") == 100
 
 
+@pytest.mark.parametrize("retention_days", [None, 30])
+@pytest.mark.parametrize("removal", ["withdrawal", "deletion", "replaced_file"])
+def test_erased_rows_retract_a_pattern(tmp_path, removal, retention_days):
+    id_columns = () if removal == "replaced_file" else ("id",)
+    bank, wave = Bank(tmp_path, id_columns, retention_days=retention_days), create_wave(20)
+    bank.deliver_rows(wave)
+    assert bank.count_patterns() == 1
+
+    if removal == "withdrawal":
+        bank.withdraw_batch(bank.load_rows().manifest.batches[-1].number)
+    elif removal == "deletion":
+        bank.delete_rows(wave)
+    else:
+        bank.file_rows = OLD_ROWS
+        bank.deliver_rows(wave.clear())
+    bank.update_expert()
+
+    assert bank.count_patterns() == 0
+
+
+def test_erased_rows_retract_a_pattern_whose_record_has_no_days(tmp_path, monkeypatch):
+    """0.5.0 stored none."""
+    to_bytes = PatternRecord.to_bytes
+    monkeypatch.setattr(PatternRecord, "to_bytes", lambda x: to_bytes(replace(x, fitted_days=None)))
+    bank, wave = Bank(tmp_path, retention_days=365), create_wave(20)
+    bank.deliver_rows(wave)
+    assert bank.count_patterns() == 1
+
+    bank.delete_rows(wave)
+    bank.update_expert()
+
+    assert bank.count_patterns() == 0
+
+
+def test_expired_rows_retract_no_pattern_even_once_retention_days_is_unset(tmp_path):
+    bank = Bank(tmp_path, retention_days=30)
+    bank.deliver_rows(create_wave(20))
+
+    bank.import_rows(generate_days(21, 35, 20), is_confirmed=True)
+    bank.update_expert()
+    assert bank.load_rows().index.height < 35 * 20
+    bank.update_config(retention_days=None)
+    bank.import_rows(generate_days(56, 1, 20), is_confirmed=True)
+    bank.update_expert()
+
+    assert bank.count_patterns() == 1
+
+
 def test_next_expert_keeps_the_pattern_and_reads_its_rows_with_what_they_have_left(tmp_path):
     bank = Bank(tmp_path)
     bank.deliver_rows(create_wave(20))
@@ -277,6 +327,42 @@ def test_declaring_ids_keeps_the_rows_of_a_pattern_spent(tmp_path):
 
     assert [item.fraud_count for item in bank.datasets[1:]] == [0]
     assert bank.count_used_rows("counted") == 100
+
+
+def declare_ids(bank):
+    bank.update_config(input=bank.config.input.model_copy(update={"id_columns": ("id",)}))
+    bank.deliver_rows(OLD_ROWS.clear())
+    assert not bank.load_budget().needs_migration(has_ids=True)
+
+
+def test_declaring_ids_after_a_lost_record_keeps_absent_rows_spent(tmp_path):
+    bank = Bank(tmp_path, id_columns=())
+    shutil.rmtree(bank.config.state_directory)
+    bank.file_rows = OLD_ROWS[3000:]
+    bank.file_rows.write_csv(bank.config.data_path)
+    bank.import_configured_files(is_confirmed=True)
+    bank.train_expert()
+    declare_ids(bank)
+
+    bank.deliver_rows(OLD_ROWS[:3000])
+
+    assert len(bank.datasets) == 1
+
+
+@pytest.mark.parametrize(("row_count", "expected_share"), [(100, 1), (20, 0.04)])
+def test_declaring_ids_keeps_the_share_of_absent_rows_that_a_check_has_used(
+    tmp_path, row_count, expected_share
+):
+    """100 rows are fitted, and 20 only counted."""
+    bank, wave = Bank(tmp_path, id_columns=()), create_wave(20, row_count)
+    bank.deliver_rows(wave)
+    bank.file_rows = OLD_ROWS
+    declare_ids(bank)
+
+    bank.import_rows(wave, is_confirmed=True)
+
+    shares = RowMatcher(bank.load_rows()).compute_shares(bank.load_budget().list_current_entries())
+    assert shares.possible[-row_count:] == pytest.approx([expected_share] * row_count)
 
 
 @pytest.mark.parametrize("first_label", [0, 1, None])

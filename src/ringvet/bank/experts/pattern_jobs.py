@@ -24,6 +24,7 @@ from ringvet.bank.experts.spent_rows import RowMatcher
 from ringvet.bank.experts.training_jobs import MIN_UNSPENT_FRACTION, MIN_UNSPENT_ROW_COUNT
 from ringvet.bank.rows.bank_rows import BankRows, load_bank_rows
 from ringvet.bank.rows.labels import IS_FRAUD
+from ringvet.bank.rows.manifest import SECONDS_PER_DAY
 from ringvet.consortium.config import BankConfig
 from ringvet.data.dataset import SelectedRows
 from ringvet.model.experts.expert import validate_expert
@@ -67,7 +68,7 @@ def create_pattern_record(
     check = _PatternCheck(rows, budget, settings, experts, own_expert, malicious_count)
     new_row_count = rows.index.height - last.row_count if last else 0
     if generation:
-        check.count_reversals(counts_erased_rows=config.retention_days is None)
+        check.count_reversals(config)
         if new_row_count < max(MIN_UNSPENT_ROW_COUNT, MIN_UNSPENT_FRACTION * rows.index.height):
             check.count_missed_rows(last.surge if last else 0.0)
     else:
@@ -81,7 +82,12 @@ def create_pattern_record(
         **check.header_fields,
     )
     return PatternRecord(
-        header, check.row_hashes, check.value_hashes, check.pattern, check.baseline_counts
+        header,
+        check.row_hashes,
+        check.value_hashes,
+        check.pattern,
+        check.baseline_counts,
+        check.fitted_days,
     )
 
 
@@ -100,6 +106,7 @@ class _PatternCheck:
         self.value_hashes: dict[RowUse, NDArray[np.uint64]] = {}
         self.pattern: bytes | None = None
         self.baseline_counts: NDArray[np.float64] | None = None
+        self.fitted_days: NDArray[np.int64] | None = None
         self.is_fraud = rows.index.select(IS_FRAUD).to_series().to_numpy()
         self._rows, self._budget, self._matcher = rows, budget, RowMatcher(rows)
         self._records = budget.list_current_records()
@@ -114,8 +121,11 @@ class _PatternCheck:
         if value_hashes is not None:
             self.value_hashes[use] = value_hashes
 
-    def count_reversals(self, counts_erased_rows: bool) -> None:
-        """Count the rows of each published pattern that are no longer fraud."""
+    def count_reversals(self, config: BankConfig) -> None:
+        """Count the rows of each published pattern that are no longer fraud, or were erased.
+
+        An expired row is closed without a count, so a later change of retention_days adds none.
+        """
         times = extract_patterns(self._own_expert) if self._own_expert else {}
         closed = [
             item.row_hashes["closed"] for item in self._records if "closed" in item.row_hashes
@@ -130,9 +140,8 @@ class _PatternCheck:
                 continue
             excluded = np.concatenate([self._matcher.hash_rows(self.is_fraud)[0], *closed])
             hashes = np.setdiff1d(record.row_hashes["fitted"], excluded)
-            if not counts_erased_rows:
-                hashes = np.intersect1d(hashes, self._matcher.hash_rows(~self.is_fraud)[0])
             reversed_hashes.append(hashes)
+            hashes = np.setdiff1d(hashes, self._list_expired_rows(record, config))
             limit = max(MIN_REVERSED_COUNT, MIN_REVERSED_SHARE * record.header.fitted_count)
             if release_count(len(hashes), self._mechanism) >= limit:
                 retracted_times.append(record.header.unix_seconds)
@@ -140,6 +149,18 @@ class _PatternCheck:
             self.row_hashes["closed"] = np.concatenate(reversed_hashes)
         self.header_fields |= {"retracted_times": retracted_times}
         self.header_fields["is_submitted"] = bool(retracted_times)
+
+    def _list_expired_rows(self, record: PatternRecord, config: BankConfig) -> NDArray[np.uint64]:
+        """Return the fitted rows that are absent, and old enough that retention erased them."""
+        hashes, days = record.row_hashes["fitted"], record.fitted_days
+        if config.retention_days is None:
+            return hashes[:0]
+        if days is None:  # Fraud is confirmed within label_delay_days.
+            day = record.header.unix_seconds // SECONDS_PER_DAY - config.label_delay_days
+            days = np.full(len(hashes), day)
+        now = min(self._rows.manifest.clock_unix_seconds, int(time.time()))
+        is_old = (days + config.retention_days) * SECONDS_PER_DAY < now
+        return np.setdiff1d(hashes[is_old], self._matcher.hash_rows(~self.is_fraud)[0])
 
     def count_missed_rows(self, surge: float) -> None:
         """Count each fraud row once, and fit a pattern to the missed ones of a surge."""
@@ -169,6 +190,7 @@ class _PatternCheck:
         is_earlier = matcher.mask_used_rows(surge_records, "counted", is_certain=True)
         is_earlier &= self.is_fraud & mask_affordable_rows("fitted")
         self.add_rows("fitted", is_fitted := self._mask_missed_rows(is_new | is_earlier))
+        self.fitted_days = self._rows.index["unix_seconds"].to_numpy()[is_fitted] // SECONDS_PER_DAY
         fraud = layout.release_histogram(self._select(is_fitted), self._mechanism, HISTOGRAM_SHARE)
         detector = fit_pattern(fraud, baseline, layout)
         self.pattern = detector.to_bytes() if detector else None

@@ -45,6 +45,8 @@ class PatternRecord:
     """Both are as in BudgetEntry, and lack a use without rows."""
     pattern: bytes | None = None
     baseline_counts: NDArray[np.float64] | None = None
+    fitted_days: NDArray[np.int64] | None = None
+    """The day since 1970 of each fitted row, which shows if it has expired. 0.5.0 stored none."""
     digest: str = ""
     """Of its file, once it is stored."""
 
@@ -55,13 +57,15 @@ class PatternRecord:
             for kind in ("rows", "values")
         )
         pattern, baseline_counts = get_bytes(arrays, "pattern"), arrays.get("baseline_counts")
-        return cls(header, row_hashes, value_hashes, pattern, baseline_counts, digest)
+        fitted_days = arrays.get("fitted_days")
+        return cls(header, row_hashes, value_hashes, pattern, baseline_counts, fitted_days, digest)
 
     def to_bytes(self) -> bytes:
         return encode_private_file(
             self.header,
             pattern=self.pattern,
             baseline_counts=self.baseline_counts,
+            fitted_days=self.fitted_days,
             **{f"{use}_rows": hashes for use, hashes in self.row_hashes.items()},
             **{f"{use}_values": hashes for use, hashes in self.value_hashes.items()},
         )

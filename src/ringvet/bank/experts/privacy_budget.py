@@ -72,6 +72,8 @@ class BudgetEntry:
     """With ids, the hashes of the rows' values, if those identify a transaction too."""
     shares: NDArray[np.float64] | None = None
     """Each row's share, in place of spent_share, in the entry that moves the record to ids."""
+    absent_share: float | None = None
+    """In that entry, what any other row up to spent_until_unix_seconds may have spent, if not 1."""
 
     @property
     def gave_expert(self) -> bool:
@@ -107,6 +109,7 @@ class BudgetEntry:
             expert=self.expert,
             value_hashes=self.value_hashes,
             shares=self.shares,
+            absent_share=None if self.absent_share is None else np.array([self.absent_share]),
         )
 
 
@@ -168,15 +171,20 @@ class BudgetStore:
         return set(header.prior_digests) <= set(self.digests)
 
     def list_current_entries(self) -> list[BudgetEntry]:
-        """Return the entries, apart from those without ids that a later one has mapped to ids."""
-        migrated, pairs = (
-            self._list_migrated_digests(),
-            zip(self.entries, self.digests, strict=False),
-        )
-        return [entry for entry, digest in pairs if entry.header.has_ids or digest not in migrated]
+        """Return the entries, without the rows that a later one has mapped to ids.
+
+        That mapping covers only the rows then stored, so spent_until_unix_seconds still applies.
+        """
+        migrated, entries = self._list_migrated_digests(), []
+        for entry, digest in zip(self.entries, self.digests, strict=False):
+            if entry.header.has_ids or digest not in migrated:
+                entries.append(entry)
+            elif entry.header.spent_until_unix_seconds is not None:
+                entries.append(replace(entry, row_hashes=entry.row_hashes[:0]))
+        return entries
 
     def list_current_records(self) -> list[PatternRecord]:
-        """Like list_current_entries."""
+        """Return the pattern records, apart from those that a later entry has mapped to ids."""
         migrated, records = self._list_migrated_digests(), self.pattern_records
         return [item for item in records if item.header.has_ids or item.digest not in migrated]
 
@@ -196,7 +204,10 @@ class BudgetStore:
 
 def _decode_entry(header: EntryHeader, arrays: Arrays) -> BudgetEntry:
     expert, value_hashes = get_bytes(arrays, "expert"), arrays.get("value_hashes")
-    return BudgetEntry(header, arrays["row_hashes"], expert, value_hashes, arrays.get("shares"))
+    absent_share = float(arrays["absent_share"][0]) if "absent_share" in arrays else None
+    return BudgetEntry(
+        header, arrays["row_hashes"], expert, value_hashes, arrays.get("shares"), absent_share
+    )
 
 
 def store_entry(state_directory: Path, entry: BudgetEntry) -> None:

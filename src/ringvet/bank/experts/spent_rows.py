@@ -28,7 +28,8 @@ class SpentShares:
     """What the entries that name the row have spent."""
     possible: NDArray[np.float64]
     """That, and what the row may have spent with other values or in a lost entry."""
-    has_unmatched_entry: bool
+    absent_share: float
+    """The sum over the entries that name a row by its values, which no current row has."""
 
 
 class RowMatcher:
@@ -58,22 +59,28 @@ class RowMatcher:
     def compute_shares(self, entries: Sequence[BudgetEntry]) -> SpentShares:
         """Without an id, any row may be the edited version of a spent row that is absent."""
         known, unknown = np.zeros((2, len(self._keys)))
-        has_unmatched_entry = False
+        absent_share = 0.0
         for entry in entries:
             if (spent_until := entry.header.spent_until_unix_seconds) is not None:
-                unknown += self._rows.index["unix_seconds"].to_numpy() <= spent_until
+                is_covered = self._rows.index["unix_seconds"].to_numpy() <= spent_until
+                if entry.absent_share is None:
+                    unknown += is_covered
+                else:
+                    unknown += entry.absent_share * (
+                        is_covered & ~np.isin(self._keys, entry.row_hashes)
+                    )
             if entry.header.has_ids and self._rows.has_ids:
                 known += self._match_ids(entry)
             elif entry.header.has_ids and len(entry.row_hashes):
-                has_unmatched_entry, unknown = True, unknown + entry.spent_share
+                absent_share, unknown = 1.0, unknown + entry.spent_share
             elif len(entry.row_hashes):
                 is_named = np.isin(self._encoded_hashes, entry.row_hashes)
                 is_named |= np.isin(self._numbered_hashes, entry.row_hashes)
                 known += entry.spent_share * is_named
                 if not np.isin(entry.row_hashes, self._numbered_hashes).all():
-                    has_unmatched_entry |= entry.spent_share == 1
+                    absent_share += entry.spent_share
                     unknown += entry.spent_share * ~is_named
-        return SpentShares(known, np.minimum(known + unknown, 1), has_unmatched_entry)
+        return SpentShares(known, np.minimum(known + unknown, 1), absent_share)
 
     def compute_spent_shares(self, entries: Sequence[BudgetEntry]) -> NDArray[np.float64]:
         """Return what each row may have spent on experts, without what they left for patterns."""
@@ -86,6 +93,15 @@ class RowMatcher:
         self, records: Sequence[PatternRecord], use: RowUse, is_certain: bool = False
     ) -> NDArray[np.bool_]:
         """Return the rows that may have had use in records, or that certainly had it."""
+        shares = self._compute_use_shares(records, use)
+        # A closed row that is absent has spent nothing, so it casts no doubt on the others.
+        return (shares.known if is_certain or use == "closed" else shares.possible) > 0
+
+    def has_absent_rows(self, records: Sequence[PatternRecord], use: RowUse) -> bool:
+        """Return whether records name a row with use by its values, which no current row has."""
+        return self._compute_use_shares(records, use).absent_share > 0
+
+    def _compute_use_shares(self, records: Sequence[PatternRecord], use: RowUse) -> SpentShares:
         entries = []
         for has_ids in (False, True):
             group = [record for record in records if record.header.has_ids == has_ids]
@@ -96,9 +112,7 @@ class RowMatcher:
                 entries.append(
                     BudgetEntry(header, hashes, None, np.concatenate(values) if values else None)
                 )
-        shares = self.compute_shares(entries)
-        # A closed row that is absent has spent nothing, so it casts no doubt on the others.
-        return (shares.known if is_certain or use == "closed" else shares.possible) > 0
+        return self.compute_shares(entries)
 
     def compute_pattern_shares(self, records: Sequence[PatternRecord]) -> NDArray[np.float64]:
         """Return what each row may have spent on records."""

@@ -7,6 +7,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from ringvet.bank.experts.pattern_records import CHARGED_SHARES
 from ringvet.bank.experts.privacy_budget import BudgetEntry, BudgetStore, EntryHeader, SubmissionId
 from ringvet.bank.experts.spent_rows import RowMatcher, SpentShares
 from ringvet.bank.rows.bank_rows import load_bank_rows
@@ -68,7 +69,12 @@ def create_budget_entry(
         spent = shares.possible + matcher.compute_pattern_shares(records)
         # One row of a pattern would otherwise raise the noise for all rows of the next expert.
         spent[matcher.mask_used_rows(records, "fitted")] = 1
-        shares = replace(shares, possible=spent.clip(max=1))
+        absent_share = shares.absent_share + sum(
+            1 if use == "fitted" else share
+            for use, share in CHARGED_SHARES.items()
+            if matcher.has_absent_rows(records, use)
+        )
+        shares = replace(shares, possible=spent.clip(max=1), absent_share=absent_share)
         return (
             _create_covering_entry(matcher, header, shares, is_complete)
             if rows.index.height
@@ -122,11 +128,14 @@ def _create_covering_entry(
     matcher: RowMatcher, header: EntryHeader, shares: SpentShares, is_complete: bool
 ) -> BudgetEntry:
     """Return the entry that gives ids to the spent rows, or else charges all that may be spent."""
-    if is_complete and not shares.has_unmatched_entry:
-        return matcher.create_entry(header, shares.possible > 0, shares=shares.possible)
-    # Spent rows that the bank lacks now may be imported later.
-    update = {"spent_until_unix_seconds": matcher.compute_latest_spent_time()}
-    return matcher.create_entry(header.model_copy(update=update), np.ones_like(shares.known, bool))
+    if shares.absent_share or not is_complete:
+        # Spent rows that the bank lacks now may be imported later.
+        update = {"spent_until_unix_seconds": matcher.compute_latest_spent_time()}
+        header = header.model_copy(update=update)
+    if shares.absent_share >= 1 or not is_complete:
+        return matcher.create_entry(header, np.ones_like(shares.known, bool))
+    entry = matcher.create_entry(header, shares.possible > 0, shares=shares.possible)
+    return replace(entry, absent_share=shares.absent_share or None)
 
 
 def _is_training_due(
