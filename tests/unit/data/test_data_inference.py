@@ -180,7 +180,7 @@ def test_invalid_arguments_are_named(write_file, arguments, error, message):
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("version = 5", "version"),
+        ("version = 6", "version"),
         ('label = "y"\n[[columns]]\nname = "x"\nkind = "numeric"\nscale = 0', "scale"),
         ('label = "y"\n[[columns]]\nname = "Y"\nkind = "numeric"', "also listed as a feature"),
         ("label = ", "not a UTF-8 TOML file"),
