@@ -202,6 +202,19 @@ def test_replacement_of_an_earlier_expert_learns_the_added_column():
     assert (logits[is_risky] > logits[LABELS == 0].quantile(0.95)).float().mean() > 0.7
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_expert_gives_no_weight_to_added_columns_without_values(seed):
+    frame = GENERATOR.generate_test_set(20_000)
+    dataset = Dataset.from_tensors(*encode_frame(frame, GROWN))
+    empty_rows = encode_frame(FRAME, GROWN.withhold_columns(ADDED_INDEXES))[0]
+
+    expert = train_expert(dataset, GROWN.level_counts, EnsembleConfig(), seed=seed)
+
+    experts = ExpertSet([expert], GROWN.level_counts)
+    assert experts.compute_logits(ROWS).std() > 0.1
+    assert experts.compute_logits(ROWS).equal(experts.compute_logits(empty_rows))
+
+
 def test_scoring_warns_of_an_added_column_that_the_file_lacks(tmp_path):
     FRAME.drop("device_risk").write_csv(path := tmp_path / "rows.csv")
     reader = CheckedReader(path, GROWN, InputOptions())

@@ -6,6 +6,7 @@ import torch
 from torch import Tensor
 
 from ringvet.data.columns import ENCODED_LIMIT
+from ringvet.data.level_counts import count_founding_columns
 from ringvet.model.experts.format import compute_column_sizes, count_founding_bins
 
 
@@ -22,6 +23,7 @@ class BinLayout:
         self.column_count = len(self.column_sizes)
         self.is_numeric = torch.tensor(level_counts[: self.column_count]) == 0
         self.bin_count = int(self.column_sizes.sum())
+        self.founding_column_count = count_founding_columns(level_counts)
         self.founding_bin_count = count_founding_bins(level_counts)
         self._offsets = self.column_sizes.cumsum(0).int() - self.column_sizes
 

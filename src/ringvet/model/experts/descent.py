@@ -15,6 +15,8 @@ from ringvet.model.experts.rows import STEP_COUNT, PrivateRows
 BIN_HISTOGRAM_SHARE = 0.05
 RARE_BIN_COUNT = 0.01
 """The assumed row count of a bin whose noisy count is within two deviations of 0."""
+MIN_VALUE_DEVIATIONS = 5.0
+"""An added column gets weights only if the noisy count of its values exceeds this many."""
 DETECTOR_COUNT = 16
 INITIAL_BIAS = -5.8
 LEGITIMATE_RATIO = 40.0
@@ -55,6 +57,17 @@ def fit_detectors(rows: PrivateRows, layout: BinLayout) -> Expert:
     return descent.create_expert()
 
 
+def _mask_read_columns(counts: Tensor, deviation: float, layout: BinLayout) -> Tensor:
+    """Return False for each added column whose noisy bin counts do not show any values."""
+    is_read = torch.ones(layout.column_count, dtype=torch.bool)
+    for column, bin_counts in enumerate(torch.split(counts, layout.column_sizes.tolist())):
+        if column >= layout.founding_column_count:
+            value_counts = bin_counts[:-1] if layout.is_numeric[column] else bin_counts[1:]
+            min_count = MIN_VALUE_DEVIATIONS * deviation * math.sqrt(len(value_counts))
+            is_read[column] = value_counts.sum() > min_count
+    return is_read
+
+
 class _Descent:
     """parameters is [feature + 1, detector]: the weights, then the biases."""
 
@@ -64,6 +77,9 @@ class _Descent:
         counts, deviation = rows.release_histogram(
             lambda bins: bins, layout.bin_count, is_fraud=False, share=BIN_HISTOGRAM_SHARE
         )
+        # A feature with a prior scale of 0 has no gradient and no noise, so its weight stays 0.
+        is_read = _mask_read_columns(counts, deviation, layout)
+        self._features.prior_scales *= self._features.columns.expand_groups(is_read[:, None])
         counts = counts.where(counts > 2 * deviation, RARE_BIN_COUNT)
         self._legitimate_shares = self._bin_columns.normalize_groups(counts[:, None])
         narrowness = float(np.interp(layout.column_count, NARROW_COLUMN_COUNTS, (1, 0)))
