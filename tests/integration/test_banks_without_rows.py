@@ -54,6 +54,10 @@ def test_bank_without_the_rows_for_a_check_casts_no_vote_and_is_not_awaited(tmp_
     assert list_voters(tmp_path, records.CheckpointAccepted) == {*spec.bank_files} - {"bank-000"}
     expert_voters = list_voters(tmp_path, records.ExpertReviewClosed)
     assert expert_voters == spec.bank_files.keys() - row_filters.keys()
+    trainers = {record.bank for record in load_records(tmp_path, records.AttemptOpened)}
+    refusals = load_records(tmp_path, records.AttemptRefused)
+    assert row_filters.keys() <= trainers
+    assert [item.reason for item in refusals].count("no_data") == len(row_filters)
     for seating in load_records(tmp_path, records.VerifiersSelected):
         assert "bank-000" in seating.unavailable
 

@@ -135,7 +135,8 @@ async def _serve_ring(
                 dataset.row_count,
                 is_file_rejected,
                 has_only_fraud_rows,
-                participant.batch_row_counts,
+                # Such a bank declines its turns, so its new rows must start no lap.
+                None if has_only_fraud_rows else participant.batch_row_counts,
             )
             if dataset.row_count or not is_file_rejected:
                 trainer.request_update()

@@ -61,8 +61,12 @@ class Turn:
             restrict_plan(self._settings.training, plan),
             self._attempt.opening.parent_id,
         )
-        if self._workspace.participant.dataset.row_count == 0:
-            decline = messages.Decline(has_no_data=True, detail="the bank's file has no rows")
+        if not (dataset := self._workspace.participant.dataset).legitimate_count:
+            # Fraud rows alone would teach the shared backbone that every row is fraud.
+            detail = "the bank's file has no rows"
+            if dataset.row_count:
+                detail = "the bank has no row that is labelled legitimate or past label_delay_days"
+            decline = messages.Decline(has_no_data=True, detail=detail)
             self._requests.put_nowait(messages.TrainRequest(decline=decline))
         elif parent_id != find_base_id(self._workspace.state):
             decline = messages.Decline(detail=f"checkpoint {parent_id} is not the lowest-risk one")
