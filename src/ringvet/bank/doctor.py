@@ -2,10 +2,14 @@
 
 from collections.abc import Iterator
 
+import polars as pl
+
 from ringvet.bank.pruned_end_layers import EndLayerBackups
+from ringvet.bank.rows.bank_rows import load_bank_rows
 from ringvet.bank.rows.configured_files import list_configured_files
 from ringvet.bank.rows.history import History
 from ringvet.bank.rows.importing import import_file
+from ringvet.bank.rows.labels import IS_FRAUD, IS_PENDING, describe_label_delay
 from ringvet.bank.rows.manifest import Manifest, get_row_directory, load_manifest
 from ringvet.bank.rows.requests import DataHeldError
 from ringvet.bank.rows.store import open_trial_store
@@ -15,6 +19,7 @@ from ringvet.consortium.findings import DoctorFinding
 from ringvet.data.errors import DataError
 from ringvet.data.schema import Schema
 from ringvet.errors import RingvetError
+from ringvet.model.inference.thresholds import DEFAULT_ALERT_RATE, count_required_rows
 
 _SUBJECT = "stored rows"
 
@@ -39,6 +44,26 @@ def check_stored_rows(config: BankConfig) -> Iterator[DoctorFinding]:
         yield from _check_waiting_files(config, schema, manifest)
     except (RingvetError, OSError):
         return  # diagnose_member reports an invalid kit, state directory or data path.
+
+
+def check_settled_rows(config: BankConfig) -> Iterator[DoctorFinding]:
+    """Yield a finding if late labels leave too few legitimate rows to train or calibrate on."""
+    try:
+        rows = load_bank_rows(config, load_bank_settings(config).data_schema)
+    except (RingvetError, OSError):
+        return  # diagnose_member reports an invalid kit or state directory.
+    if rows is None:
+        return
+    is_usable = ~IS_FRAUD & pl.col("is_settled")
+    count, pending_count = rows.index.select(count=is_usable.sum(), pending=IS_PENDING.sum()).row(0)
+    if pending_count and count < (min_count := count_required_rows(DEFAULT_ALERT_RATE)):
+        message = (
+            f"{count:,} rows are settled as legitimate and {pending_count:,} await a label, since "
+            f"{describe_label_delay(config.label_delay_days)}. The bank declines its turns without "
+            f"a legitimate row, and an alert rate of {DEFAULT_ALERT_RATE} needs {min_count:,}. "
+            "Import older transactions, or lower label_delay_days if your labels arrive sooner."
+        )
+        yield DoctorFinding.warn(_SUBJECT, "rows_unsettled", message)
 
 
 def check_end_layer_backups(config: BankConfig) -> Iterator[DoctorFinding]:

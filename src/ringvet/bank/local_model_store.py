@@ -1,16 +1,18 @@
 """A bank's local model on its disk, with the sample of its rows that calibrates the score."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from pydantic import Field
 from torch import Tensor
 
+from ringvet.bank.calibration_rows import select_calibration_indexes
 from ringvet.bank.private_files import encode_private_file, get_bytes, read_private_file
 from ringvet.bank.rows.accepted_copy import load_accepted_data
 from ringvet.bank.rows.bank_rows import load_bank_rows
@@ -19,11 +21,11 @@ from ringvet.bank.rows.labels import IS_FRAUD
 from ringvet.bank.rows.manifest import get_stored_options
 from ringvet.consortium.config import BankConfig
 from ringvet.data.checks.profile import TrainingProfile
-from ringvet.data.encoding import pad_rows
+from ringvet.data.encoding import list_filled_columns, pad_rows
 from ringvet.data.errors import DataError, SourceError
 from ringvet.data.options import InputOptions
-from ringvet.data.schema import Schema
-from ringvet.model.ensemble.ensemble import RECENT_ROW_COUNT, select_calibration_rows
+from ringvet.data.schema import MISSING_INDEX, Schema
+from ringvet.model.ensemble.ensemble import RECENT_ROW_COUNT
 from ringvet.model.ensemble.local_model import train_local_model
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.storage.files import PRIVATE_FILE_MODE, create_directory, write_atomically
@@ -94,21 +96,35 @@ def create_local_model_file(config: BankConfig, schema: Schema) -> bytes:
         input=newest.input if newest else config.input,
         added_columns=list_added_columns(schema),
     )
+    indexes, uncovered_columns = select_calibration_indexes(bank_rows)
     dataset = bank_rows.create_dataset()
-    model = train_local_model(dataset, schema.level_counts, config.thread_count or 1)
-    rows, labels = select_calibration_rows(bank_rows.create_settled_dataset())
+    if uncovered_columns:
+        dataset = dataset.map_rows(lambda rows, _: _clear_columns(rows, schema, uncovered_columns))
+    rows = _clear_columns(bank_rows.encoded[indexes], schema, uncovered_columns)
+    labels = bank_rows.index.select(IS_FRAUD).to_series().to_numpy()[indexes]
+    model = train_local_model(dataset, schema.level_counts, config.thread_count or 1, rows[~labels])
     recent_index, recent_rows = bank_rows.select_recent(RECENT_ROW_COUNT)
     times = bank_rows.index.filter(is_superseded=False)["unix_seconds"]
     has_times = len(times) and any(item.kind == "time" for item in schema.founding_schema.columns)
     return encode_private_file(
         header,
         model=None if model is None else model.to_bytes(),
-        rows=rows.numpy(),
-        labels=labels.numpy(),
+        rows=rows,
+        labels=labels,
         recent_rows=recent_rows[~recent_index.select(IS_FRAUD).to_series().to_numpy()],
         profile=bank_rows.summary.profile.to_bytes(),
         period=np.array([times.min(), times.max()], np.int64) if has_times else None,
     )
+
+
+def _clear_columns(
+    rows: NDArray[np.float32], schema: Schema, columns: Collection[int]
+) -> NDArray[np.float32]:
+    """Return a copy of rows with missing values in columns."""
+    rows = rows.copy()
+    for column in columns:
+        rows[:, column] = MISSING_INDEX if schema.columns[column].kind == "categorical" else np.nan
+    return rows
 
 
 def store_local_model(
@@ -153,7 +169,7 @@ def load_or_train_local_model(config: BankConfig, schema: Schema) -> StoredLocal
 
     One without has_current_reading is trained again, if the bank has rows. So is one with other
     options than config.input, if the rows were read with config.input. The calibration rows have
-    the columns of schema, with missing values in those that the model does not know.
+    the columns of schema, with missing values in each that no part may read.
     """
 
     def has_foreign_columns(model: StoredLocalModel) -> bool:
@@ -183,9 +199,13 @@ def load_or_train_local_model(config: BankConfig, schema: Schema) -> StoredLocal
             break
         store_local_model(config, content, is_outdated)
 
+    legitimate_rows = stored.calibration_rows[~stored.calibration_labels].numpy()
+    filled = list_filled_columns(legitimate_rows[:, : len(schema.columns)], schema.level_counts)
+    empty_columns = {*range(schema.founding_count, len(schema.columns))} - {*filled}
+
     def fit_columns(rows: Tensor) -> Tensor:
-        values = rows.numpy()[:, : len(schema.columns)]
-        return torch.from_numpy(pad_rows(values, schema.level_counts))
+        values = pad_rows(rows.numpy()[:, : len(schema.columns)], schema.level_counts)
+        return torch.from_numpy(_clear_columns(values, schema, empty_columns))
 
     rows, recent_rows = fit_columns(stored.calibration_rows), stored.recent_rows
     recent_rows = None if recent_rows is None else fit_columns(recent_rows)

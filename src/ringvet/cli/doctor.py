@@ -21,9 +21,14 @@ def iterate_findings(config: "ClientConfig") -> "Iterator[DoctorFinding]":
 
     yield from diagnose_member(config)
     if isinstance(config, BankConfig):
-        from ringvet.bank.doctor import check_end_layer_backups, check_stored_rows
+        from ringvet.bank.doctor import (
+            check_end_layer_backups,
+            check_settled_rows,
+            check_stored_rows,
+        )
 
         yield from check_stored_rows(config)
+        yield from check_settled_rows(config)
         yield from check_end_layer_backups(config)
 
 

@@ -241,6 +241,16 @@ class BankConfig(NodeConfig):
     local_end_layer_count: PositiveInt = 64
     input: InputOptions = InputOptions()
 
+    @model_validator(mode="after")
+    def validate_retention(self) -> Self:
+        if self.retention_days is not None and self.retention_days <= self.label_delay_days:
+            raise ValueError(
+                f"retention_days = {self.retention_days} erases each unlabelled row before it "
+                f"counts as legitimate at label_delay_days = {self.label_delay_days}. Raise "
+                "retention_days, or lower label_delay_days to the time that your labels take"
+            )
+        return self
+
     def load_credentials(self) -> Credentials:
         return self._load_role_credentials(Role.BANK)
 

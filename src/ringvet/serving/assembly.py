@@ -13,6 +13,7 @@ from ringvet.bank.end_layer_store import EndLayerStore
 from ringvet.bank.local_model_store import NoStoredRowsError, load_or_train_local_model
 from ringvet.bank.pruned_end_layers import EndLayerBackups
 from ringvet.bank.rows.bank_rows import load_bank_rows
+from ringvet.bank.rows.labels import describe_label_delay
 from ringvet.bank.rows.manifest import Manifest, get_stored_options, load_manifest
 from ringvet.bank.rows.profile_store import ProfileStore
 from ringvet.bank.version_finder import VersionFinder
@@ -23,6 +24,7 @@ from ringvet.consortium.kits import load_end_layer_seed, load_settings
 from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.encoding import list_filled_columns
 from ringvet.data.options import InputOptions
+from ringvet.data.schema import Schema
 from ringvet.errors import RingvetError
 from ringvet.model.end_layers import EndLayers, check_end_layer_serialization
 from ringvet.model.ensemble.correction import correct_calibration
@@ -81,6 +83,8 @@ class Release:
     no_floor_reason: str | None = None
     """Why the model has no floor, although the consortium's policy provides for one."""
     card_facts: CardFacts = field(default_factory=CardFacts)
+    training_schema: Schema | None = None
+    """The local model's. settings also withholds the columns that the calibration rows lack."""
 
     def build_model(self, device: str) -> ScoringModel:
         config, schema = self.settings.model, self.settings.data_schema
@@ -249,21 +253,26 @@ def _add_ensemble(
     config: BankConfig, release: Release, experts: dict[str, bytes], malicious_bank_count: int
 ) -> Release:
     """Raises NoCalibrationError, after which the backbone may score alone, or a fatal error."""
-    schema = release.settings.data_schema
+    schema = release.training_schema or release.settings.data_schema
+    release = replace(release, training_schema=schema)
     try:
         local = load_or_train_local_model(config, schema)
     except NoStoredRowsError as error:
         raise NoCalibrationError(
             f"{config.data_path} gives no rows, and no local model is stored"
         ) from error
-    # No part is calibrated for values of an added column that the bank's rows do not have yet.
+    # No part is calibrated for values of an added column that the calibration rows lack.
     filled = list_filled_columns(local.calibration_rows.numpy(), schema.level_counts)
     schema = schema.withhold_columns(
         {*range(schema.founding_count, len(schema.columns))} - {*filled}
     )
     release = replace(release, settings=release.settings.model_copy(update={"data_schema": schema}))
     if local.calibration_labels.all():
-        raise NoCalibrationError(f"{config.data_path} has no legitimate rows to calibrate on")
+        has_pending_rows = local.recent_rows is not None and len(local.recent_rows) > 0
+        raise NoCalibrationError(
+            f"{config.data_path} has no legitimate rows to calibrate on"
+            + (f", since {describe_label_delay(config.label_delay_days)}" * has_pending_rows)
+        )
     if local.model is None and not experts:
         raise NoCalibrationError(
             f"no expert is accepted, and {config.data_path} has too few rows of a class for a "
@@ -320,7 +329,8 @@ def remove_backbone(config: BankConfig, release: Release) -> Release:
     assert release.ensemble is not None
     provenance = {key: release.provenance[key] for key in ("run_id", "bank")}
     parts = Release(release.settings, release.input_options, release.profile, provenance, ())
-    parts = replace(parts, card_facts=CardFacts(release.card_facts.state))
+    facts = CardFacts(release.card_facts.state)
+    parts = replace(parts, card_facts=facts, training_schema=release.training_schema)
     experts, calibration = dict(release.ensemble.experts), release.ensemble.calibration
     return _add_ensemble(config, parts, experts, calibration.malicious_count)
 

@@ -45,7 +45,7 @@ def test_small_batches_are_joined_in_order_up_to_a_limit(tmp_path, monkeypatch):
 
 
 def test_expired_batches_are_read_once_together(tmp_path, monkeypatch):
-    bank, digests = StoredBank(tmp_path, retention_days=1), []
+    bank, digests = StoredBank(tmp_path, retention_days=1, label_delay_days=0), []
     for day in range(0, 15, 3):
         bank.import_rows(generate_days(day))
     read_index = batch_files.read_index

@@ -2,12 +2,16 @@
 
 from datetime import timedelta
 
+import numpy as np
 import polars as pl
 import pytest
 import torch
+from pydantic import ValidationError
 
+from ringvet.bank.doctor import check_settled_rows
+from ringvet.bank.local_model_store import load_or_train_local_model
 from ringvet.data.encoding import encode_features
-from ringvet.model.ensemble.local_model import train_local_model
+from ringvet.model.ensemble.local_model import LocalModel, train_local_model
 from tests.support.bank_rows import SCHEMA, StoredBank, generate_days
 
 DELAY_DAYS = 20
@@ -71,3 +75,56 @@ def test_unreported_fraud_of_a_known_pattern_is_not_trained_as_legitimate(bank):
 
     assert rows.filter(stored.index["is_control"])["fraud"].sum() > 20
     assert values[~is_fraud, 0].max() <= values[is_fraud, 0].min() + 0.1
+
+
+NEW_FEATURES = {
+    "noise_column": lambda is_new, day: pl.when(is_new).then(pl.col("age")),
+    "new_code": lambda is_new, day: pl.when(is_new).then(80).otherwise(20),
+    "growing_counter": lambda is_new, day: pl.when(is_new).then(day).otherwise(day % 60),
+}
+"""Each replaces the age, which says nothing about fraud."""
+
+
+def generate_noisy_days(first_day, day_count, burst_period):
+    """Fraud is likelier at a high amount, and only on every burst_period-th day: 2% in all."""
+    rows = generate_days(first_day, day_count, rows_per_day=300)
+    rng = np.random.default_rng([first_day, 1])
+    days = first_day + np.arange(rows.height) // 300
+    is_fraud = (rng.random(rows.height) < 0.02 * burst_period) & ((days - 1) % burst_period == 0)
+    amounts = rng.lognormal(3 + 2 * is_fraud, 1).round(2)
+    return rows.with_columns(day=days, amount=amounts, fraud=is_fraud.astype(int))
+
+
+@pytest.mark.parametrize("burst_period", [1, 5], ids=["steady_fraud", "bursts_of_fraud"])
+@pytest.mark.parametrize("create_feature", NEW_FEATURES.values(), ids=NEW_FEATURES)
+def test_new_feature_keeps_the_false_positive_rate(tmp_path, create_feature, burst_period):
+    bank, day = StoredBank(tmp_path, label_delay_days=40), pl.col("day")
+    rows = generate_noisy_days(0, 100, burst_period)
+    rows = rows.with_columns(age=create_feature(day >= 60, day))
+    bank.import_rows(rows.drop("fraud", "day"))
+    bank.import_labels(rows.filter(fraud=1), 1)
+    later = generate_noisy_days(100, 100, burst_period).filter(fraud=0)
+
+    model = LocalModel.from_bytes(load_or_train_local_model(bank.config, SCHEMA).model)
+
+    old, new = (
+        model.compute_logits(encode_features(later.with_columns(age=feature), SCHEMA))
+        for feature in (create_feature(pl.lit(is_new), 60 + day % 60) for is_new in (False, True))
+    )
+    assert 0.01 / 1.5 < (new > np.quantile(old, 0.99)).mean() < 0.01 * 1.5
+
+
+def test_retention_under_which_no_row_matures_is_refused(tmp_path):
+    with pytest.raises(ValidationError, match=r"retention_days = 90 .* label_delay_days = 90"):
+        StoredBank(tmp_path, retention_days=90)
+
+
+def test_doctor_names_the_label_delay_until_enough_rows_are_settled(bank):
+    bank.import_rows((rows := generate_days(0, DELAY_DAYS)).drop("fraud"))
+    bank.import_labels(rows.filter(fraud=1), 1)
+    (finding,) = check_settled_rows(bank.config)
+    assert finding.cause == "rows_unsettled"
+    assert f"label_delay_days = {DELAY_DAYS}" in finding.message
+
+    bank.import_rows(generate_days(DELAY_DAYS + 6).drop("fraud"))
+    assert not list(check_settled_rows(bank.config))

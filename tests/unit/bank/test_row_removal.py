@@ -99,7 +99,7 @@ def test_cumulative_file_takes_under_a_byte_for_each_repeated_row(tmp_path):
 
 
 def test_retention_follows_a_corrected_time(tmp_path):
-    bank = StoredBank(tmp_path, retention_days=8)
+    bank = StoredBank(tmp_path, retention_days=8, label_delay_days=0)
     bank.import_rows(DAY)
     bank.import_rows(corrected := DAY.head(5).with_columns(pl.col("time") + timedelta(4)))
     bank.import_rows(later_day := generate_days(10))

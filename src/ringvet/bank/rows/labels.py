@@ -20,8 +20,8 @@ def classify_rows(rows: pl.DataFrame, clock_unix_seconds: int, delay_days: int) 
     """Add the columns is_mature, is_settled and is_control.
 
     Confirmed fraud counts at once. Alone, it would teach a model that whatever is new, such as a
-    new merchant, means fraud. So each such day also contributes control rows: unlabelled rows of
-    that day, provisionally legitimate, until its fraud rate is that of the settled rows.
+    new merchant, means fraud. So recent days also contribute control rows: unlabelled rows,
+    provisionally legitimate, until the fraud rate of those days is that of the settled rows.
     """
     maturity = clock_unix_seconds - delay_days * SECONDS_PER_DAY
     rows = rows.with_columns(is_mature=pl.col("unix_seconds") <= maturity)
@@ -31,9 +31,31 @@ def classify_rows(rows: pl.DataFrame, clock_unix_seconds: int, delay_days: int) 
     rows = rows.with_columns(is_settled=pl.col("is_mature") | is_fair_sample)
     settled = rows.filter("is_settled").select(IS_FRAUD).to_series()
     legitimate_per_fraud = int((~settled).sum()) / max(1, int(settled.sum()))
-    missing_count = legitimate_per_fraud * IS_FRAUD.sum() - LABEL.eq_missing(0).sum()
-    share = (missing_count / IS_PENDING.sum()).over(_DAY)
+    share = _compute_control_share(rows.filter(~pl.col("is_mature")), legitimate_per_fraud)
     return rows.with_columns(is_control=IS_PENDING & (share > KEY / 2.0**64))
+
+
+def _compute_control_share(recent_rows: pl.DataFrame, legitimate_per_fraud: float) -> pl.Expr:
+    """Return the share of the pending rows of each row's day that are control rows.
+
+    It estimates how much of that day's fraud is reported, which only grows with the day's age.
+    Fraud comes in bursts, so one day alone often has too few rows to balance its own.
+    """
+    from scipy.optimize import isotonic_regression  # Slow to import, and rarely needed.
+
+    missing_count = legitimate_per_fraud * IS_FRAUD.sum() - LABEL.eq_missing(0).sum()
+    days = recent_rows.group_by(day=_DAY).agg(missing=missing_count, pending=IS_PENDING.sum())
+    days = days.filter(pl.col("pending") > 0).sort("day")
+    ratios = days["missing"] / days["pending"]
+    shares = isotonic_regression(ratios, weights=days["pending"], increasing=False).x
+    return _DAY.replace_strict(days["day"], pl.Series(shares), default=0.0)
+
+
+def describe_label_delay(delay_days: int) -> str:
+    return (
+        f"an unlabelled row counts as legitimate only once it is label_delay_days = {delay_days} "
+        "older than the newest transaction"
+    )
 
 
 def mask_superseded_rows(rows: pl.DataFrame) -> pl.Series:

@@ -1,5 +1,6 @@
 """Non-decreasing maps that are fitted on a bank's own rows."""
 
+import math
 from itertools import pairwise
 from typing import Self
 
@@ -62,6 +63,11 @@ def fit_surprisal_curve(legitimate_logits: Values) -> Curve:
         inputs=(knots[0] - _LOWER_SPAN, *knots, knots[-1] + UPPER_SPAN),
         outputs=(0, *surprisals, surprisals[-1] + UPPER_SPAN),
     )
+
+
+def count_fitted_rows(curve: Curve) -> int:
+    """Return the size n of the sample of fit_surprisal_curve, whose minimum has log(1 + 1 / n)."""
+    return round(1 / math.expm1(curve.outputs[1]))
 
 
 def fit_logit_curve(legitimate_values: Values, fraud_values: Values) -> Curve:

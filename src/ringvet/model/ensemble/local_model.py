@@ -25,6 +25,8 @@ MAX_CLASS_VALUE_COUNT = 12_000_000
 MAX_LEVEL_COUNT = 128
 """Trees memorise a column in which more levels occur, so they leave it to the other parts."""
 TREE_COUNT = 150
+_MARGIN = 0.01
+"""In encoded units. It keeps a clipped value apart from the calibrated range."""
 _TREE_PARAMETERS = {
     "objective": "binary",
     "num_leaves": 15,
@@ -95,9 +97,16 @@ class LocalModel:
 
 
 def train_local_model(
-    dataset: "Dataset", level_counts: Sequence[int], thread_count: int = 1
+    dataset: "Dataset",
+    level_counts: Sequence[int],
+    thread_count: int = 1,
+    calibration_rows: NDArray[np.float32] | None = None,
 ) -> LocalModel | None:
-    """Return None if dataset has under MIN_CLASS_ROW_COUNT rows of a class, or all in one fold."""
+    """Return None if dataset has under MIN_CLASS_ROW_COUNT rows of a class, or all in one fold.
+
+    The trees do not split a numeric column outside its range in the legitimate calibration_rows.
+    By a growing counter, they would otherwise score all later rows like the last few days.
+    """
     import lightgbm  # Scoring does not need it.
 
     if min(dataset.fraud_count, dataset.legitimate_count) < MIN_CLASS_ROW_COUNT:
@@ -113,6 +122,12 @@ def train_local_model(
     for column in np.flatnonzero(counts > MAX_LEVEL_COUNT):
         if len(np.unique(rows[:, column])) > MAX_LEVEL_COUNT:
             rows[:, column] = 0
+    if calibration_rows is not None and len(calibration_rows):
+        for column in np.flatnonzero(counts == 0):
+            values = calibration_rows[:, column]
+            minimum, maximum = np.fmin.reduce(values), np.fmax.reduce(values)
+            if not np.isnan(minimum):
+                rows[:, column] = rows[:, column].clip(minimum - _MARGIN, maximum + _MARGIN)
     parameters = _TREE_PARAMETERS | {"num_threads": thread_count}
     categorical = np.flatnonzero(counts).tolist()
     table = lightgbm.Dataset(rows, labels, categorical_feature=categorical, params=parameters)

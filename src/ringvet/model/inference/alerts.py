@@ -11,15 +11,20 @@ from numpy.typing import NDArray
 from ringvet.data.python_values import simplify_value
 from ringvet.data.tables.column_types import simplify_column
 from ringvet.model.arrays import Rows
-from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT
+from ringvet.model.ensemble.curves import FRAUD_PRIOR_LOGIT, count_fitted_rows
 from ringvet.model.inference.reasons import ReasonFinder
-from ringvet.model.inference.thresholds import validate_alert_rate
+from ringvet.model.inference.thresholds import (
+    MIN_ALERT_ROW_COUNT,
+    count_required_rows,
+    validate_alert_rate,
+)
 from ringvet.model.scoring import ScoringModel, convert_to_scores
 
 UNCALIBRATED_WARNING = (
-    "the model has no calibrated alert rates, because it was exported before 0.5.0 or is a "
-    "backbone alone. is_alert uses an estimated threshold, whose rate can be far off. "
-    "Export the model again."
+    "the model is not calibrated for this alert rate, so is_alert uses an estimated threshold, "
+    "whose rate can be far off. It was exported before 0.5.0, is a backbone alone, or its bank had "
+    f"under {MIN_ALERT_ROW_COUNT} / alert_rate legitimate rows; an unlabelled row counts only "
+    "after label_delay_days. Export the model again once the bank has such rows."
 )
 REASON_FIELDS = pl.Schema({"column": pl.String, "value": pl.String, "contribution": pl.Float64})
 
@@ -41,7 +46,9 @@ class AlertRule:
         logit = (
             calibration.logit_curve.map_values(rank) if calibration else rank + FRAUD_PRIOR_LOGIT
         )
-        self.threshold, self.is_calibrated = float(convert_to_scores(logit)[0]), bool(curve)
+        self.threshold = float(convert_to_scores(logit)[0])
+        row_count = count_fitted_rows(curve) if curve else 0
+        self.is_calibrated = row_count >= count_required_rows(alert_rate)
         reference_rows = calibration.reference_rows if calibration else ()
         self.reason_finder = ReasonFinder(model.schema, reference_rows, model.compute_logits)
         self._names = model.schema.source_names
