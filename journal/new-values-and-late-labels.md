@@ -1,0 +1,31 @@
+# Control rows that do not teach that new means fraud
+
+The control rows of [late-labels.md](late-labels.md) left 2.5% false positives under drift, which I had taken for the price of their filter. A column of pure noise then showed that this is a wrong answer:
+0.1% became 0.47%. Withholding [added columns](bugs/added-column-raised-alert-rate.md) does not help a new code or a counter in a founding column, so the training rows had to change too.
+
+**Method.** The local model alone, on Sparkov banks b00, b02, b04 and b08 and one synthetic bank. The delay is 90 days, and chargebacks take up to 1, 20 or 90 days (at the synthetic bank, they all came at once).
+The last 70 days have a noise column. The table gives the test rows' false positives with that column, as a multiple of those without it: the geometric mean of the 15 cases, and their range.
+
+| Control rows | Left out | At 1% | At 0.1% | PR-AUC |
+|---|---|---|---|---:|
+| By day (0.5.0) | The highest, 3 times the fraud rate | 2.18 (1.38 to 4.03) | 3.37 (1.61 to 6.19) | 0.783 |
+| By day | None | 1.23 (0.57 to 2.54) | 1.14 (0.17 to 3.99) | 0.780 |
+| Isotonic | None | 0.96 (0.71 to 1.68) | 0.93 (0.44 to 2.29) | 0.789 |
+| **Isotonic** | **By probability, with an estimated prior** | 0.99 (0.71 to 1.68) | 0.98 (0.44 to 2.29) | 0.793 |
+| Isotonic | By probability, with the prior from the day's share | 1.03 (0.79 to 1.68) | 1.07 (0.66 to 2.29) | 0.790 |
+| All unlabelled rows | By probability, with an estimated prior | 0.68 (0.26 to 1.61) | 0.51 (0.08 to 2.18) | 0.792 |
+
+There were two causes, and the report had named only the first.
+
+- **The filter** removed every legitimate recent row that resembled fraud, even when all fraud was reported. A row is now left out with its probability of being unreported fraud. Expectation-maximisation estimates
+  the share of such fraud, so nothing is left out when chargebacks are prompt.
+- **The share by day** was capped at 1, and a day without fraud gave no rows. Fraud comes in bursts, so the recent fraud rate was several times the settled one. The share is now the isotonic regression of the days'
+  ratios on their age, which keeps their sum.
+
+The two kinds of prior are level. I chose the estimate because it does not mistake a quiet month for late chargebacks.
+
+**A growing counter** still gave 2.1% with bursts of fraud: the trees scored all later rows like the last burst. They no longer split a numeric column outside its range in the legitimate calibration rows, so later rows
+score like all recent ones together.
+
+**What remains.** The worst case is b00 in every variant. If a bank's recent fraud rate really exceeds its settled one, no unlabelled rows are left to balance it. The backbone trains on the same rows, but was not measured
+alone. A bank that labels every row at once has no recent range, so its trees can still tie a counter to its last burst.
