@@ -16,6 +16,8 @@ from ringvet.data.parsing.ids import canonicalize_ids, strip_ids
 # Hashes for each call and kind of id. A spelling that matches any sampled id is tried on all.
 _MAX_COMMON_PROBE_COUNT, _MAX_RARE_PROBE_COUNT = 200_000, 30_000
 _DELETION_PROBE_FACTOR = 50
+_MAX_COMBINATION_COUNT = 64
+"""With more combinations of common spellings, a rare one is tried only beside the first."""
 
 _IdSpelling = tuple[Spelling, ...]
 """One for each id column."""
@@ -31,7 +33,7 @@ class IdResolver:
     def __init__(self, id_key: bytes, schema_version: int, known_keys: pl.Series) -> None:
         self._id_key = id_key
         self._has_canonical_keys = schema_version >= CANONICAL_SCHEMA_VERSION
-        self._known_keys = np.sort(known_keys.cast(pl.UInt64).to_numpy())
+        self._known_keys = known_keys.cast(pl.UInt64)
         self._matched_spellings: set[_IdSpelling] = set()
         self._ambiguous_count = 0
         self._ambiguous_example = ""
@@ -81,13 +83,12 @@ class IdResolver:
         return canonical if self._has_canonical_keys else ids.select(strip_ids(pl.all()))
 
     def _mask_known_keys(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
-        if not len(self._known_keys):
-            return np.zeros(len(keys), np.bool_)
-        order = np.argsort(keys)  # A sorted search stays in the cache.
-        indexes = np.searchsorted(self._known_keys, keys[order])
-        is_known = np.empty(len(keys), np.bool_)
-        is_known[order] = self._known_keys.take(indexes, mode="clip") == keys[order]
-        return is_known
+        if not len(keys):
+            return np.zeros(0, np.bool_)
+        # A hash table of the store's keys would take longer than the import of a day.
+        candidates = pl.Series(keys)
+        known = self._known_keys.filter(self._known_keys.is_in(candidates.implode()))
+        return candidates.is_in(known.implode()).to_numpy(writable=True)
 
     def _select_equal_ids(
         self, ids: pl.DataFrame, matches: Sequence[pl.DataFrame], is_found: NDArray[np.bool_]
@@ -124,8 +125,11 @@ class IdResolver:
             group_indexes = group["index"].to_numpy()
             tiers = _combine_spellings(
                 [
-                    list_spellings(kind, self._has_canonical_keys)
-                    for kind in group["kinds"][0].values()
+                    _drop_repeated_spellings(
+                        list_spellings(kind, self._has_canonical_keys),
+                        _create_source(ids[name], canonical[name], group_indexes),
+                    )
+                    for name, kind in group["kinds"][0].items()
                 ]
             )
             limits = _MAX_COMMON_PROBE_COUNT, _MAX_RARE_PROBE_COUNT
@@ -152,7 +156,7 @@ class IdResolver:
         own_ids, texts = self._spell_new_ids(ids[indexes], canonical[indexes]), []
         for column_index, (written, text) in enumerate(zip(ids, canonical, strict=True)):
             distinct = list(dict.fromkeys(item[column_index] for item in spellings))
-            source = pl.DataFrame({"written": written[indexes], "canonical": text[indexes]})
+            source = _create_source(written, text, indexes)
             frame = source.select(item.expression.alias(str(i)) for i, item in enumerate(distinct))
             columns = dict(zip(distinct, frame, strict=True))
             texts.append(pl.concat(columns[item[column_index]] for item in spellings))
@@ -181,11 +185,34 @@ class IdResolver:
         }
 
 
+def _create_source(
+    written: pl.Series, canonical: pl.Series, indexes: NDArray[np.intp]
+) -> pl.DataFrame:
+    return pl.DataFrame({"written": written[indexes], "canonical": canonical[indexes]})
+
+
+def _drop_repeated_spellings(spellings: Sequence[Spelling], source: pl.DataFrame) -> list[Spelling]:
+    """Drop each common spelling that adds no text, since each multiplies the combinations."""
+    common = [item for item in spellings if item.is_common]
+    texts = source.select(
+        item.expression.alias(str(i)) for i, item in enumerate(common)
+    ).get_columns()
+    distinct = [
+        item
+        for index, item in enumerate(common)
+        if texts[index].count() and not any(map(texts[index].equals, texts[:index]))
+    ]
+    return distinct + [item for item in spellings if not item.is_common]
+
+
 def _combine_spellings(
     columns: Sequence[Sequence[Spelling]],
 ) -> tuple[list[_IdSpelling], list[_IdSpelling]]:
     """Return the other combinations of common spellings, and those with one rare spelling."""
     common = [[item for item in spellings if item.is_common] for spellings in columns]
+    combinations = list(product(*common))
+    if len(combinations) > _MAX_COMBINATION_COUNT:
+        common = [spellings[:1] for spellings in common]
     rare = [
         combination
         for index, spellings in enumerate(columns)
@@ -195,4 +222,4 @@ def _combine_spellings(
             *common[index + 1 :],
         )
     ]
-    return list(product(*common))[1:], rare
+    return combinations[1:], rare
