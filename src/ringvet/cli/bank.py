@@ -1,6 +1,7 @@
 """`ringvet bank`: run a bank, and score transactions with the current release."""
 
 import asyncio
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -62,7 +63,8 @@ def load_model(
     release = asyncio.run(load_release(config, release_id))
     for warning in release.warnings:
         print_warning(warning)
-    return release.build_model(config.device), release.input_options.apply_overrides(flags)
+    options = release.input_options.apply_overrides(flags)
+    return replace(release, input_options=options).build_model(config.device), options
 
 
 def print_comparison(result: "Evaluation") -> None:

@@ -1,6 +1,7 @@
 """`ringvet predict`."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -120,6 +121,7 @@ def predict(
         )
     retain_freed_memory()
     options = scoring_model.input_options.apply_overrides(input_flags)
+    scoring_model = replace(scoring_model, input_options=options)  # The model ID covers them.
     policy = MismatchPolicy(allow_mismatch, print_warning)
     with_ids = with_ids or bool(input_flags.id_columns)
     columns = ScoreColumns(with_parts, with_ids, alert_rate, reason_count)

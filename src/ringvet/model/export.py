@@ -24,7 +24,7 @@ from ringvet.model.ensemble.calibration import ScoreCalibration
 from ringvet.model.ensemble.local_model import InvalidLocalModelError, LocalModel
 from ringvet.model.experts.expert_set import ExpertSet
 from ringvet.model.experts.format import InvalidExpertError
-from ringvet.model.identity import ModelIdentity, compute_part_digest
+from ringvet.model.identity import ModelIdentity, compute_input_digest, compute_part_digest
 from ringvet.model.inference.ensemble import Ensemble
 from ringvet.model.inference.network import LayerMismatchError, PackedBackbone, StoredEndLayers
 from ringvet.model.scoring import ScoringModel, create_backbone
@@ -37,6 +37,7 @@ if TYPE_CHECKING:
 
 MODEL_FILE_NAME = "model.safetensors"
 _MANIFEST_KEY, _MANIFEST_DIGEST_KEY, _MODEL_ID_KEY = "ringvet", "ringvet_digest", "ringvet_model_id"
+_INPUT_DIGEST_KEY = "ringvet_input_digest"
 _BACKBONE_KEY, _LOCAL_MODEL_KEY, _EXPERT_PREFIX = "backbone", "local_model", "expert/"
 _MAX_MALICIOUS_COUNT = 100_000
 _PART_ERRORS = (
@@ -72,6 +73,8 @@ class Manifest(Document):
     """By author. calibration lists the experts in the order of their authors' names."""
     local_model_digest: Digest | None = None
     calibration: ScoreCalibration | None = None
+    does_id_cover_input: bool = Field(default=True, exclude=True)
+    """False for an export of 0.5.0 or earlier. Stored as a metadata key, which those ignore."""
 
     @model_validator(mode="after")
     def validate_parts(self) -> Self:
@@ -99,8 +102,13 @@ class Manifest(Document):
         return self
 
     @property
+    def input_digest(self) -> str:
+        return compute_input_digest(self.data_schema, self.input_options)
+
+    @property
     def identity(self) -> ModelIdentity:
         return ModelIdentity(
+            input_digest=self.input_digest if self.does_id_cover_input else None,
             weights_digest=self.weights_digest,
             end_layers_digest=self.end_layers_digest,
             expert_digests=self.expert_digests,
@@ -183,6 +191,7 @@ def export_model(
         _MANIFEST_KEY: text,
         _MANIFEST_DIGEST_KEY: compute_digest(text.encode()),
         _MODEL_ID_KEY: manifest.identity.model_id,
+        _INPUT_DIGEST_KEY: manifest.input_digest,
     }
     write_atomically(directory / MODEL_FILE_NAME, safetensors.numpy.save(tensors, metadata), 0o600)
     return manifest
@@ -237,6 +246,7 @@ def _create_model(
         manifest.profile,
         ensemble.build_ensemble(manifest.data_schema) if ensemble else None,
         manifest.expert_digests,
+        None if manifest.does_id_cover_input else manifest.input_digest,
     )
 
 
@@ -302,6 +312,8 @@ def _read_model_file(path: Path, read_tensors: bool) -> tuple[Manifest, dict[str
                 _verify_digest(path, "the manifest", text.encode(), digest)
             names = file.keys() if read_tensors else ()
             manifest = _assign_rule_version(manifest, has_model_id=_MODEL_ID_KEY in metadata)
+            update = {"does_id_cover_input": _INPUT_DIGEST_KEY in metadata}
+            manifest = manifest.model_copy(update=update)
             return manifest, {
                 name: _read_weights(source) if name == _BACKBONE_KEY else file.get_tensor(name)
                 for name in names

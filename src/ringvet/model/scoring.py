@@ -18,7 +18,7 @@ from ringvet.data.schema import ENCODED_LIMIT, Schema
 from ringvet.model.arrays import AnyArray, Array, Rows, convert_like, convert_to_numpy, is_tensor
 from ringvet.model.compilation import compile_kernel
 from ringvet.model.config import ModelConfig
-from ringvet.model.identity import ModelIdentity, compute_part_digest
+from ringvet.model.identity import ModelIdentity, compute_input_digest, compute_part_digest
 from ringvet.model.inference.ensemble import Ensemble
 from ringvet.model.inference.network import Network, PackedBackbone, StoredEndLayers
 from ringvet.model.parallel import Batch, Result, count_workers, list_batch_slices, map_in_threads
@@ -63,6 +63,8 @@ class ScoringModel:
     ensemble: Ensemble | None = None
     expert_digests: Mapping[str, str] = field(default_factory=dict)
     """By author."""
+    omitted_input_digest: str | None = None
+    """The input_digest that the ID leaves out: that of an export of 0.5.0 or earlier."""
 
     @cached_property
     def identity(self) -> ModelIdentity:
@@ -74,7 +76,9 @@ class ScoringModel:
 
             # The conversion is exact, since the vector was converted from a float16 checkpoint.
             weights_digest = compute_weights_digest(backbone.vector.half().cpu())
+        input_digest = compute_input_digest(self.schema, self.input_options)
         return ModelIdentity(
+            input_digest=None if input_digest == self.omitted_input_digest else input_digest,
             weights_digest=weights_digest,
             end_layers_digest=compute_part_digest(self.end_layers),
             expert_digests=dict(self.expert_digests),

@@ -4,6 +4,7 @@ import pickle
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from decimal import Decimal
 from pathlib import Path
 
@@ -250,7 +251,8 @@ def test_time_in_utc_is_scored_once_the_zone_is_stated(scorer, model_directory):
 
     zoned = ringvet.Scorer.load(model_directory, input_options={"time_zone": "America/Chicago"})
 
-    assert zoned.score_row(utc_row) == scorer.score_row(row)
+    assert zoned.model_id != scorer.model_id
+    assert zoned.score_row(utc_row) == replace(scorer.score_row(row), model_id=zoned.model_id)
     with pytest.raises(ringvet.CellError, match="time_zone"):
         scorer.score_row(utc_row)
 

@@ -8,6 +8,7 @@ import asyncio
 import shutil
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from ringvet.consortium.config import BankConfig, load_bank_config
@@ -23,6 +24,7 @@ from ringvet.serving.assembly import (
 from ringvet.serving.flags import get_shared_parts
 from ringvet.serving.following.store import (
     FALLBACK_DIRECTORY,
+    LOCAL_MODEL_DIRECTORY,
     ModelRecord,
     ModelStore,
     compute_file_digest,
@@ -43,12 +45,17 @@ def build_model(config: BankConfig, input_key: str) -> None:
     model_id, records = manifest.identity.model_id, store.list_records()
     directory = store.directory / model_id
     stored = next((item for item in records if item.model_id == model_id), None)
-    if stored and store.is_intact(stored) and load_manifest(directory) == manifest:
+    parts = get_shared_parts(manifest.release, manifest.expert_digests)
+    # Equal IDs score alike. Only the same weights as another release need another manifest.
+    if stored and store.is_intact(stored) and stored.parts == parts:
         file_digests = stored.file_digests  # Unchanged files are not loaded again.
         shutil.rmtree(staging)
     else:
         if release.id is not None and release.ensemble:
             write_export(remove_backbone(config, release), staging / FALLBACK_DIRECTORY)
+        if (ensemble := release.ensemble) and ensemble.local_model is not None:
+            local = replace(release, ensemble=replace(ensemble, experts={}))
+            write_export(remove_backbone(config, local), staging / LOCAL_MODEL_DIRECTORY)
         file_digests = {
             str(path.relative_to(staging)): compute_file_digest(path)
             for path in staging.rglob(MODEL_FILE_NAME)
@@ -62,7 +69,7 @@ def build_model(config: BankConfig, input_key: str) -> None:
         model_id=model_id,
         input_key=input_key,
         assembly_unix_seconds=max(time.time(), newest_unix_seconds + 0.001),
-        parts=get_shared_parts(manifest.release, manifest.expert_digests),
+        parts=parts,
         has_local_model=manifest.local_model_digest is not None,
         file_digests=file_digests,
         warnings=release.warnings,

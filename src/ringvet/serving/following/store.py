@@ -18,6 +18,7 @@ from ringvet.serving.flags import list_part_keys
 from ringvet.storage.files import list_matching_paths, write_atomically
 
 MODEL_DIRECTORY, FALLBACK_DIRECTORY, RECORD_FILE = "models", "fallback", "record.json"
+LOCAL_MODEL_DIRECTORY = "local"
 END_LAYER_DIRECTORY = "end-layers"
 """That of EndLayerStore, whose module imports torch."""
 LATEST = "latest"
