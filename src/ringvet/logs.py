@@ -1,13 +1,18 @@
 """Structured logging: one JSON object per line on standard error."""
 
 import json
+import os
+import queue
 import sys
+import threading
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import structlog
+
+MAX_QUEUED_EVENT_COUNT, FLUSH_TIMEOUT_SECONDS = 1000, 2.0
 
 
 class LossyLogger(structlog.WriteLogger):
@@ -20,7 +25,48 @@ class LossyLogger(structlog.WriteLogger):
     debug = info = warning = error = exception = critical = msg
 
 
-def configure_logging(process_name: str, minimum_level: str = "info") -> None:
+class QueuedLogger:
+    """Writes on a daemon thread, so that a hung disk or a full pipe blocks no caller.
+
+    It drops the events beyond MAX_QUEUED_EVENT_COUNT, and those that cannot be written.
+    """
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor, self._messages = descriptor, queue.Queue[str](MAX_QUEUED_EVENT_COUNT)
+        threading.Thread(target=self._write_messages, name="log", daemon=True).start()
+
+    def msg(self, message: str) -> None:
+        with suppress(queue.Full):
+            self._messages.put_nowait(message)
+
+    debug = info = warning = error = exception = critical = msg
+
+    def wait_for_writes(self) -> None:
+        (thread := threading.Thread(target=self._messages.join, daemon=True)).start()
+        thread.join(FLUSH_TIMEOUT_SECONDS)
+
+    def _write_messages(self) -> None:
+        while True:
+            data = f"{self._messages.get()}\n".encode()
+            with suppress(OSError):
+                while data:  # A blocked write to sys.stderr would hold its lock at the exit.
+                    data = data[os.write(self._descriptor, data) :]
+            self._messages.task_done()
+
+
+@contextmanager
+def log_in_background(process_name: str, minimum_level: str = "info") -> Iterator[None]:
+    """Call configure_logging with a QueuedLogger, which a forked child cannot use."""
+    configure_logging(process_name, minimum_level, writer := QueuedLogger(sys.stderr.fileno()))
+    try:
+        yield
+    finally:
+        writer.wait_for_writes()
+
+
+def configure_logging(
+    process_name: str, minimum_level: str = "info", writer: QueuedLogger | None = None
+) -> None:
     """Send every later log event of this process to standard error, tagged with process_name."""
     structlog.configure(
         processors=[
@@ -30,7 +76,7 @@ def configure_logging(process_name: str, minimum_level: str = "info") -> None:
             structlog.processors.format_exc_info,
             structlog.processors.JSONRenderer(),
         ],
-        logger_factory=lambda *_: LossyLogger(sys.stderr),
+        logger_factory=lambda *_: writer or LossyLogger(sys.stderr),
         wrapper_class=structlog.make_filtering_bound_logger(minimum_level),
     )
 

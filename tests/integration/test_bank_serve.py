@@ -14,7 +14,8 @@ from ringvet import Scorer
 from ringvet.consortium.config import save_config
 from ringvet.model.export import MODEL_FILE_NAME, load_model
 from ringvet.serving.flags import FlaggedModelError
-from ringvet.serving.following.store import FALLBACK_DIRECTORY, ModelStore
+from ringvet.serving.following.plan import SILENCE_TIMEOUT_SECONDS
+from ringvet.serving.following.store import FALLBACK_DIRECTORY, LOCAL_MODEL_DIRECTORY, ModelStore
 from ringvet.serving.following.switch import (
     REFRESH_INTERVAL_SECONDS,
     NoModelError,
@@ -215,6 +216,8 @@ def test_backbone_is_left_out_while_knowledge_is_stale(bank):
         rotate_key(cluster, cluster.kits.banks[BANK])
         cluster.kill(BANK)
         fallback = Scorer.load(bank.store.directory / record.model_id / FALLBACK_DIRECTORY)
+        local = Scorer.load(bank.store.directory / record.model_id / LOCAL_MODEL_DIRECTORY)
+        assert local.model.describe_parts() == "the local model"
         rotation_time = time.monotonic()
         wait_until(
             lambda: (
@@ -224,7 +227,8 @@ def test_backbone_is_left_out_while_knowledge_is_stale(bank):
         with run_load(server, bank.rows) as exchanges:
             for follower in (followers := server.list_followers()):
                 follower.suspend()
-            wait_until(lambda: server.get_health()["model_id"] == fallback.model_id)
+            wait_until(lambda: server.get_health()["model_id"] == local.model_id)
+            assert server.read_metrics()["ringvet_follower_problem",] == 1
             for follower in followers:
                 follower.kill()
             wait_until(lambda: server.get_health()["model_id"] == record.model_id)
@@ -232,13 +236,15 @@ def test_backbone_is_left_out_while_knowledge_is_stale(bank):
             for name in list(cluster.replica_configs)[1:]:  # The first is left without a majority.
                 cluster.kill(name, restart=False)
             outage_time = time.monotonic()
-            wait_until(lambda: not server.get_health()["has_backbone"])
+            wait_until(lambda: server.get_health()["model_id"] == fallback.model_id)
             assert server.read_metrics()["ringvet_knowledge_age_seconds",] > MAX_AGE_SECONDS
     bank.assert_right_answers(exchanges)
     for item in exchanges:
         age_seconds = item.body["knowledge_age_seconds"]
         assert age_seconds > item.start_time - outage_time - 0.001
-        assert item.body["has_backbone"] or age_seconds >= MAX_AGE_SECONDS
+        is_local = item.body["model_id"] == local.model_id
+        min_age_seconds = SILENCE_TIMEOUT_SECONDS if is_local else MAX_AGE_SECONDS
+        assert item.body["has_backbone"] or age_seconds >= min_age_seconds
 
     with Scorer.follow(config_path) as followed:
         assert followed.model_id == fallback.model_id

@@ -1,6 +1,7 @@
 """Runs the scoring server as its users do, and keeps it under load."""
 
 import json
+import os
 import subprocess
 import threading
 import time
@@ -58,13 +59,21 @@ def list_followers(parent):
 
 
 @contextmanager
-def run_server(directory, *arguments, program=(RINGVET,), **client_options):
+def run_server(
+    directory, *arguments, program=(RINGVET,), stderr=None, environment=None, **client_options
+):
     """Yield the server once its workers have started. It must then stop cleanly on SIGTERM."""
     address = find_free_address()
     log_path = directory / f"server-{address.rpartition(':')[2]}.log"
     with log_path.open("w") as log:
         command = [*program, *map(str, arguments), "--bind", address]
-        process = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log)
+        process = subprocess.Popen(
+            command,
+            cwd=directory,
+            stdout=log,
+            stderr=stderr or log,
+            env=os.environ | (environment or {}),
+        )
     try:
         wait_until(lambda: "Serving on" in log_path.read_text() or process.poll() is not None)
         assert process.poll() is None, log_path.read_text()

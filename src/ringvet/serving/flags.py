@@ -100,18 +100,25 @@ def load_witnessed_position(config: ClientConfig) -> LedgerPosition:
     return 0, 0
 
 
+def list_release_ids(models: Sequence[SharedParts]) -> list[int]:
+    return sorted({parts.release_id for parts in models if parts.release_id is not None})
+
+
 async def fetch_model_status(
     client: RingClient, models: Sequence[SharedParts], known_position: LedgerPosition
 ) -> ModelStatus:
     """Return the status of models, from a ledger no older than known_position."""
-    release_ids = {parts.release_id for parts in models if parts.release_id is not None}
-    status = await client.get_model_status(sorted(release_ids))
+    status = await client.get_model_status(list_release_ids(models))
+    require_position(status, known_position)
+    return status
+
+
+def require_position(status: ModelStatus, known_position: LedgerPosition) -> None:
     if (status.epoch, status.ring.length) < known_position:
         raise ClusterUnavailableError(
             f"the ledger has {status.ring.length} entries in epoch {status.epoch}, and this bank "
             f"has seen {known_position[1]} in epoch {known_position[0]}, so it may lack a flag"
         )
-    return status
 
 
 def require_same_run(models: Sequence[SharedParts], status: ModelStatus) -> None:

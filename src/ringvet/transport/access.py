@@ -21,6 +21,10 @@ Context: TypeAlias = "grpc.aio.ServicerContext[Any, Any]"
 
 logger = structlog.get_logger()
 
+RESERVED_METHOD = "GetModelStatus"
+"""Scorers learn of flags through it, so no other method may use up its quota."""
+REPLACED_KEY_METADATA = "ringvet-replaced-key"
+"""In the trailing metadata of RESERVED_METHOD: the caller is still a member, with another key."""
 _ABORT_TIMEOUT_SECONDS = 0.1
 _WARNING_INTERVAL_SECONDS = 60.0
 _REQUEST_PROCESSOR_SECONDS = 250e-6
@@ -28,7 +32,10 @@ _REQUEST_PROCESSOR_SECONDS = 250e-6
 
 
 class PeerLimits(Document):
-    """Limits for each bank, operator and auditor, over all of its connections to one replica."""
+    """Limits for each bank, operator and auditor, over all of its connections to one replica.
+
+    The stream and request limits apply twice: to calls of RESERVED_METHOD, and to all other calls.
+    """
 
     max_stream_count: PositiveInt = 32
     requests_per_second: PositiveFloat = 200.0
@@ -46,10 +53,25 @@ _DEFAULT_LIMITS = PeerLimits()
 @dataclass
 class _Peer:
     requests: TokenBucket
+    reserved_requests: TokenBucket
     downloads: TokenBucket
     next_warning_time: float = 0.0
     calls: "dict[asyncio.Task[Any], Context | None]" = field(default_factory=dict)
     """The context is None for a call that has not required membership."""
+    reserved_calls: "set[asyncio.Task[Any]]" = field(default_factory=set)
+    """Those of calls that are of RESERVED_METHOD."""
+
+    def is_call_reserved(self) -> bool:
+        return asyncio.current_task() in self.reserved_calls
+
+    def get_request_bucket(self) -> TokenBucket:
+        """Return the bucket of the current call."""
+        return self.reserved_requests if self.is_call_reserved() else self.requests
+
+    def count_competing_calls(self) -> int:
+        """Return how many open calls share the stream limit of the current call."""
+        is_reserved = self.is_call_reserved()
+        return sum((task in self.reserved_calls) == is_reserved for task in self.calls)
 
 
 _parse_peer_certificate = lru_cache(maxsize=4096)(parse_certificate)
@@ -92,7 +114,7 @@ class AccessControl:
 
     @asynccontextmanager
     async def authorize(
-        self, context: Context, *roles: Role, require_membership: bool = True
+        self, context: Context, *roles: Role, require_membership: bool = True, method: str = ""
     ) -> AsyncIterator[Identity]:
         """Yield the caller's identity, or abort the call. Wrap the whole body of each handler."""
         identity, limits = _parse_peer_certificate(get_peer_certificate(context)), self._limits
@@ -105,13 +127,20 @@ class AccessControl:
         if (peer := self._peers.get(identity)) is None:
             peer = self._peers[identity] = _Peer(
                 TokenBucket(limits.requests_per_second, limits.burst_request_count),
+                TokenBucket(limits.requests_per_second, limits.burst_request_count),
                 TokenBucket(limits.download_bytes_per_second, limits.burst_download_bytes),
             )
         task = asyncio.current_task()
         assert task is not None
         if task not in peer.calls:  # DecodingInterceptor has already counted a unary call.
+            if method == RESERVED_METHOD:
+                peer.reserved_calls.add(task)
+                task.add_done_callback(peer.reserved_calls.discard)
             await self.count_request(context, identity)
-            if not self._is_unlimited(identity) and len(peer.calls) >= limits.max_stream_count:
+            if (
+                not self._is_unlimited(identity)
+                and peer.count_competing_calls() >= limits.max_stream_count
+            ):
                 await context.abort(
                     grpc.StatusCode.RESOURCE_EXHAUSTED,
                     f"{identity.name!r} exceeds max_stream_count = {limits.max_stream_count}",
@@ -139,7 +168,9 @@ class AccessControl:
         finally:
             if identity.role is Role.BANK:
                 seconds = time.thread_time() - start_time
-                self._peers[identity].requests.add(-seconds / _REQUEST_PROCESSOR_SECONDS)
+                self._peers[identity].get_request_bucket().add(
+                    -seconds / _REQUEST_PROCESSOR_SECONDS
+                )
 
     def get_download_bucket(self, identity: Identity) -> TokenBucket:
         return self._peers[identity].downloads
@@ -181,7 +212,7 @@ class AccessControl:
         """Abort the call if identity exceeds its rate. Call for each unsolicited stream message."""
         if self._is_unlimited(identity):
             return
-        bucket, rate = self._peers[identity].requests, self._limits.requests_per_second
+        bucket, rate = self._peers[identity].get_request_bucket(), self._limits.requests_per_second
         if bucket.get_token_count() < 1:
             await context.abort(
                 grpc.StatusCode.RESOURCE_EXHAUSTED,

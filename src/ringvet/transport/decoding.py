@@ -72,7 +72,9 @@ class DecodingInterceptor(grpc.aio.ServerInterceptor):
 
     async def _read_request(self, method: str, context: Context) -> Any:
         roles = self._non_member_roles.get(method)
-        async with self._access.authorize(context, *(roles or Role), require_membership=not roles):
+        async with self._access.authorize(
+            context, *(roles or Role), require_membership=not roles, method=method
+        ):
             try:
                 request = await context.read()
             except DecodeError as error:

@@ -12,6 +12,7 @@ from google.protobuf.message import Message
 from ringvet.backoff import iterate_backoff_delays
 from ringvet.concurrency import cancel_tasks
 from ringvet.errors import RingvetError
+from ringvet.transport.access import REPLACED_KEY_METADATA
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.ring_pb2_grpc import RingStub
@@ -43,6 +44,10 @@ class PermissionDeniedError(RequestRefusedError):
     """The caller has another role than the request needs, or is not an active member."""
 
 
+class ReplacedKeyError(PermissionDeniedError):
+    """The caller is a member, but has not installed the key that the ledger lists."""
+
+
 class ReplicaPool:
     """Use it as a context manager, which also keeps the replicas' certificates current."""
 
@@ -71,7 +76,12 @@ class ReplicaPool:
         try:
             await self._exit_stack.aclose()
         finally:
-            await asyncio.gather(*(channel.close() for channel in self._channels.values()))
+            await self.close_channels()
+
+    async def close_channels(self) -> None:
+        """Cancel the open calls. A later call opens a new connection."""
+        channels, self._channels, self._stubs = self._channels, {}, {}
+        await asyncio.gather(*(channel.close() for channel in channels.values()))
 
     def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
         """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
@@ -184,6 +194,8 @@ class ReplicaPool:
 
     def _handle_error(self, replica: str, error: grpc.aio.AioRpcError) -> str:
         if error.code() is grpc.StatusCode.PERMISSION_DENIED:
+            if any(key == REPLACED_KEY_METADATA for key, _ in error.trailing_metadata() or ()):
+                raise ReplacedKeyError(error.details()) from error
             raise PermissionDeniedError(error.details()) from error
         if error.code() in REFUSAL_CODES:
             raise RequestRefusedError(error.details()) from error

@@ -69,6 +69,16 @@ class ReplicaRoster:
         if self._merge_replica_set(replica_set):
             self._store_change()
 
+    def merge_roster(self, data: bytes) -> None:
+        """Keep what is newer and genuine in data, the to_bytes() of another roster."""
+        roster = CertificateList.model_validate_json(data)
+        self.adopt_replica_set(roster.replica_set)
+        self.add_certificates(roster.certificates)
+
+    def detach_files(self) -> None:
+        """Keep later changes in memory only, so that no method waits for a disk."""
+        self._paths = []
+
     def is_removed(self, name: str) -> bool:
         return self.replica_set.revision > 0 and name not in self.replica_set.names
 

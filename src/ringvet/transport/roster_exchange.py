@@ -14,7 +14,7 @@ from ringvet.protocol.voting import get_majority
 from ringvet.transport.access import AccessControl, Context
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
-from ringvet.transport.roster import CertificateList, ReplicaRoster
+from ringvet.transport.roster import ReplicaRoster
 from ringvet.transport.versions import PROTOCOL_PACKAGE
 
 logger = structlog.get_logger()
@@ -43,13 +43,14 @@ def create_roster_handler(access: AccessControl, roster: ReplicaRoster) -> grpc.
 @asynccontextmanager
 async def follow_roster(
     addresses: Mapping[str, str],
-    get_channel: Callable[[str], grpc.aio.Channel],
+    get_channel: Callable[[str], grpc.aio.Channel] | None,
     credentials: Credentials,
 ) -> AsyncIterator[None]:
     """Keep credentials.roster current. Entering waits for the replicas' first answers.
 
     addresses may change with the roster, and get_channel returns a replica's pinned channel. The
-    holder of a rotated key may answer first, so one answer is not enough.
+    holder of a rotated key may answer first, so one answer is not enough. If get_channel is None,
+    each replica is read once, and no stream stays open.
     """
     has_answered: dict[str, bool] = {}
     changes, quorum = ChangeNotifier(), get_majority(len(addresses))
@@ -60,9 +61,7 @@ async def follow_roster(
         call = watch(b"")
         try:
             while isinstance(data := await call.read(), bytes):
-                roster = CertificateList.model_validate_json(data)
-                credentials.roster.adopt_replica_set(roster.replica_set)
-                credentials.roster.add_certificates(roster.certificates)
+                credentials.roster.merge_roster(data)
                 has_answered[address] = True
                 changes.notify()
                 if is_first_only:
@@ -78,7 +77,10 @@ async def follow_roster(
             while True:
                 try:
                     await read_rosters(address, channel, is_first_only=True)
-                    await read_rosters(address, get_channel(name), is_first_only=False)
+                    if get_channel is None:
+                        await asyncio.Future[None]()
+                    else:
+                        await read_rosters(address, get_channel(name), is_first_only=False)
                 except (grpc.aio.AioRpcError, ValidationError):
                     pass
                 except Exception:  # No caller awaits this task, and without it no rotation arrives.

@@ -2,7 +2,8 @@
 
 import asyncio
 import errno
-import tempfile
+import os
+import shutil
 import threading
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock
@@ -23,20 +24,18 @@ from ringvet.serving.following import builds
 from ringvet.serving.following import follower as follower_module
 from ringvet.serving.following.builds import BuildScheduler
 from ringvet.serving.following.follower import (
-    DISK_TIMEOUT_SECONDS,
     STANDBY_AGE_SECONDS,
     BankFollower,
     ExportFollower,
 )
-from ringvet.serving.following.plan import PlanFile
+from ringvet.serving.following.plan import SILENCE_TIMEOUT_SECONDS, PlanFile
 from ringvet.serving.following.process import FollowedExport
 from ringvet.serving.following.store import ModelRecord, ModelStore, compute_file_digest
 from ringvet.serving.following.switch import FLAG_GRACE_SECONDS, REFRESH_INTERVAL_SECONDS
 from ringvet.serving.following.withdrawal_grace import WITHDRAWAL_GRACE_SECONDS
 from ringvet.storage.files import write_atomically
 from ringvet.transport.client import ClusterUnavailableError
-from ringvet.transport.credentials import IDENTITY_FILE
-from ringvet.transport.pool import HEDGE_DELAY_SECONDS
+from ringvet.transport.pool import HEDGE_DELAY_SECONDS, PermissionDeniedError, ReplacedKeyError
 
 PARTS = SharedParts(run_id="run", release_id=7, release_digest="digest", expert_digests={})
 REPLICAS = (ReplicaAddress(name="replica", address="127.0.0.1:1"),)
@@ -44,49 +43,55 @@ FLAG_DEADLINE_SECONDS = 5
 UPDATE_MODEL = BuildScheduler.update_model
 
 
-def create_client(length=None, flag_index=10, epoch=0):
-    """Return a client of a ring that flags PARTS in its 11th entry. For None, it is down.
+def create_link(length=None, flag_index=10, epoch=0, error_type=ClusterUnavailableError):
+    """Return a link to a ring that flags PARTS in its 11th entry. For None, it is down.
 
     With a later flag_index, that entry ends a withdrawal.
     """
-    if length is None:
-        return MagicMock(get_model_status=AsyncMock(side_effect=ClusterUnavailableError("down")))
-    fields = {"length": length, "last_flag_index": flag_index if length > flag_index else 0}
-    status = ModelStatus(
-        epoch=epoch,
-        ring=RingSummary(run_id="run", selection_digest="", withdrawals={}, **fields),
-        releases={7: ReleaseStatus(digest="digest", is_flagged=length > 10)},
+
+    def fetch_status(models):
+        if length is None:
+            raise error_type("down")
+        fields = {"length": length, "last_flag_index": flag_index if length > flag_index else 0}
+        release = ReleaseStatus(digest="digest", is_flagged=length > 10)
+        return ModelStatus(
+            epoch=epoch,
+            ring=RingSummary(run_id="run", selection_digest="", withdrawals={}, **fields),
+            releases={7: release} if PARTS in models and length > 7 else {},
+        )
+
+    return MagicMock(
+        fetch_status=AsyncMock(side_effect=fetch_status),
+        fetch_roster=AsyncMock(),
+        refresh_roster=asyncio.Event().wait,
+        follow_kit=asyncio.Event().wait,
     )
-    return MagicMock(get_model_status=AsyncMock(return_value=status))
 
 
 def poll_once(follower, length=None, **options):
-    asyncio.run(follower._update_plan(create_client(length, **options)))
+    async def poll():
+        await follower._access_files()
+        await follower._poll_if_due(create_link(length, **options))
+        await follower._access_files()
+
+    asyncio.run(poll())
     return follower._plan_file.read_plan()
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(120):
+        while not predicate():
+            await asyncio.sleep(0.01)
 
 
 def fail_with_full_disk(*_, **__):
     raise OSError(errno.ENOSPC, "No space left on device")
 
 
-def create_plan_file():
-    (plan_file := PlanFile(tempfile.TemporaryFile())).reserve_space()  # noqa: SIM115
-    return plan_file
-
-
-@pytest.fixture(autouse=True)
-def disable_disk_timeout(monkeypatch):
-    """A thread that starts late on a busy machine must not cause another poll."""
-    monkeypatch.setattr(follower_module, "DISK_TIMEOUT_SECONDS", None)
-
-
 @pytest.fixture
 def plan_files():
     """The second is that of a restarted server."""
-    plan_files = create_plan_file(), create_plan_file()
-    yield plan_files
-    for plan_file in plan_files:
-        plan_file._file.close()
+    return PlanFile(), PlanFile()
 
 
 @pytest.fixture
@@ -96,7 +101,6 @@ def config_path(tmp_path, monkeypatch):
         kit_directory=tmp_path, state_directory=tmp_path, data_path=tmp_path, replicas=REPLICAS
     )
     save_config(config, tmp_path / "bank.toml")
-    (tmp_path / IDENTITY_FILE).touch()
     store, model_id = ModelStore(tmp_path), "0" * 16
     write_atomically(path := store.directory / model_id / "model.safetensors", b"model")
     record = ModelRecord(
@@ -112,23 +116,19 @@ def config_path(tmp_path, monkeypatch):
     return tmp_path / "bank.toml"
 
 
-def test_poll_interval_and_grace_period_fit_within_the_flag_deadline(
-    config_path, plan_files, monkeypatch
-):
-    monkeypatch.setattr(follower_module, "create_client", lambda _: client)
-    client, follower = create_client(10), BankFollower(config_path, plan_files[0])
-    client.replica_names, client.__aexit__.return_value = ["replica"], False
-    follower._wake_up = MagicMock(wait=AsyncMock(side_effect=[None, None, InterruptedError]))
+def test_poll_interval_and_grace_period_fit_within_the_flag_deadline(config_path, plan_files):
+    follower = BankFollower(config_path, plan_files[0])
+    assert poll_once(follower, 10).model
+    poll_seconds = asyncio.run(follower._poll_if_due(create_link(10)))
 
-    with pytest.raises(InterruptedError):
-        asyncio.run(follower.follow_ring())
-
-    assert client.get_model_status.await_count == 3
-    poll_seconds = max(call.args[0] for call in follower._wake_up.wait.await_args_list)
     hedge_seconds = 2 * HEDGE_DELAY_SECONDS  # Two of five replicas may hang.
     assert poll_seconds + hedge_seconds < STANDBY_AGE_SECONDS
-    assert STANDBY_AGE_SECONDS + DISK_TIMEOUT_SECONDS + hedge_seconds < FLAG_GRACE_SECONDS
-    delay_seconds = max(STANDBY_AGE_SECONDS + hedge_seconds, FLAG_GRACE_SECONDS)
+    assert STANDBY_AGE_SECONDS + hedge_seconds < FLAG_GRACE_SECONDS
+    delay_seconds = max(
+        STANDBY_AGE_SECONDS + hedge_seconds,
+        FLAG_GRACE_SECONDS,
+        poll_seconds + SILENCE_TIMEOUT_SECONDS,
+    )
     assert delay_seconds + REFRESH_INTERVAL_SECONDS < FLAG_DEADLINE_SECONDS
 
 
@@ -137,21 +137,22 @@ def test_standby_reports_a_flag_while_the_follower_hangs_and_its_late_plan_is_ig
 ):
     def run_standby(seconds):
         monkeypatch.setattr(follower_module, "read_clock", lambda: seconds)
-        return asyncio.run(standby._poll_if_due(client))
+        return asyncio.run(standby._poll_if_due(link))
 
     monkeypatch.setattr(follower_module, "read_clock", lambda: 100)
-    follower, client = BankFollower(config_path, plan_files[0]), create_client(11)
-    standby = BankFollower(config_path, PlanFile(plan_files[0]._file, slot_index=1))
+    follower, link = BankFollower(config_path, plan_files[0]), create_link(11)
+    standby = BankFollower(config_path, PlanFile(plan_files[0].descriptor, slot_index=1))
+    asyncio.run(standby._access_files())
     assert poll_once(follower, 10).model
 
     assert run_standby(101) == STANDBY_AGE_SECONDS - 1
-    client.get_model_status.assert_not_awaited()
+    link.fetch_status.assert_not_awaited()
     run_standby(100 + STANDBY_AGE_SECONDS)
 
     for plan in (plan_files[0].read_plan(), poll_once(follower, 10)):
         assert plan.model is None and plan.flag_times == {PARTS.release_key: 100}
-    asyncio.run(follower._poll_if_due(create_client()))
-    assert plan_files[0]._read_slot(0).flag_times == {PARTS.release_key: 100}
+    asyncio.run(follower._poll_if_due(create_link()))
+    assert plan_files[0]._plans[0].read_content().flag_times == {PARTS.release_key: 100}
 
 
 @pytest.mark.parametrize("length", [None, 10], ids=["ring is down", "ledger is old"])
@@ -208,55 +209,133 @@ def test_release_scores_after_the_end_of_a_withdrawal_only_in_its_grace_period(
         assert plan.model is None and PARTS.release_key in plan.flag_times
 
 
+def test_read_only_store_confirms_nothing_after_a_restart(config_path, plan_files, monkeypatch):
+    assert poll_once(BankFollower(config_path, plan_files[0]), 10).model
+    assert poll_once(BankFollower(config_path, PlanFile())).confirmation_time is not None
+
+    monkeypatch.setattr(os, "access", lambda *_: False)  # Permissions do not bind root.
+
+    assert poll_once(BankFollower(config_path, plan_files[1])).confirmation_time is None
+
+
+@pytest.mark.parametrize("witness", [OSError(errno.EIO, "I/O error"), [(0, 99)] * 9])
+@pytest.mark.parametrize(("length", "is_flagged"), [(5, False), (10, False), (11, True)])
+def test_answer_that_may_lack_a_flag_confirms_nothing_but_its_flags_apply(
+    config_path, plan_files, monkeypatch, witness, length, is_flagged
+):
+    monkeypatch.setattr(flags, "load_witnessed_position", MagicMock(side_effect=witness))
+    follower = BankFollower(config_path, plan_files[0])
+
+    for plan in (poll_once(follower, length), poll_once(follower, 10)):
+        assert (PARTS.release_key in plan.flag_times) == is_flagged
+        assert plan.confirmation_time is None and "may lack a flag" in plan.problem
+
+
+@pytest.mark.parametrize("is_store_readable", [True, False])
+def test_replaced_follower_polls_about_a_model_whose_files_are_gone(
+    config_path, plan_files, is_store_readable
+):
+    assert poll_once(BankFollower(config_path, plan_files[0]), 10).model
+    shutil.rmtree(directory := ModelStore(config_path.parent).directory)
+    if not is_store_readable:
+        directory.symlink_to(directory.name)
+
+    assert PARTS.release_key in poll_once(BankFollower(config_path, plan_files[0]), 11).flag_times
+
+
+@pytest.mark.parametrize("error_type", [PermissionDeniedError, ReplacedKeyError])
+def test_only_a_removal_counts_as_a_refusal_and_it_lasts_until_an_answer(
+    config_path, plan_files, error_type
+):
+    follower, is_removed = BankFollower(config_path, plan_files[0]), error_type != ReplacedKeyError
+    assert not poll_once(follower, 10).is_refused
+
+    assert poll_once(follower, error_type=error_type).is_refused == is_removed
+
+    assert poll_once(BankFollower(config_path, plan_files[0])).is_refused == is_removed
+    restarted_plan = poll_once(BankFollower(config_path, plan_files[1]))
+    assert (restarted_plan.confirmation_time is None) == is_removed
+    assert not poll_once(follower, 10).is_refused
+
+
+@pytest.mark.parametrize(("run_id", "expected_age_seconds"), [("run", 3600), ("other", None)])
+def test_export_has_the_age_limit_unless_it_is_from_another_ring(
+    config_path, plan_files, run_id, expected_age_seconds
+):
+    parts = PARTS.model_copy(update={"run_id": run_id})
+    export = FollowedExport(directory=config_path.parent, parts=parts)
+
+    for length in (10, None):
+        plan = poll_once(ExportFollower(config_path, plan_files[0], export), length)
+        assert plan.is_fixed and plan.model and plan.max_age_seconds == expected_age_seconds
+
+
+def test_replaced_follower_sends_no_heartbeat_before_its_first_poll_has_ended(
+    config_path, plan_files
+):
+    async def observe_heartbeat():
+        await wait_until(lambda: link.fetch_status.await_count)
+        assert plan_files[0].read_heartbeat_time() == 0
+        may_answer.set()
+        await wait_until(plan_files[0].read_heartbeat_time)
+        assert PARTS.release_key in plan_files[0].read_plan().flag_times
+
+    async def fetch_status(models):
+        await may_answer.wait()
+        return await create_link(11).fetch_status(models)
+
+    link, may_answer = create_link(), asyncio.Event()
+    link.fetch_status.side_effect = fetch_status
+    assert poll_once(BankFollower(config_path, plan_files[0]), 10).model
+    follower = BankFollower(config_path, plan_files[0])
+
+    asyncio.run(run_until_first_completes(follower.follow_ring(link), observe_heartbeat()))
+
+
 @pytest.mark.parametrize("slot_index", [0, 1], ids=["follower", "standby"])
+@pytest.mark.parametrize("fault", ["hangs", "fails"])
 @pytest.mark.parametrize(
     ("owner", "name"),
     [
-        (follower_module, "get_file_version"),
         (ModelStore, "list_records"),
         (ModelStore, "is_intact"),
         (ModelStore, "get_alias"),
         (flags, "load_witness"),
-        (flags, "store_known_flags"),
+        (flags, "list_matching_paths"),
         (follower_module, "write_atomically"),
         (BuildScheduler, "_compute_input_key"),
         (builds, "create_directory"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
-def test_flag_is_published_while_the_disk_hangs(
-    config_path, plan_files, monkeypatch, slot_index, owner, name
+def test_flag_is_published_while_the_disk_hangs_or_fails(
+    config_path, plan_files, monkeypatch, slot_index, fault, owner, name
 ):
-    """The ring flags the release only once the call hangs, and the call outlasts the flag."""
-    original, is_hung, is_released = getattr(owner, name), threading.Event(), threading.Event()
-    client, flagging_client = create_client(10), create_client(11)
-    client.replica_names, client.__aexit__.return_value = ["replica"], False
-    plan_file = PlanFile(plan_files[0]._file, slot_index)
+    """The ring flags the release only once the fault has begun, and that outlasts the flag."""
+    original, is_faulty, is_released = getattr(owner, name), threading.Event(), threading.Event()
+    link, plan_file = create_link(10), PlanFile(plan_files[0].descriptor, slot_index)
 
-    def hang(*arguments):
-        if plan_file.read_plan():
+    def access_disk(*arguments):
+        if plan_file.read_plan() and not is_released.is_set():
             assert threading.current_thread() is not threading.main_thread()
-            client.get_model_status = flagging_client.get_model_status
-            is_hung.set()
+            link.fetch_status = create_link(11).fetch_status
+            is_faulty.set()
+            if fault == "fails":
+                raise OSError(errno.EIO, "Input/output error")
             is_released.wait()
         return original(*arguments)
 
-    async def wait_until(predicate):
-        while not predicate():
-            await asyncio.sleep(0.01)
-
     async def observe_flag():
-        await wait_until(lambda: is_hung.is_set() and plan_file.read_plan().flag_times)
+        await wait_until(lambda: is_faulty.is_set() and plan_file.read_plan().flag_times)
         assert plan_file.read_plan().model is None
         is_released.set()
         await wait_until(lambda: flags.load_known_flags(load_bank_config(config_path)))
 
-    monkeypatch.setattr(owner, name, hang)
+    monkeypatch.setattr(owner, name, access_disk)
     monkeypatch.setattr(BuildScheduler, "update_model", UPDATE_MODEL)
     monkeypatch.setattr(BuildScheduler, "_is_current", lambda *_: True)
-    monkeypatch.setattr(follower_module, "create_client", lambda _: client)
-    for constant in ("DISK_TIMEOUT", "POLL_INTERVAL", "STANDBY_AGE"):
+    for constant in ("POLL_INTERVAL", "STANDBY_AGE"):
         monkeypatch.setattr(follower_module, f"{constant}_SECONDS", 0.01)
     follower = BankFollower(config_path, plan_file)
 
-    asyncio.run(run_until_first_completes(follower.follow_ring(), observe_flag()))
+    asyncio.run(run_until_first_completes(follower.follow_ring(link), observe_flag()))

@@ -2,7 +2,7 @@
 
 import asyncio
 import errno
-import tempfile
+import os
 from itertools import pairwise
 from types import SimpleNamespace
 
@@ -21,7 +21,13 @@ from ringvet.protocol.model_status import SharedParts
 from ringvet.serving.following import switch as switch_module
 from ringvet.serving.following.builds import BuildFailedError, BuildScheduler
 from ringvet.serving.following.images import ImageStore
-from ringvet.serving.following.plan import ModelSource, PlanFile, ServingPlan
+from ringvet.serving.following.plan import (
+    SILENCE_TIMEOUT_SECONDS,
+    ModelSource,
+    PlanFile,
+    ServingPlan,
+    read_clock,
+)
 from ringvet.serving.following.store import (
     ModelRecord,
     ModelStore,
@@ -35,20 +41,19 @@ from ringvet.serving.following.switch import (
     LoadedModel,
     ModelSwitch,
     NoModelError,
+    Selection,
 )
 from ringvet.storage.files import write_atomically
 from ringvet.storage.locks import try_lock_directory
 from tests.support.commands import wait_until
 from tests.support.scorer import SCHEMA, export_trained_model, generate_frame
 
-RELEASE_KEYS = {"whole": "release", "fallback": None, "newer": "newer release"}
+RELEASE_KEYS = {"whole": "release", "fallback": None, "newer": "newer release", "local": None}
 
 
 @pytest.fixture
 def plan_file():
-    with tempfile.TemporaryFile() as file:
-        (plan_file := PlanFile(file)).reserve_space()
-        yield plan_file
+    return PlanFile()
 
 
 @pytest.fixture
@@ -58,7 +63,7 @@ def driver(plan_file, monkeypatch):
     def load_source(source, *_):
         name = source.directory.name
         scorer = SimpleNamespace(model_id=name, model=SimpleNamespace(describe_parts=str))
-        return LoadedModel(source, scorer, None, name != "fallback", RELEASE_KEYS[name])
+        return LoadedModel(source, scorer, None, bool(RELEASE_KEYS[name]), RELEASE_KEYS[name])
 
     def publish(model="whole", fallback="fallback", **fields):
         sources = {"model": model, "fallback": fallback}
@@ -132,6 +137,70 @@ def test_age_of_the_plan_removes_the_backbone_without_a_new_plan(driver):
     assert driver.get_model_id(63) == "whole"
 
 
+def test_only_the_local_model_scores_while_every_follower_is_silent(driver, plan_file):
+    driver.publish(local_model=ModelSource(directory="local"), requires_heartbeat=True)
+    driver.switch.load_planned_models()
+    plan_file.write_heartbeat(1)
+
+    assert driver.get_model_id(1 + SILENCE_TIMEOUT_SECONDS - 0.1) == "whole"
+    assert driver.get_model_id(1 + SILENCE_TIMEOUT_SECONDS + 0.1) == "local"
+    PlanFile(plan_file.descriptor, slot_index=1).write_heartbeat(10)
+    assert driver.get_model_id(11) == "whole"
+
+
+def test_backbone_stops_within_the_time_of_a_flag_once_the_ring_refuses_the_member(driver):
+    driver.publish(is_refused=True)
+
+    assert driver.get_model_id(FLAG_GRACE_SECONDS - 0.1) == "whole"
+    assert driver.get_model_id(FLAG_GRACE_SECONDS + 0.1) == "fallback"
+
+
+def test_age_counts_from_the_start_of_an_export_that_was_never_confirmed(driver):
+    driver.publish(fallback=None, is_fixed=True, confirmation_time=None, start_time=10)
+    driver.switch.load_planned_models()
+
+    assert driver.get_model_id(69) == "whole"
+    with pytest.raises(NoModelError):
+        driver.get_model_id(71)
+
+
+def test_plan_without_any_model_leaves_the_fallback_loaded(driver):
+    driver.publish(None, None, flag_times={"release": 0})
+    driver.switch.load_planned_models()
+
+    assert driver.get_model_id(10) == "fallback"
+
+
+@pytest.fixture(scope="module")
+def export_source(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("export")
+    return ModelSource(directory=export_trained_model(directory, row_count=5000))
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+@pytest.mark.parametrize("cause", ["expert flag", "release flag", "silence"])
+def test_fixed_export_is_never_reduced_and_no_earlier_result_outlasts_a_flag(
+    plan_file, export_source, monkeypatch, is_fixed, cause
+):
+    plan = ServingPlan(model=export_source, is_fixed=is_fixed)
+    plan_file.write_plan(plan)
+    (switch := ModelSwitch(plan_file, 0.01, lambda *_: None)).load_planned_models()
+    whole, later_time = switch.select_model().model, read_clock() + 100
+    updates = {
+        "expert flag": {"flag_times": {next(iter(whole.expert_authors)): 0}},
+        "release flag": {"flag_times": {whole.release_key: 0}},
+        "silence": {"requires_heartbeat": True},
+    }
+    assert Selection(plan, None, 0).may_score(whole)  # A swap alone repeats no request.
+
+    plan_file.write_plan(plan.model_copy(update=updates[cause]))
+    monkeypatch.setattr(switch_module, "read_clock", lambda: later_time)
+
+    selection = switch.select_model()
+    assert (selection.model is not None) == (cause == "expert flag" and not is_fixed)
+    assert not selection.may_score(whole)
+
+
 def test_model_that_cannot_be_loaded_leaves_its_predecessor(driver):
     driver.publish("damaged")
     driver.switch.load_planned_models()
@@ -175,18 +244,16 @@ def test_mapped_image_scores_as_the_export_and_a_failed_one_is_empty(tmp_path, m
     assert mapped.score_frame(frame, 2).equals(scorer.score_frame(frame, 2))
 
 
-def test_partly_written_plan_is_ignored(tmp_path):
-    with (tmp_path / "plan").open("w+b", buffering=0) as file:
-        (plan_file := PlanFile(file)).reserve_space()
-        assert plan_file.read_plan() is None
-        plan_file.write_plan(first := ServingPlan(problem="first"))
-        assert plan_file.read_plan() == first
+def test_partly_written_plan_is_ignored(plan_file, monkeypatch):
+    assert plan_file.read_plan() is None
+    plan_file.write_plan(first := ServingPlan(problem="first"))
+    assert plan_file.read_plan() == first
 
-        plan_file.write_plan(ServingPlan(problem="second"))
-        file.seek(60)
-        file.write(b"torn")
+    write = os.pwrite
+    monkeypatch.setattr(os, "pwrite", lambda file, data, offset: write(file, data[:60], offset))
+    plan_file.write_plan(ServingPlan(problem="second"))
 
-        assert plan_file.read_plan() == first
+    assert plan_file.read_plan() == first
 
 
 def create_record(number, release_id):

@@ -10,7 +10,7 @@ from structlog.testing import capture_logs
 
 from ringvet.data.value_readers import SlowConversionError
 from ringvet.serving.following.plan import ServingPlan
-from ringvet.serving.following.switch import Selection
+from ringvet.serving.following.switch import LoadedModel, Selection
 from ringvet.serving.scorer import Reason
 from ringvet.serving.server.app import MAX_BUFFERED_BYTES, ScoringApp
 from ringvet.serving.server.batching import MAX_INLINE_ALERT_COUNT, MAX_UNUSUAL_REQUEST_COUNT
@@ -43,10 +43,12 @@ class EchoScorer:
         return [(Reason("value", values[index], 1.0),) * reason_count for index in indexes]
 
 
-def post_concurrently(scorer, *rounds):
+def post_concurrently(scorer, *rounds, select_model=None):
     """Return each status and body. A request is a value, its padded size and a reason_count."""
     model = SimpleNamespace(scorer=scorer, has_backbone=True)
-    switch = SimpleNamespace(select_model=lambda: Selection(ServingPlan(), model, 0))
+    switch = SimpleNamespace(
+        select_model=select_model or (lambda: Selection(ServingPlan(), model, 0))
+    )
     app = ScoringApp(switch, MagicMock(), MagicMock(), None)
 
     async def post(value, byte_count, reason_count=0):
@@ -95,6 +97,32 @@ def test_each_alert_of_a_batch_gets_its_own_reasons(count):
         [],
         [1003],
     ] * count
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [[(1001, MAX_BODY_BYTES, 1)], [(1001, 0, 1)] * (MAX_INLINE_ALERT_COUNT + 1)],
+    ids=["bulk request", "reasons on a thread"],
+)
+def test_request_is_scored_again_if_a_flag_arrives_before_its_answer(requests):
+    flagged, fallback = EchoScorer(), EchoScorer()
+    fallback.model_id = "fallback"
+    selections = [
+        Selection(
+            ServingPlan(flag_times={"release": 0}), LoadedModel(None, fallback, None, False), 0
+        ),
+        Selection(ServingPlan(), LoadedModel(None, flagged, 7, True, "release"), 0),
+    ]
+
+    def find_reasons(*arguments):
+        del selections[1:]
+        return fallback.find_reasons(*arguments)
+
+    flagged.find_reasons, flagged.model = find_reasons, SimpleNamespace(expert_digests={})
+
+    replies = post_concurrently(None, requests, select_model=lambda: selections[-1])
+
+    assert [body["model_id"] for _, body in replies] == ["fallback"] * len(requests)
 
 
 def test_large_requests_beyond_the_limit_are_refused_and_a_small_one_is_not():

@@ -1,12 +1,18 @@
 """The server's processes on a full disk and on busy cores."""
 
+import asyncio
 import os
+import socket
 import subprocess
 import sys
+import time
+from unittest.mock import MagicMock
 
 import psutil
 import pytest
+import uvicorn
 
+from ringvet.serving.server import accepting
 from tests.support.commands import wait_until
 from tests.support.serving import is_alive
 
@@ -39,6 +45,21 @@ def test_worker_maps_no_sparse_metric_file_and_starts_without_space(
     statuses = [path.stat() for path in tmp_path.iterdir() if path.stat().st_size]
     assert len(statuses) == expected_file_count
     assert all(status.st_blocks * 512 >= status.st_size for status in statuses)
+
+
+def test_worker_sends_heartbeats_after_the_wall_clock_is_set_back(monkeypatch):
+    def send_heartbeat():
+        heartbeats.append(None)
+        monkeypatch.setattr(time, "time", lambda: 1.0)
+        server.should_exit = len(heartbeats) >= 3
+
+    monkeypatch.setattr(accepting, "HEARTBEAT_INTERVAL_SECONDS", 0.01)
+    config, heartbeats = uvicorn.Config(MagicMock(), lifespan="off", log_config=None), []
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        server = accepting.BalancedServer(config, listener, [0], 0, MagicMock(), send_heartbeat)
+        asyncio.run(asyncio.wait_for(server.serve(), 120))
+
+    assert len(heartbeats) >= 3
 
 
 def test_supervisor_waits_for_no_process_of_idle_priority():

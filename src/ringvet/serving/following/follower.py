@@ -2,18 +2,18 @@
 
 It is a process of its own, so that neither gRPC nor calibration shares an interpreter with scoring.
 A second one is the standby, which polls only while the plan is out of date.
-After the start, threads do all I/O on the kit and the state directory, whose disk may hang.
+The task that polls uses only memory and the network. Other tasks read and write files, on threads,
+and their errors and delays never reach it.
 """
 
 import asyncio
 import math
 import os
-import random
 import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -21,39 +21,46 @@ from typing import NamedTuple
 import structlog
 from pydantic import ValidationError
 
-from ringvet.concurrency import ChangeNotifier, Result, run_in_daemon_thread, run_until_signalled
-from ringvet.consortium.config import ClientConfig, load_bank_config, load_config
-from ringvet.consortium.connection import create_client
+from ringvet.concurrency import run_in_daemon_thread, run_until_first_completes, run_until_signalled
+from ringvet.consortium.config import BankConfig, ClientConfig, load_bank_config, load_config
 from ringvet.errors import RingvetError
-from ringvet.logs import configure_logging
+from ringvet.logs import log_in_background
 from ringvet.protocol.document import Document
 from ringvet.protocol.model_status import ModelStatus, SharedParts
 from ringvet.serving import flags
 from ringvet.serving.following.builds import BuildScheduler
-from ringvet.serving.following.plan import ModelSource, PlanFile, ServingPlan, read_clock
+from ringvet.serving.following.knowledge import RingKnowledge
+from ringvet.serving.following.plan import (
+    SILENCE_TIMEOUT_SECONDS,
+    SLOT_COUNT,
+    ModelSource,
+    PlanFile,
+    ServingPlan,
+    read_clock,
+)
 from ringvet.serving.following.process import FollowedExport, FollowerTask
+from ringvet.serving.following.ring_link import RingLink
 from ringvet.serving.following.store import (
     FALLBACK_DIRECTORY,
     LATEST,
+    LOCAL_MODEL_DIRECTORY,
     ModelRecord,
     ModelStore,
-    get_file_version,
     select_served_record,
 )
 from ringvet.serving.following.withdrawal_grace import WithdrawalGrace
 from ringvet.storage.files import DiskFullError, create_directory, write_atomically
-from ringvet.transport.client import RingClient
-from ringvet.transport.credentials import IDENTITY_FILE
 
 logger = structlog.get_logger()
 
 POLL_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS = 1.5, 0.5
+HEARTBEAT_INTERVAL_SECONDS = 0.25
+STALL_TIMEOUT_SECONDS = 30.0
+"""Without the end of a poll, after which the heartbeats stop. A silent ring ends one in 5 s."""
 STANDBY_AGE_SECONDS = 2.5
 """The age of the plan's confirmation_time at which the standby polls."""
 CONFIRMATION_FILE, CONFIRMATION_WRITE_INTERVAL_SECONDS = "confirmation.json", 5.0
 REMEMBERED_MODEL_COUNT = 16
-DISK_TIMEOUT_SECONDS = 0.5
-"""How long a due poll waits for a file operation."""
 
 
 class Confirmation(Document):
@@ -72,135 +79,165 @@ class StoredModels(NamedTuple):
     shadow_id: str | None = None
 
 
-class RingKnowledge:
-    """Which parts are flagged, and as of when."""
-
-    def __init__(self, config: ClientConfig) -> None:
-        self.reasons = flags.load_known_flags(config)
-        self.flag_times = dict.fromkeys(self.reasons, 0.0)
-        self.confirmation_time: float | None = None
-        self.position = 0, 0
-        self.failure: str | None = None
-        self.witnessed_position: flags.LedgerPosition | OSError = 0, 0
-        """While the bank's witness is unreadable, no answer counts."""
-        self._stored_reasons: dict[str, str] | None = None
-        self.withdrawal_grace: WithdrawalGrace | None = None
-        self._config = config
-
-    def merge_plan(self, plan: ServingPlan) -> None:
-        """Learn from the other follower or a replaced one, whose flags may be stored nowhere."""
-        if plan.get_recency()[:2] > (self.position, self.confirmation_time or -math.inf):
-            reasons = {key: flags.describe_flag(key) for key in plan.flag_times} | self.reasons
-            self.reasons, self.flag_times = reasons, self.flag_times | plan.flag_times
-            self.confirmation_time, self.position = plan.confirmation_time, plan.ledger_position
-
-    async def poll_ring(
-        self, client: RingClient, models: Sequence[SharedParts], requires_same_run: bool = False
-    ) -> ModelStatus | None:
-        start_time = read_clock()
-        try:
-            if isinstance(self.witnessed_position, OSError):
-                raise self.witnessed_position
-            status = await flags.fetch_model_status(
-                client, models, max(self.position, self.witnessed_position)
-            )
-            if requires_same_run:
-                flags.require_same_run(models, status)
-        except (*flags.RING_ERRORS, OSError) as error:
-            if self.failure is None:
-                logger.warning("ring_unavailable", error=str(error))
-            self.failure = f"the ring gives no status: {error}"
-            return None
-        if self.failure:
-            logger.info("ring_available")
-        if self.withdrawal_grace:
-            status = self.withdrawal_grace.defer_flags(status, start_time)
-        reasons = {k: v for parts in models for k, v in status.find_flagged_parts(parts).items()}
-        for key in reasons.keys() - self.reasons.keys():
-            logger.warning("part_flagged", detail=reasons[key])
-        self.reasons, self.failure = reasons, None
-        unflagged_time = self.confirmation_time or 0.0
-        self.flag_times = {key: self.flag_times.get(key, unflagged_time) for key in reasons}
-        self.confirmation_time, self.position = start_time, (status.epoch, status.ring.length)
-        return status
-
-    def store_flags(self, models: Sequence[SharedParts], reasons: dict[str, str]) -> bool:
-        """Return whether reasons would survive a restart."""
-        if reasons != self._stored_reasons:
-            keys = {key for parts in models for key in flags.list_part_keys(parts)}
-            is_stored = flags.store_known_flags(self._config, keys, reasons)
-            self._stored_reasons = reasons if is_stored else None
-        return reasons == self._stored_reasons
+async def _wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            await event.wait()
+    event.clear()
 
 
 class Follower:
     def __init__(self, config: ClientConfig, plan_file: PlanFile) -> None:
-        self._member, self._plan_file = config, plan_file
-        self._knowledge = RingKnowledge(config)
+        self._member, self._plan_file, self._knowledge = config, plan_file, RingKnowledge()
+        self._is_poll_due, self._is_file_access_due = asyncio.Event(), asyncio.Event()
+        self._has_polled, self._may_publish = asyncio.Event(), asyncio.Event()
+        """The first plan must await the attempt to read what a previous run has stored."""
         self._merge_plan()
-        self._wake_up, self._has_read_files = ChangeNotifier(), False
+        self._disk_problem: str | None = None
+        self._has_restored_knowledge = self._has_unstored_poll = False
+        self._status: ModelStatus | None = None
+        """The last confirmed answer, until it is stored."""
+        self._stored_reasons: dict[str, str] | None = None
+        self._attempt_time = -math.inf
+        """When the last poll began that has ended, with or without an answer."""
 
-    async def follow_ring(self) -> None:
-        """Connect anew whenever the member's key is rotated or renewed."""
-        identity_path = self._member.kit_directory / IDENTITY_FILE
+    async def follow_ring(self, link: RingLink) -> None:
+        await run_until_first_completes(
+            self._poll_continuously(link),
+            self._send_heartbeats(),
+            self._access_files_continuously(),
+            link.refresh_roster(),
+            link.follow_kit(),
+        )
+
+    async def _send_heartbeats(self) -> None:
+        """After a start or a pause, a flag may have been missed, so a poll must end first."""
+        tick_time = resume_time = read_clock()
         while True:
-            version, client = get_file_version(identity_path), create_client(self._member)
-            client.prefer_replica(random.choice(client.replica_names))  # Spreads the banks' polls.
-            async with client:
-                while await self._access_disk(client, get_file_version, identity_path) == version:
-                    self._plan_file.write_heartbeat()
-                    await self._wake_up.wait(await self._poll_if_due(client))
+            if (now := read_clock()) - tick_time > SILENCE_TIMEOUT_SECONDS:
+                resume_time = now
+                self._is_poll_due.set()
+            tick_time = now
+            if has_plan := self._plan_file.read_plan() is not None:
+                self._may_publish.set()
+            check_time = max(now - self._get_age_seconds(), self._attempt_time)
+            is_current = check_time >= max(resume_time, now - STALL_TIMEOUT_SECONDS)
+            if is_current or not has_plan:  # Nothing scores without a plan.
+                self._plan_file.write_heartbeat(now)
+            await _wait_for_event(self._has_polled, HEARTBEAT_INTERVAL_SECONDS)
 
-    async def _access_disk(
-        self, client: RingClient, function: Callable[..., Result], *arguments: object
-    ) -> Result:
-        """Run function in a thread. While it hangs, keep polling about the models already read."""
-        call = asyncio.ensure_future(run_in_daemon_thread(function, *arguments))
-        due_age = STANDBY_AGE_SECONDS if self._plan_file.slot_index else POLL_INTERVAL_SECONDS
-        while not (await asyncio.wait([call], timeout=DISK_TIMEOUT_SECONDS))[0]:
-            self._plan_file.write_heartbeat()  # A replacement could not start on that disk.
-            self._merge_plan()
-            if self._has_read_files and self._get_age_seconds() >= due_age:
-                await self._publish_plan(client)
-        return call.result()
+    async def _poll_continuously(self, link: RingLink) -> None:
+        await link.fetch_roster()
+        await self._may_publish.wait()
+        while True:
+            await _wait_for_event(self._is_poll_due, await self._poll_if_due(link))
+
+    async def _poll_if_due(self, link: RingLink) -> float:
+        """Return the seconds until the next call."""
+        self._merge_plan()
+        if self._plan_file.slot_index and self._get_age_seconds() < STANDBY_AGE_SECONDS:
+            return STANDBY_AGE_SECONDS - self._get_age_seconds()
+        start_time, models = read_clock(), self._prepare_poll()
+        try:
+            status = await link.fetch_status(models)
+            self._validate_status(status)
+            self._knowledge.record_status(status, models, start_time)
+            self._status = status
+        except flags.RING_ERRORS as error:
+            self._knowledge.record_failure(error)
+        self._plan_file.write_plan(self._create_plan())
+        self._attempt_time, self._has_unstored_poll = start_time, True
+        self._has_polled.set()
+        self._is_file_access_due.set()
+        return RETRY_INTERVAL_SECONDS if self._knowledge.failure else POLL_INTERVAL_SECONDS
 
     def _get_age_seconds(self) -> float:
         confirmation_time = self._knowledge.confirmation_time
         return math.inf if confirmation_time is None else read_clock() - confirmation_time
 
-    async def _poll_if_due(self, client: RingClient) -> float:
-        """Return the seconds until the next call."""
-        self._merge_plan()
-        if self._plan_file.slot_index and self._get_age_seconds() < STANDBY_AGE_SECONDS:
-            await self._read_files(client)  # It verifies and remembers the models for a takeover.
-            return STANDBY_AGE_SECONDS - self._get_age_seconds()
-        await self._update_plan(client)
-        return RETRY_INTERVAL_SECONDS if self._knowledge.failure else POLL_INTERVAL_SECONDS
-
     def _merge_plan(self) -> None:
         self._knowledge.merge_plan(self._plan_file.read_plan() or ServingPlan())
 
-    async def _update_plan(self, client: RingClient) -> None:
-        await self._read_files(client)
-        if status := await self._publish_plan(client):
-            await self._store_knowledge(client, status)
+    def _create_plan(self) -> ServingPlan:
+        """Return a plan without models."""
+        knowledge, member = self._knowledge, self._member
+        default_age_seconds = BankConfig.model_fields["max_knowledge_age_seconds"].default
+        return ServingPlan(
+            requires_heartbeat=True,
+            flag_times=knowledge.flag_times,
+            confirmation_time=knowledge.confirmation_time,
+            ledger_position=knowledge.position,
+            max_age_seconds=(
+                member.max_knowledge_age_seconds
+                if isinstance(member, BankConfig)
+                else default_age_seconds
+            ),
+            is_refused=knowledge.is_refused,
+            problem=knowledge.failure or self._disk_problem,
+        )
 
-    async def _read_files(self, client: RingClient) -> None:
-        knowledge, load_position = self._knowledge, flags.load_witnessed_position
-        try:
-            knowledge.witnessed_position = await self._access_disk(
-                client, load_position, self._member
+    async def _access_files_continuously(self) -> None:
+        while True:
+            await self._access_files()
+            self._may_publish.set()
+            await _wait_for_event(self._is_file_access_due, POLL_INTERVAL_SECONDS + 0.5)
+
+    async def _access_files(self) -> None:
+        """After an error, what was read last stays in use."""
+        if self._has_unstored_poll:
+            self._has_unstored_poll = False
+            await self._store_knowledge()
+        problem = None
+        for access in (self._read_witness, self._restore_knowledge, self._read_models):
+            try:
+                await access()
+            except OSError as error:
+                problem = problem or f"the state directory is unreadable: {error}"
+        if problem not in (None, self._disk_problem):
+            logger.error("state_directory_unreadable", error=problem)
+        self._disk_problem = problem
+
+    async def _read_witness(self) -> None:
+        position = await run_in_daemon_thread(flags.load_witnessed_position, self._member)
+        self._knowledge.witnessed_position = position
+
+    async def _restore_knowledge(self) -> None:
+        if not self._has_restored_knowledge and self._knowledge.confirmation_time is None:
+            reasons = await run_in_daemon_thread(flags.load_known_flags, self._member)
+            self._knowledge.add_flags(reasons)
+            await self._restore_confirmation()
+        self._has_restored_knowledge = True
+
+    async def _store_flags(self) -> bool:
+        """Return whether the flags that are known at the call would survive a restart."""
+        if (reasons := self._knowledge.reasons) != self._stored_reasons:
+            # Only a confirmed answer can clear a stored flag.
+            models = self._list_parts() if self._status else ()
+            keys = {key for parts in models for key in flags.list_part_keys(parts)}
+            is_stored = await run_in_daemon_thread(
+                flags.store_known_flags, self._member, keys, reasons
             )
-        except OSError as error:
-            knowledge.witnessed_position = error
-        self._has_read_files = True
+            self._stored_reasons = reasons if is_stored else None
+        return reasons == self._stored_reasons
 
-    async def _publish_plan(self, client: RingClient) -> ModelStatus | None:
-        """Poll the ring and write the plan, without reading a file."""
+    def _prepare_poll(self) -> list[SharedParts]:
+        """Return the parts to ask about. The next plan may name only models with these."""
+        return self._list_parts()
+
+    def _list_parts(self) -> list[SharedParts]:
         raise NotImplementedError
 
-    async def _store_knowledge(self, client: RingClient, status: ModelStatus) -> None:
-        raise NotImplementedError
+    def _validate_status(self, status: ModelStatus) -> None:
+        pass
+
+    async def _read_models(self) -> None:
+        pass
+
+    async def _restore_confirmation(self) -> None:
+        pass
+
+    async def _store_knowledge(self) -> None:
+        await self._store_flags()
 
 
 class ExportFollower(Follower):
@@ -209,24 +246,28 @@ class ExportFollower(Follower):
     def __init__(self, config_path: Path, plan_file: PlanFile, export: FollowedExport) -> None:
         super().__init__(load_config(config_path), plan_file)
         self._export, self._keys = export, flags.list_part_keys(export.parts)
+        plan = plan_file.read_plan()
+        self._is_from_other_ring = bool(plan and plan.is_fixed and plan.max_age_seconds is None)
 
-    async def _publish_plan(self, client: RingClient) -> ModelStatus | None:
-        knowledge = self._knowledge
-        status = await knowledge.poll_ring(client, [self._export.parts], requires_same_run=True)
-        reasons = {key: knowledge.reasons[key] for key in self._keys if key in knowledge.reasons}
-        plan = ServingPlan(
-            model=None if reasons else ModelSource(directory=self._export.directory),
-            flag_times=dict.fromkeys(reasons, 0.0),  # No replacement is being loaded.
-            confirmation_time=knowledge.confirmation_time,
-            ledger_position=knowledge.position,
-            problem="; ".join(reasons.values()) or knowledge.failure,
-        )
-        self._plan_file.write_plan(plan)
-        return status
+    def _list_parts(self) -> list[SharedParts]:
+        return [self._export.parts]
 
-    async def _store_knowledge(self, client: RingClient, status: ModelStatus) -> None:
-        knowledge, models = self._knowledge, [self._export.parts]
-        await self._access_disk(client, knowledge.store_flags, models, knowledge.reasons)
+    def _validate_status(self, status: ModelStatus) -> None:
+        self._is_from_other_ring = status.ring.run_id != self._export.parts.run_id
+        flags.require_same_run(self._list_parts(), status)
+
+    def _create_plan(self) -> ServingPlan:
+        plan, known = super()._create_plan(), self._knowledge.reasons
+        reasons = {key: known[key] for key in self._keys if key in known}
+        fields = {
+            "model": None if reasons else ModelSource(directory=self._export.directory),
+            "is_fixed": True,
+            "flag_times": dict.fromkeys(reasons, 0.0),  # No replacement is being loaded.
+            "max_age_seconds": None if self._is_from_other_ring else plan.max_age_seconds,
+            "start_time": self._export.start_time,
+            "problem": "; ".join(reasons.values()) or plan.problem,
+        }
+        return plan.model_copy(update=fields)
 
 
 class BankFollower(Follower):
@@ -236,54 +277,71 @@ class BankFollower(Follower):
         self._config = load_bank_config(config_path)
         super().__init__(self._config, plan_file)
         self._knowledge.withdrawal_grace = WithdrawalGrace()
-        self._store, self._models = ModelStore(self._config.state_directory), StoredModels()
+        self._store = ModelStore(self._config.state_directory)
+        self._models: StoredModels | None = None
+        self._polled_models: StoredModels | None = None
+        """The value of _models when the last poll began."""
         self._builds = BuildScheduler(self._config, config_path)
         self._build_task: asyncio.Task[None] | None = None
-        self._planned_parts = deque[SharedParts](maxlen=REMEMBERED_MODEL_COUNT)
-        """A worker may still score with these after their files are deleted."""
+        own_parts = plan_file.read_parts(plan_file.slot_index)
+        self._planned_parts = deque(own_parts, maxlen=REMEMBERED_MODEL_COUNT)
         self._next_write_time = 0.0
-        if self._knowledge.confirmation_time is None:
-            self._load_confirmation()
 
-    async def _read_files(self, client: RingClient) -> None:
-        def read_models() -> StoredModels:
+    async def _read_models(self) -> None:
+        def read_store() -> StoredModels:
             records = (store := self._store).list_records()
             intact = list(filter(store.is_intact, records))
             return StoredModels(
                 records, intact, store.get_alias("pinned"), store.get_alias("shadow")
             )
 
-        self._models = await self._access_disk(client, read_models)
-        self._create_plan()  # It remembers the parts.
-        await super()._read_files(client)
+        if (models := await run_in_daemon_thread(read_store)) != self._models:
+            self._models = models
+            if self._may_publish.is_set():
+                self._is_poll_due.set()
+
+    def _prepare_poll(self) -> list[SharedParts]:
+        self._polled_models = self._models
+        return self._list_parts()
 
     def _list_parts(self) -> list[SharedParts]:
-        return [*(record.parts for record in self._models.records), *self._planned_parts]
+        records = self._polled_models.records if self._polled_models else ()
+        planned = (item for slot in range(SLOT_COUNT) for item in self._plan_file.read_parts(slot))
+        return [*(record.parts for record in records), *planned]
 
-    async def _publish_plan(self, client: RingClient) -> ModelStatus | None:
-        status = await self._knowledge.poll_ring(client, self._list_parts())
-        self._plan_file.write_plan(self._create_plan())
-        return status
-
-    async def _store_knowledge(self, client: RingClient, status: ModelStatus) -> None:
-        knowledge, models = self._knowledge, self._list_parts()
-        reasons, position = knowledge.reasons, knowledge.position
-        unix_seconds = time.time() - self._get_age_seconds()
-        is_stored = await self._access_disk(client, knowledge.store_flags, models, reasons)
-        confirmation = Confirmation(unix_seconds=unix_seconds, position=position)
-        await self._access_disk(client, self._store_confirmation, confirmation, is_stored)
-        if self._build_task is None or self._build_task.done():
+    async def _store_knowledge(self) -> None:
+        status, knowledge = self._status, self._knowledge
+        age_seconds, position = self._get_age_seconds(), knowledge.position
+        unix_seconds = time.time() - age_seconds
+        if not await self._store_flags() or knowledge.is_refused:
+            # A restart would lose a flag, so it must not use a backbone.
+            await run_in_daemon_thread(self._delete_confirmation)
+        elif status:
+            confirmation = Confirmation(unix_seconds=unix_seconds, position=position)
+            await run_in_daemon_thread(self._store_confirmation, confirmation)
+        if status is self._status:
+            self._status = None
+        if status and (self._build_task is None or self._build_task.done()):
             if self._build_task:
                 self._build_task.result()
             self._build_task = asyncio.create_task(self._update_model(status))
 
     async def _update_model(self, status: ModelStatus) -> None:
         if await self._builds.update_model(status.ring.selection_digest):
-            self._wake_up.notify()
+            self._is_file_access_due.set()
 
     def _create_plan(self) -> ServingPlan:
-        knowledge, flagged_keys = self._knowledge, self._knowledge.flag_times
-        _, records, pinned_id, shadow_id = self._models
+        plan = super()._create_plan()
+        if self._polled_models:
+            fields = self._select_sources(self._polled_models)
+        else:  # The store was never readable. The workers judge these models by flag_times.
+            previous = self._plan_file.read_plan() or ServingPlan()
+            fields = {key: getattr(previous, key) for key in ("model", "fallback", "local_model")}
+        return plan.model_copy(update=fields | {"problem": plan.problem or self._builds.problem})
+
+    def _select_sources(self, models: StoredModels) -> dict[str, ModelSource | None]:
+        flagged_keys = self._knowledge.flag_times
+        _, records, pinned_id, shadow_id = models
         served = select_served_record(records, pinned_id, flagged_keys)
         is_pinned = served is not None and served.model_id == pinned_id
         fallback = served if is_pinned else next(iter(records), None)
@@ -291,48 +349,50 @@ class BankFollower(Follower):
         for record in filter(None, (served, fallback)):
             if record.parts not in self._planned_parts:
                 self._planned_parts.append(record.parts)
+                self._plan_file.write_parts(self._planned_parts)
         if shadow and (shadow is served or shadow.has_flagged_part(flagged_keys)):
             shadow = None
-        return ServingPlan(
-            model=self._get_source(served),
-            fallback=self._get_source(fallback, FALLBACK_DIRECTORY),
-            shadow=self._get_source(shadow),
-            flag_times=flagged_keys,
-            confirmation_time=knowledge.confirmation_time,
-            ledger_position=knowledge.position,
-            max_age_seconds=self._config.max_knowledge_age_seconds,
-            problem=knowledge.failure or self._builds.problem,
-        )
+        has_release = fallback is not None and fallback.parts.release_id is not None
+        return {
+            "model": self._get_source(served),
+            "fallback": self._get_source(fallback, FALLBACK_DIRECTORY if has_release else ""),
+            "local_model": self._get_source(fallback, LOCAL_MODEL_DIRECTORY),
+            "shadow": self._get_source(shadow),
+        }
 
     def _get_source(self, record: ModelRecord | None, subdirectory: str = "") -> ModelSource | None:
-        """Return the model or its fallback, if the record has one."""
+        """Return the export in subdirectory, if the record has one."""
         if record is None:
             return None
-        subdirectory = subdirectory if record.parts.release_id is not None else ""
         digests = {Path(name).parent: digest for name, digest in record.file_digests.items()}
         if (digest := digests.get(Path(subdirectory))) is None:
             return None
         directory = self._store.directory / record.model_id / subdirectory
         return ModelSource(directory=directory, file_digest=digest)
 
-    def _load_confirmation(self) -> None:
-        with suppress(OSError, ValidationError):
+    async def _restore_confirmation(self) -> None:
+        def load_confirmation() -> tuple[Confirmation, bool]:
             data = (self._store.directory / CONFIRMATION_FILE).read_bytes()
-            stored = Confirmation.model_validate_json(data)
-            self._knowledge.position = stored.position
-            if (age_seconds := time.time() - stored.unix_seconds) >= 0:
-                self._knowledge.confirmation_time = read_clock() - age_seconds
+            return Confirmation.model_validate_json(data), os.access(self._store.directory, os.W_OK)
 
-    def _store_confirmation(self, confirmation: Confirmation, are_flags_stored: bool) -> None:
-        path, now = self._store.directory / CONFIRMATION_FILE, read_clock()
-        if not are_flags_stored:  # A restart would lose a flag, so it must not use a backbone.
-            with suppress(OSError):
-                path.unlink()
-        elif now >= self._next_write_time:
+        with suppress(OSError, ValidationError):
+            stored, is_writable = await run_in_daemon_thread(load_confirmation)
+            if (knowledge := self._knowledge).confirmation_time is None:
+                knowledge.position = max(knowledge.position, stored.position)
+                # A read-only store keeps this file even after a flag that could not be stored.
+                if is_writable and (age_seconds := time.time() - stored.unix_seconds) >= 0:
+                    knowledge.confirmation_time = read_clock() - age_seconds
+
+    def _delete_confirmation(self) -> None:
+        with suppress(OSError):
+            (self._store.directory / CONFIRMATION_FILE).unlink()
+
+    def _store_confirmation(self, confirmation: Confirmation) -> None:
+        if (now := read_clock()) >= self._next_write_time:
             self._next_write_time = now + CONFIRMATION_WRITE_INTERVAL_SECONDS
             with suppress(DiskFullError, OSError):  # A restart then overstates the age.
                 create_directory(self._store.directory, 0o700)
-                write_atomically(path, confirmation.to_bytes())
+                write_atomically(self._store.directory / CONFIRMATION_FILE, confirmation.to_bytes())
 
 
 def exit_at_end_of_input() -> None:
@@ -341,25 +401,29 @@ def exit_at_end_of_input() -> None:
     os._exit(0)
 
 
+async def run_follower(task: FollowerTask, plan_file: PlanFile) -> None:
+    follower = (
+        ExportFollower(task.config_path, plan_file, task.export)
+        if task.export
+        else BankFollower(task.config_path, plan_file)
+    )
+    await follower.follow_ring(RingLink(load_config(task.config_path)))
+
+
 def main() -> None:
     task = FollowerTask.model_validate_json(sys.stdin.buffer.readline())
-    configure_logging("follower-standby" if task.slot_index else "follower", task.log_level)
     threading.Thread(target=exit_at_end_of_input, daemon=True).start()
-    plan_file = PlanFile(os.fdopen(task.plan_descriptor, "r+b"), task.slot_index)
-    try:
-        follower = (
-            ExportFollower(task.config_path, plan_file, task.export)
-            if task.export
-            else BankFollower(task.config_path, plan_file)
-        )
-        run_until_signalled(follower.follow_ring())
-    except (RingvetError, OSError) as error:
-        logger.error("follower_failed", error=str(error))
-        plan = plan_file.read_plan() or ServingPlan()
-        plan_file.write_plan(
-            plan.model_copy(update={"problem": str(error), "creation_time": read_clock()})
-        )
-        sys.exit(1)
+    plan_file = PlanFile(task.plan_descriptor, task.slot_index)
+    with log_in_background("follower-standby" if task.slot_index else "follower", task.log_level):
+        try:
+            run_until_signalled(run_follower(task, plan_file))
+        except (RingvetError, OSError) as error:
+            logger.error("follower_failed", error=str(error))
+            plan = plan_file.read_plan() or ServingPlan()
+            plan_file.write_plan(
+                plan.model_copy(update={"problem": str(error), "creation_time": read_clock()})
+            )
+            sys.exit(1)
 
 
 if __name__ == "__main__":

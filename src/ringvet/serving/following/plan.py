@@ -1,22 +1,31 @@
-"""What a follower tells the processes that score, and the file through which it does."""
+"""What a follower tells the processes that score, and the shared memory through which it does."""
 
 import math
 import os
 import struct
 import time
+import weakref
+from collections.abc import Sequence
 from pathlib import Path
-from typing import IO
+from typing import Generic, TypeVar
 
 from blake3 import blake3
 from pydantic import Field
 
 from ringvet.protocol.document import Document
+from ringvet.protocol.model_status import SharedParts
 
 _HEADER = struct.Struct("<32sI")
 _HEARTBEAT = struct.Struct("<d")
-_SLOT_BYTES = 1 << 20
+_REGION_BYTES, _SLOT_BYTES = 1 << 23, 3 << 23
+"""A slot has a region each for a heartbeat, a plan and parts. Only written pages take memory."""
 SLOT_COUNT = 2
 """One for the follower, and one for its standby."""
+SILENCE_TIMEOUT_SECONDS = 3.3
+"""Without a heartbeat of any follower, after which no shared part scores. Together with the
+interval between two polls, it is below the 5 s in which a flag must apply."""
+
+Content = TypeVar("Content", bound=Document)
 
 
 def read_clock() -> float:
@@ -35,7 +44,13 @@ class ServingPlan(Document):
     model: ModelSource | None = None
     fallback: ModelSource | None = None
     """A model without a backbone, which is kept loaded for a flag or for stale knowledge."""
+    local_model: ModelSource | None = None
+    """A model without any shared part, which is kept loaded for the silence of all followers."""
     shadow: ModelSource | None = None
+    is_fixed: bool = False
+    """Whether model scores whole or not at all."""
+    requires_heartbeat: bool = False
+    """Whether SILENCE_TIMEOUT_SECONDS applies."""
     flag_times: dict[str, float] = {}  # noqa: RUF012
     """By the key of each flagged part, a read_clock() at which it was not yet flagged."""
     confirmation_time: float | None = None
@@ -44,8 +59,16 @@ class ServingPlan(Document):
     """The epoch and the length of the ledger at confirmation_time."""
     max_age_seconds: float | None = None
     """The age of confirmation_time from which no backbone scores. None is no limit."""
+    start_time: float | None = None
+    """If set, max_age_seconds counts from this read_clock() while confirmation_time is None."""
+    is_refused: bool = False
+    """Whether the ring's last answer denied this member, as after its removal."""
     problem: str | None = None
     """Why the model may be absent or out of date."""
+
+    def list_sources(self) -> tuple[ModelSource | None, ...]:
+        """Return the models that a worker holds, in the order in which it loads them."""
+        return self.fallback, self.model, self.local_model
 
     def get_recency(self) -> tuple[tuple[int, int], float, float]:
         """Of two plans, the one with the greater result knows every flag of the other."""
@@ -53,41 +76,72 @@ class ServingPlan(Document):
         return self.ledger_position, confirmation_time, self.creation_time
 
 
+class PlannedParts(Document):
+    """The parts of the models that a worker may hold, even after their files are deleted."""
+
+    items: tuple[SharedParts, ...]
+
+
+class _Region(Generic[Content]):
+    """One document that has one writer, and is overwritten in place."""
+
+    def __init__(self, descriptor: int, offset: int, content_type: type[Content]) -> None:
+        self._descriptor, self._offset, self._content_type = descriptor, offset, content_type
+        self._latest: tuple[bytes, Content | None] = bytes(_HEADER.size), None
+
+    def write_content(self, content: Content) -> None:
+        data = content.to_bytes()
+        data = _HEADER.pack(blake3(data).digest(), len(data)) + data
+        if len(data) > _REGION_BYTES:
+            raise OSError(f"{type(content).__name__} has {len(data)} bytes, over {_REGION_BYTES}")
+        os.pwrite(self._descriptor, data, self._offset)
+
+    def read_content(self) -> Content | None:
+        """Return the last content that was read whole, or None before the first."""
+        header = os.pread(self._descriptor, _HEADER.size, self._offset)
+        if header != self._latest[0]:
+            digest, byte_count = _HEADER.unpack(header)
+            data = os.pread(self._descriptor, byte_count, self._offset + _HEADER.size)
+            if blake3(data).digest() == digest:
+                self._latest = header, self._content_type.model_validate_json(data)
+        return self._latest[1]
+
+
 class PlanFile:
-    """Each slot has one writer. It is overwritten in place, so a full disk cannot delay a flag."""
+    """A file in memory, so that no disk can delay a flag. Each slot has one writer."""
 
-    def __init__(self, file: IO[bytes], slot_index: int = 0) -> None:
-        self._file, self._descriptor, self.slot_index = file, file.fileno(), slot_index
-        self._latest: list[tuple[bytes, ServingPlan | None]] = [(b"", None)] * SLOT_COUNT
-
-    def reserve_space(self) -> None:
-        os.posix_fallocate(self._descriptor, 0, SLOT_COUNT * _SLOT_BYTES)
+    def __init__(self, descriptor: int | None = None, slot_index: int = 0) -> None:
+        """Open the plan file with descriptor, or for None create one, which this object owns."""
+        if descriptor is None:
+            descriptor = os.memfd_create("ringvet-plan")
+            weakref.finalize(self, os.close, descriptor).atexit = False  # Threads still read it.
+            os.ftruncate(descriptor, SLOT_COUNT * _SLOT_BYTES)
+        self.descriptor, self.slot_index = descriptor, slot_index
+        offsets = range(_REGION_BYTES, SLOT_COUNT * _SLOT_BYTES, _SLOT_BYTES)
+        self._plans = [_Region(descriptor, offset, ServingPlan) for offset in offsets]
+        self._parts = [_Region(descriptor, item + _REGION_BYTES, PlannedParts) for item in offsets]
 
     def write_plan(self, plan: ServingPlan) -> None:
-        data = plan.to_bytes()
-        data = _HEADER.pack(blake3(data).digest(), len(data)) + data
-        if _HEARTBEAT.size + len(data) > _SLOT_BYTES:
-            raise OSError(f"a plan with {len(plan.flag_times)} flags exceeds {_SLOT_BYTES} bytes")
-        os.pwrite(self._descriptor, data, self.slot_index * _SLOT_BYTES + _HEARTBEAT.size)
+        self._plans[self.slot_index].write_content(plan)
 
     def read_plan(self) -> ServingPlan | None:
-        """Return the most recent plan that was read whole, or None before the first."""
-        plans = filter(None, map(self._read_slot, range(SLOT_COUNT)))
+        """Return the most recent plan of any slot, or None before the first."""
+        plans = filter(None, (region.read_content() for region in self._plans))
         return max(plans, key=ServingPlan.get_recency, default=None)
 
-    def write_heartbeat(self) -> None:
-        os.pwrite(self._descriptor, _HEARTBEAT.pack(read_clock()), self.slot_index * _SLOT_BYTES)
+    def write_parts(self, parts: Sequence[SharedParts]) -> None:
+        self._parts[self.slot_index].write_content(PlannedParts(items=tuple(parts)))
 
-    def read_heartbeat_time(self) -> float:
-        data = os.pread(self._descriptor, _HEARTBEAT.size, self.slot_index * _SLOT_BYTES)
+    def read_parts(self, slot_index: int) -> Sequence[SharedParts]:
+        content = self._parts[slot_index].read_content()
+        return content.items if content else ()
+
+    def write_heartbeat(self, heartbeat_time: float) -> None:
+        os.pwrite(self.descriptor, _HEARTBEAT.pack(heartbeat_time), self.slot_index * _SLOT_BYTES)
+
+    def read_heartbeat_time(self, slot_index: int | None = None) -> float:
+        """Return the last heartbeat in slot_index, or for None in any slot. 0 is none."""
+        if slot_index is None:
+            return max(map(self.read_heartbeat_time, range(SLOT_COUNT)))
+        data = os.pread(self.descriptor, _HEARTBEAT.size, slot_index * _SLOT_BYTES)
         return float(_HEARTBEAT.unpack(data)[0])
-
-    def _read_slot(self, slot_index: int) -> ServingPlan | None:
-        offset = slot_index * _SLOT_BYTES + _HEARTBEAT.size
-        header = os.pread(self._descriptor, _HEADER.size, offset)
-        if header != self._latest[slot_index][0]:
-            digest, byte_count = _HEADER.unpack(header)
-            data = os.pread(self._descriptor, byte_count, offset + _HEADER.size)
-            if blake3(data).digest() == digest:
-                self._latest[slot_index] = header, ServingPlan.model_validate_json(data)
-        return self._latest[slot_index][1]

@@ -7,6 +7,8 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
+from pydantic import Field
+
 from ringvet.protocol.document import Document
 from ringvet.protocol.model_status import SharedParts
 from ringvet.serving.following.plan import SLOT_COUNT, PlanFile, read_clock
@@ -20,6 +22,7 @@ The other follower polls meanwhile, so this delays no flag."""
 class FollowedExport(Document):
     directory: Path
     parts: SharedParts
+    start_time: float = Field(default_factory=read_clock)
 
 
 class FollowerTask(Document):
@@ -51,8 +54,7 @@ class FollowerProcesses:
 class _FollowerThread(threading.Thread):
     def __init__(self, task: FollowerTask, stopping: threading.Event) -> None:
         super().__init__(name="follower", daemon=True)
-        file = os.fdopen(task.plan_descriptor, "rb", closefd=False)
-        self._plan_file = PlanFile(file, task.slot_index)
+        self._plan_file = PlanFile(task.plan_descriptor)
         self._task, self._stopping = task, stopping
         self._process = self._start_process()
         self.start()
@@ -74,7 +76,8 @@ class _FollowerThread(threading.Thread):
     def run(self) -> None:
         start_time = read_clock()
         while not self._stopping.wait(CHECK_INTERVAL_SECONDS):
-            silent_seconds = read_clock() - max(start_time, self._plan_file.read_heartbeat_time())
+            heartbeat_time = self._plan_file.read_heartbeat_time(self._task.slot_index)
+            silent_seconds = read_clock() - max(start_time, heartbeat_time)
             if self._process.poll() is not None or silent_seconds > HANG_TIMEOUT_SECONDS:
                 self._kill_process()
                 with suppress(OSError):  # The next check tries again.

@@ -3,20 +3,28 @@
 import logging
 import math
 import os
-import tempfile
+import threading
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self
 
 import polars as pl
+import pyarrow
 
+from ringvet.concurrency import Result
 from ringvet.consortium.config import load_bank_config
 from ringvet.model.inference.thresholds import validate_alert_rate
 from ringvet.serving.following.plan import PlanFile
 from ringvet.serving.following.process import FollowerProcesses, FollowerTask
-from ringvet.serving.following.switch import REFRESH_INTERVAL_SECONDS, ModelSwitch, NoModelError
+from ringvet.serving.following.switch import (
+    REFRESH_INTERVAL_SECONDS,
+    ModelSwitch,
+    NoModelError,
+    Selection,
+)
 from ringvet.serving.scorer import Row, Scorer, ScoreResult
 
 PROBLEM_TIMEOUT_SECONDS = 15.0
@@ -33,11 +41,12 @@ class FollowingScorer:
         validate_alert_rate(alert_rate)
         load_bank_config(config_path).load_credentials()
         self.alert_rate, self._pid = alert_rate, os.getpid()
-        plan_file = PlanFile(file := tempfile.TemporaryFile())  # noqa: SIM115
-        plan_file.reserve_space()
+        plan_file = PlanFile()
         self._switch = ModelSwitch(plan_file, alert_rate, _log_event)
         task = FollowerTask(
-            config_path=config_path.absolute(), plan_descriptor=file.fileno(), log_level="warning"
+            config_path=config_path.absolute(),
+            plan_descriptor=plan_file.descriptor,
+            log_level="warning",
         )
         self._follower = FollowerProcesses(task)
         self._finalizer = weakref.finalize(self, _stop_following, self._switch, self._follower)
@@ -60,11 +69,22 @@ class FollowingScorer:
 
     def get_current_scorer(self) -> Scorer:
         """Return the scorer of the current model. It learns of no later flag, so do not keep it."""
+        return self._select_model().get_scorer()
+
+    def _score_with_permitted_model(self, score: Callable[[Scorer], Result]) -> Result:
+        """Call score again if a flag arrives before it returns."""
+        selection = self._select_model()
+        while True:
+            model, result = selection.model, score(selection.get_scorer())
+            if (selection := self._switch.select_model()).may_score(model):
+                return result
+
+    def _select_model(self) -> Selection:
         if not self._finalizer.alive:
             raise NoModelError("the scorer is closed")
         if os.getpid() != self._pid:
             raise NoModelError("a fork copies no thread, so call Scorer.follow in each process")
-        return self._switch.select_model().get_scorer()
+        return self._switch.select_model()
 
     @property
     def model_id(self) -> str:
@@ -81,24 +101,31 @@ class FollowingScorer:
         return math.inf if age_seconds is None else age_seconds
 
     def score_row(self, row: Row, reason_count: int = 0) -> ScoreResult:
-        return self.get_current_scorer().score_row(row, reason_count)
+        return self.score_rows([row], reason_count)[0]
 
-    def score_rows(self, rows: Sequence[Row], reason_count: int = 0) -> list[ScoreResult]:
-        return self.get_current_scorer().score_rows(rows, reason_count)
+    def score_rows(self, rows: Iterable[Row], reason_count: int = 0) -> list[ScoreResult]:
+        rows = list(rows)
+        return self._score_with_permitted_model(lambda item: item.score_rows(rows, reason_count))
 
     def score_frame(
         self, frame: Any, reason_count: int = 0, thread_count: int | None = None
     ) -> pl.DataFrame:
         """Return the result of Scorer.score_frame. One model scores every row."""
-        return self.get_current_scorer().score_frame(frame, reason_count, thread_count)
+        if hasattr(frame, "__arrow_c_stream__") and not hasattr(frame, "columns"):
+            frame = pyarrow.table(frame)  # A stream can be read only once.
+        return self._score_with_permitted_model(
+            lambda item: item.score_frame(frame, reason_count, thread_count)
+        )
 
     def _wait_for_model(self, timeout_seconds: float) -> None:
         start_time = progress_time = time.monotonic()
         while True:
             selection, now = self._switch.select_model(), time.monotonic()
-            problem = self._switch.load_error or selection.plan.problem
-            if selection.model and (
-                self._switch.has_loaded_plan(selection.plan) or self._switch.load_error
+            problem = self._switch.load_error or selection.problem
+            if (
+                selection.model
+                and not selection.is_follower_silent
+                and (self._switch.has_loaded_plan(selection.plan) or self._switch.load_error)
             ):
                 return
             is_loading = selection.plan.model and not self._switch.has_loaded_plan(selection.plan)
@@ -119,4 +146,7 @@ def _stop_following(switch: ModelSwitch, follower: FollowerProcesses) -> None:
 
 def _log_event(event: str, fields: dict[str, str]) -> None:
     level = logging.ERROR if "error" in fields else logging.INFO
-    logging.getLogger("ringvet").log(level, "%s %s", event, fields)
+    level = logging.WARNING if event == "experts_excluded" else level
+    log, arguments = logging.getLogger("ringvet").log, (level, "%s %s", event, fields)
+    with suppress(RuntimeError):  # The application's handler may block, as on a hung disk.
+        threading.Thread(target=log, args=arguments, daemon=True).start()

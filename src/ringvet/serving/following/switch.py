@@ -1,6 +1,7 @@
 """Holds the scorers that a ServingPlan names, and picks the one that may score now."""
 
 import math
+import operator
 import threading
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field, replace
@@ -10,7 +11,13 @@ from ringvet.errors import RingvetError
 from ringvet.model.export import load_model
 from ringvet.serving.flags import get_shared_parts
 from ringvet.serving.following.images import ImageStore
-from ringvet.serving.following.plan import ModelSource, PlanFile, ServingPlan, read_clock
+from ringvet.serving.following.plan import (
+    SILENCE_TIMEOUT_SECONDS,
+    ModelSource,
+    PlanFile,
+    ServingPlan,
+    read_clock,
+)
 from ringvet.serving.scorer import Scorer
 
 REFRESH_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS = 0.05, 2.0
@@ -19,6 +26,9 @@ FLAG_GRACE_SECONDS = 4.5
 while no other model is loaded, so to a backbone that has no fallback."""
 IMAGE_TIMEOUT_SECONDS, IMAGE_TIMEOUT_AFTER_FLAG_SECONDS = 10.0, 0.5
 """How long an image is awaited, after which this process loads the export."""
+SILENCE_PROBLEM = (
+    f"no process has polled the ring for {SILENCE_TIMEOUT_SECONDS} s, so a flag could be missed"
+)
 
 EventReporter = Callable[[str, dict[str, str]], None]
 
@@ -44,6 +54,10 @@ class LoadedModel:
         """Return when its release was last known to be unflagged, or infinity if it still is."""
         return plan.flag_times.get(self.release_key or "", math.inf)
 
+    def list_active_expert_keys(self) -> list[str]:
+        digests = self.scorer.model.expert_digests
+        return [key for key, author in self.expert_authors.items() if author in digests]
+
     def exclude_experts(self, flagged_keys: Container[str]) -> "LoadedModel | None":
         """Return this model without its flagged experts, or None if no part remains."""
         authors = frozenset(v for k, v in self.expert_authors.items() if k in flagged_keys)
@@ -67,10 +81,23 @@ class Selection(NamedTuple):
     plan: ServingPlan
     model: LoadedModel | None
     expiry_time: float
+    is_follower_silent: bool = False
+
+    def may_score(self, model: LoadedModel | None) -> bool:
+        """Return whether a result of model, from an earlier selection, may still be returned."""
+        if model is None or model is self.model:
+            return True
+        keys = model.release_key, *model.list_active_expert_keys()
+        is_flagged = any(key in self.plan.flag_times for key in keys)
+        return not (is_flagged or (self.is_follower_silent and any(keys)))
+
+    @property
+    def problem(self) -> str | None:
+        return SILENCE_PROBLEM if self.is_follower_silent else self.plan.problem
 
     def get_scorer(self) -> Scorer:
         if self.model is None:
-            cause = self.plan.problem or "it is flagged or not yet loaded, or the ring is silent"
+            cause = self.problem or "it is flagged or not yet loaded, or the ring is silent"
             raise NoModelError(f"no model may score: {cause}")
         return self.model.scorer
 
@@ -107,6 +134,7 @@ class ModelSwitch:
         self._plan_file, self._alert_rate, self._report_event = plan_file, alert_rate, report_event
         self._model: LoadedModel | None = None
         self._fallback: LoadedModel | None = None
+        self._local_model: LoadedModel | None = None
         self._selection = Selection(ServingPlan(), None, -math.inf)
         self._images, self._request_times = images, dict[ModelSource, float]()
         self._stopping = threading.Event()
@@ -120,23 +148,38 @@ class ModelSwitch:
     def select_model(self) -> Selection:
         selection = self._selection  # A delayed thread may overwrite it with an expired one.
         if (now := read_clock()) > selection.expiry_time:
-            plan = self._plan_file.read_plan() or selection.plan
-            model = self._choose_model(plan, now)
-            if model and model.exclusion and model is not selection.model:
+            # In this order, so that the plan is at least as new as the heartbeat.
+            silent_seconds = now - self._plan_file.read_heartbeat_time()
+            plan, previous = self._plan_file.read_plan() or selection.plan, selection
+            is_silent = plan.requires_heartbeat and silent_seconds > SILENCE_TIMEOUT_SECONDS
+            model = self._choose_model(plan, now, is_silent)
+            self._selection = selection = Selection(
+                plan, model, now + REFRESH_INTERVAL_SECONDS, is_silent
+            )
+            if is_silent and self._model and not previous.is_follower_silent:
+                self._report_event("followers_silent", {"error": SILENCE_PROBLEM})
+            if model and model.exclusion and model is not previous.model:
                 self._report_event("experts_excluded", model.exclusion)
-            self._selection = selection = Selection(plan, model, now + REFRESH_INTERVAL_SECONDS)
         return selection
 
     def has_loaded_plan(self, plan: ServingPlan) -> bool:
-        pairs = (plan.model, self._model), (plan.fallback, self._fallback)
+        pairs = zip(plan.list_sources(), self._list_models(), strict=True)
         return all(not source or (loaded and loaded.source == source) for source, loaded in pairs)
+
+    def _list_models(self) -> tuple[LoadedModel | None, ...]:
+        """Return them in the order of ServingPlan.list_sources."""
+        return self._fallback, self._model, self._local_model
 
     def load_planned_models(self) -> None:
         """Load the fallback first, since it is small. A failure leaves its predecessor loaded."""
         previous_error, errors = self.load_error, list[str]()
-        previous_models = self._model, self._fallback
+        previous_models = self._list_models()
 
-        def try_source(source: ModelSource, predecessor: LoadedModel | None) -> LoadedModel | None:
+        def try_source(
+            source: ModelSource | None, predecessor: LoadedModel | None, is_required: bool
+        ) -> LoadedModel | None:
+            if source is None:
+                return predecessor if is_required else None
             try:
                 return self._load_model(source) or predecessor
             except Exception as error:  # The loader must survive any export.
@@ -144,11 +187,13 @@ class ModelSwitch:
                 return predecessor
 
         if plan := self._plan_file.read_plan():
-            self._fallback = try_source(plan.fallback, self._fallback) if plan.fallback else None
+            # A plan without a model, as for an unreadable store, unloads nothing.
+            self._fallback = try_source(plan.fallback, self._fallback, plan.model is None)
             # A flag may have arrived meanwhile.
             plan = self._plan_file.read_plan() or plan
-            self._model = try_source(plan.model, self._model) if plan.model else self._model
-        if previous_models[0] is not self._model or previous_models[1] is not self._fallback:
+            self._model = try_source(plan.model, self._model, True)
+            self._local_model = try_source(plan.local_model, self._local_model, plan.model is None)
+        if any(map(operator.is_not, previous_models, self._list_models())):
             self._selection = self._selection._replace(expiry_time=-math.inf)
         self.load_error = errors[0] if errors else None
         if self.load_error not in (None, previous_error):
@@ -164,7 +209,7 @@ class ModelSwitch:
         return now < self._request_times.setdefault(source, now) + timeout_seconds
 
     def _load_model(self, source: ModelSource) -> LoadedModel | None:
-        for loaded in (self._model, self._fallback):
+        for loaded in self._list_models():
             if loaded and loaded.source == source:
                 return loaded
         if self._is_image_awaited(source):
@@ -181,17 +226,26 @@ class ModelSwitch:
         ):
             self.load_planned_models()
 
-    def _choose_model(self, plan: ServingPlan, now: float) -> LoadedModel | None:
+    def _choose_model(self, plan: ServingPlan, now: float, is_silent: bool) -> LoadedModel | None:
         """Return the first model without a flagged release, or else one in its grace period."""
-        age = math.inf if plan.confirmation_time is None else now - plan.confirmation_time
-        is_stale = plan.max_age_seconds is not None and age > plan.max_age_seconds
-        flag_times = [
-            (model, model.get_flag_time(plan))
-            for model in (self._model, self._fallback)
-            if model and not (is_stale and model.has_backbone)
-        ]
+        models = [model for model in (self._model, self._fallback, self._local_model) if model]
+        if is_silent or _is_knowledge_stale(plan, now):
+            models = [model for model in models if not model.has_backbone]
+        if is_silent:
+            models.reverse()  # Only _local_model is calibrated without the experts.
         for limit in (math.inf, now - FLAG_GRACE_SECONDS):
-            for model, flag_time in flag_times:
-                if flag_time >= limit:
-                    return model.exclude_experts(plan.flag_times) if plan.flag_times else model
+            for model in models:
+                if model.get_flag_time(plan) >= limit:
+                    keys = model.expert_authors if is_silent else plan.flag_times
+                    reduced = model.exclude_experts(keys) if keys else model
+                    return None if plan.is_fixed and reduced is not model else reduced
         return None
+
+
+def _is_knowledge_stale(plan: ServingPlan, now: float) -> bool:
+    if plan.max_age_seconds is None:
+        return False
+    start_time = plan.start_time if plan.confirmation_time is None else plan.confirmation_time
+    # A member that the ring refuses learns of no flag, so it gets only the time of one.
+    max_age_seconds = min(plan.max_age_seconds, FLAG_GRACE_SECONDS if plan.is_refused else math.inf)
+    return start_time is None or now - start_time > max_age_seconds

@@ -13,6 +13,7 @@ import uvicorn
 from ringvet.serving.server.http_protocol import REQUEST_TIMEOUT_SECONDS, BoundedHttpProtocol
 
 DEFERRAL_SECONDS, ERROR_PAUSE_SECONDS, TLS_SHUTDOWN_TIMEOUT_SECONDS = 0.002, 0.1, 1.0
+HEARTBEAT_INTERVAL_SECONDS = 1.0
 TOLERATED_RATIO, FORCED_ACCEPT_COUNT = 1.1, 4
 
 
@@ -26,16 +27,23 @@ class BalancedServer(uvicorn.Server):
         connection_counts: MutableSequence[float],
         index: int,
         count_refusal: Callable[[], None],
+        send_heartbeat: Callable[[], None],
     ) -> None:
         super().__init__(config)
         self._listener, self._counts, self._index = listener, connection_counts, index
-        self._count_refusal = count_refusal
+        self._count_refusal, self._send_heartbeat = count_refusal, send_heartbeat
         self._handshakes: set[asyncio.Task[None]] = set()
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup(sockets=[])
         self._listener.setblocking(False)
         self._resume_accepting()
+        self._repeat_heartbeat()
+
+    def _repeat_heartbeat(self) -> None:
+        """uvicorn's callback_notify uses the wall clock, and stops if that is set back."""
+        self._send_heartbeat()
+        asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_SECONDS, self._repeat_heartbeat)
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
         asyncio.get_running_loop().remove_reader(self._listener)

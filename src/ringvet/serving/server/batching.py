@@ -47,7 +47,7 @@ class _Batch:
         self, switch: ModelSwitch, requests: Sequence[ScoreRequest], allow_slow_path: bool
     ) -> None:
         selection = switch.select_model()
-        self._scorer = selection.get_scorer()
+        self.model, self._scorer = selection.model, selection.get_scorer()
         rows = list(chain.from_iterable(request.rows for request in requests))
         self._rows = self._scorer.encoder.encode_rows(rows, allow_slow_path)
         scores, threshold = self._scorer.compute_scores(self._rows), self._scorer.threshold
@@ -138,7 +138,7 @@ class RequestBatcher:
         for index, (request, response) in enumerate(zip(requests, batch.responses, strict=True)):
             self._samples.send_body(request.body)
             if index in batch.unexplained_rows:
-                self._answer_later(request, self._add_reasons(batch, index, request.start_time))
+                self._answer_later(request, self._add_reasons(batch, index, request))
             elif not request.future.done():
                 request.future.set_result(response)
                 start_times.append(request.start_time)
@@ -156,9 +156,12 @@ class RequestBatcher:
         self._tasks.add(task := asyncio.create_task(answer_request()))
         task.add_done_callback(self._tasks.discard)
 
-    async def _add_reasons(self, batch: _Batch, index: int, start_time: float) -> ScoreResponse:
+    async def _add_reasons(self, batch: _Batch, index: int, request: _Request) -> ScoreResponse:
         await self._reason_thread.run(batch.add_reasons, [index])
-        self._count_responses([start_time], [batch.responses[index]])
+        if not self._switch.select_model().may_score(batch.model):
+            thread = self._reason_thread
+            return await self._score_on_thread(thread, request.body, request.start_time)
+        self._count_responses([request.start_time], [batch.responses[index]])
         return batch.responses[index]
 
     async def _score_unusual_request(self, request: _Request, table_key: Hashable) -> ScoreResponse:
@@ -175,15 +178,17 @@ class RequestBatcher:
     async def _score_on_thread(
         self, thread: ComputeThread, body: bytearray, start_time: float
     ) -> ScoreResponse:
-        def score_alone() -> ScoreResponse:
+        def score_alone() -> _Batch:
             decoded = decode_request(body)
             (batch := _Batch(self._switch, [decoded], allow_slow_path=True)).add_reasons([0])
             self._samples.send_rows(decoded.rows)
-            return batch.responses[0]
+            return batch
 
-        response = await thread.run(score_alone)
-        self._count_responses([start_time], [response])
-        return response
+        batch = await thread.run(score_alone)
+        while not self._switch.select_model().may_score(batch.model):  # A flag arrived meanwhile.
+            batch = await thread.run(score_alone)
+        self._count_responses([start_time], batch.responses)
+        return batch.responses[0]
 
     def _count_responses(self, start_times: list[float], responses: list[ScoreResponse]) -> None:
         now, alerts = time.perf_counter(), [x.is_alert for item in responses for x in item.results]

@@ -16,7 +16,7 @@ def write_images(
     while True:
         send_heartbeat()
         plan = plan_file.read_plan() or ServingPlan()
-        sources = list(filter(None, (plan.fallback, plan.model)))
+        sources = list(filter(None, plan.list_sources()))
         if source := next((item for item in sources if not images.has_image(item)), None):
             images.delete_other_images(sources)
             model = None

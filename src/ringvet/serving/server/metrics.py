@@ -85,7 +85,7 @@ class WorkerMetrics:
         gauges = GaugeSet()
         gauges.set_value("model_ready", "1 if a model may score.", model is not None)
         gauges.set_value(
-            "follower_problem", "1 if the ring or an assembly fails.", bool(plan.problem)
+            "follower_problem", "1 if the ring or an assembly fails.", bool(selection.problem)
         )
         if age_seconds is not None or plan.problem or plan.max_age_seconds:
             description = "For how long a flag could have gone unnoticed."

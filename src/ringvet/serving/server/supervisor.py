@@ -8,6 +8,8 @@ import ctypes
 import math
 import multiprocessing
 import multiprocessing.forkserver
+import multiprocessing.reduction
+import multiprocessing.util
 import os
 import signal
 import socket
@@ -20,11 +22,12 @@ from dataclasses import dataclass
 from multiprocessing.process import BaseProcess
 from multiprocessing.sharedctypes import RawArray, RawValue
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
 import structlog
 
 from ringvet.errors import RingvetError
+from ringvet.logs import log_in_background
 from ringvet.serving.following.plan import ModelSource, PlanFile, ServingPlan, read_clock
 from ringvet.serving.following.process import FollowedExport, FollowerProcesses, FollowerTask
 from ringvet.serving.server.options import ServerOptions
@@ -33,7 +36,7 @@ from ringvet.storage.locks import try_lock_directory
 
 logger = structlog.get_logger()
 
-PLAN_FILE, LOADER_NAME, MONITOR_NAME = "plan", "loader", "monitor"
+LOADER_NAME, MONITOR_NAME = "loader", "monitor"
 LOAD_FAILURE_EXIT_CODE = 3
 CHECK_INTERVAL_SECONDS, MIN_RESTART_INTERVAL_SECONDS = 0.05, 1.0
 HANG_TIMEOUT_SECONDS, START_TIMEOUT_SECONDS = 15.0, 600.0
@@ -45,6 +48,22 @@ class ServerFailedError(RingvetError):
     """No worker could start."""
 
 
+class InheritedDescriptor:
+    """A descriptor that multiprocessing passes to a child, as it does with a socket."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+
+    def __getstate__(self) -> Any:
+        return multiprocessing.reduction.DupFd(self._descriptor)
+
+    def __setstate__(self, duplicate: Any) -> None:
+        self._descriptor = duplicate.detach()
+
+    def fileno(self) -> int:
+        return self._descriptor
+
+
 @dataclass(frozen=True)
 class ChildSetup:
     name: str
@@ -52,6 +71,7 @@ class ChildSetup:
     options: ServerOptions
     token: bytes | None
     directory: Path
+    plan_descriptor: InheritedDescriptor
     listener: socket.socket | None
     """None for the loader and the monitor."""
     sample_socket: socket.socket
@@ -69,16 +89,16 @@ def _run_child(setup: ChildSetup) -> None:
 
 class _Child:
     def __init__(self, setup: ChildSetup) -> None:
-        self.setup = setup
-        self._start_process()
+        self.setup, self.start_error = setup, ""
+        self.process = self._start_process()
 
-    def _start_process(self) -> None:
+    def _start_process(self) -> BaseProcess:
+        self._start_time = read_clock()
         self.setup.heartbeat_time.value = 0
         self.setup.connection_counts[self.setup.index] = math.inf
         context = multiprocessing.get_context("forkserver")
-        self.process: BaseProcess = context.Process(target=_run_child, args=[self.setup])
-        self.process.start()
-        self._start_time = read_clock()
+        (process := context.Process(target=_run_child, args=[self.setup])).start()
+        return process
 
     def replace_if_failed(self) -> None:
         now, heartbeat_time = read_clock(), self.setup.heartbeat_time.value
@@ -88,9 +108,16 @@ class _Child:
             self.process.kill()
         exit_code = self.process.exitcode
         if exit_code is not None and now > self._start_time + MIN_RESTART_INTERVAL_SECONDS:
+            try:
+                process = self._start_process()
+            except (OSError, EOFError) as error:  # The next check tries again.
+                if not self.start_error:
+                    logger.error("process_start_failed", name=self.setup.name, error=repr(error))
+                self.start_error = repr(error)
+                return
             logger.error("process_replaced", name=self.setup.name, exit_code=exit_code)
             self.process.close()
-            self._start_process()
+            self.process, self.start_error = process, ""
 
 
 def stop_children(children: Sequence[_Child]) -> None:
@@ -115,14 +142,13 @@ class ScoringServer:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(signal_number, lambda *_: stopping.set())
         with ExitStack() as stack:
-            plan_file = PlanFile(
-                file := stack.enter_context((self.directory / PLAN_FILE).open("w+b"))
-            )
-            plan_file.reserve_space()
+            stack.enter_context(log_in_background("server"))
+            stack.callback(logger.info, "stopped")
+            plan_file = PlanFile()
             if config_path:
                 task = FollowerTask(
                     config_path=config_path.absolute(),
-                    plan_descriptor=file.fileno(),
+                    plan_descriptor=plan_file.descriptor,
                     log_level="info",
                     export=export,
                 )
@@ -133,11 +159,10 @@ class ScoringServer:
                 time.sleep(CHECK_INTERVAL_SECONDS)
                 if stopping.is_set():
                     return
-            self._supervise_children(stack.enter_context(self._run_children()), stopping)
-        logger.info("stopped")
+            self._supervise_children(stack.enter_context(self._run_children(plan_file)), stopping)
 
     @contextmanager
-    def _run_children(self) -> Iterator[list[_Child]]:
+    def _run_children(self, plan_file: PlanFile) -> Iterator[list[_Child]]:
         options, token, children = self._options, self._options.load_token(), []
         sender, receiver = create_sample_sockets()
         roles: list[tuple[str, socket.socket | None, socket.socket]] = [
@@ -155,6 +180,7 @@ class ScoringServer:
                     options,
                     token,
                     self.directory,
+                    InheritedDescriptor(plan_file.descriptor),
                     listener,
                     sample_socket,
                     heartbeat_time,
@@ -177,6 +203,8 @@ class ScoringServer:
                     print(f"Serving on {scheme}://{self._options.bind_address}/", flush=True)
             for child in children:
                 child.replace_if_failed()
+            if all(child.start_error for child in workers):
+                raise ServerFailedError(f"no worker is left or starts: {workers[0].start_error}")
             time.sleep(CHECK_INTERVAL_SECONDS)
 
 
@@ -187,6 +215,7 @@ def open_server(options: ServerOptions) -> Iterator[ScoringServer]:
         options.create_listener() as listener,
         tempfile.TemporaryDirectory(prefix="ringvet-serve-") as directory,
         try_lock_directory(Path(directory)),  # Also keeps systemd from deleting its old files.
+        try_lock_directory(Path(multiprocessing.util.get_temp_dir())),  # The fork server's socket.
     ):
         os.environ["PROMETHEUS_MULTIPROC_DIR"] = directory
         # Each worker is one core's work, and idle thread pools spin.

@@ -18,7 +18,7 @@ import numba
 import structlog
 import uvicorn
 
-from ringvet.logs import configure_logging
+from ringvet.logs import log_in_background
 from ringvet.serving.following.images import ImageStore
 from ringvet.serving.following.plan import PlanFile, read_clock
 from ringvet.serving.following.switch import REFRESH_INTERVAL_SECONDS, ModelSwitch
@@ -34,7 +34,6 @@ from ringvet.serving.server.supervisor import (
     LOAD_FAILURE_EXIT_CODE,
     LOADER_NAME,
     MONITOR_NAME,
-    PLAN_FILE,
     SHUTDOWN_TIMEOUT_SECONDS,
     ChildSetup,
 )
@@ -53,15 +52,16 @@ numba.njit(lambda: 0)()
 
 
 def run_child(setup: ChildSetup) -> None:
-    configure_logging(setup.name)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The supervisor stops its children.
     if setup.name == MONITOR_NAME:
         fork_idle_process()
+    with log_in_background(setup.name):
+        _run_role(setup)
+
+
+def _run_role(setup: ChildSetup) -> None:
     threading.Thread(target=_exit_with_supervisor, args=[setup.directory], daemon=True).start()
-    plan_file, images = (
-        PlanFile((setup.directory / PLAN_FILE).open("rb")),
-        ImageStore(setup.directory),
-    )
+    plan_file, images = PlanFile(setup.plan_descriptor.fileno()), ImageStore(setup.directory)
     alert_rate = setup.options.alert_rate
 
     def send_heartbeat() -> None:
@@ -96,13 +96,11 @@ def _serve_requests(
     while not (switch.load_error or switch.has_loaded_plan(switch.select_model().plan)):
         time.sleep(REFRESH_INTERVAL_SECONDS)
         switch.load_planned_models()
-    if switch.load_error and not switch.select_model().model:
+    selection = switch.select_model()
+    if switch.load_error and not (selection.model or selection.is_follower_silent):
         sys.exit(LOAD_FAILURE_EXIT_CODE)  # The other workers take its share of the connections.
     switch.start_loader()
     gc.freeze()  # A full collection of the imported modules would take tens of milliseconds.
-
-    async def notify_supervisor() -> None:
-        send_heartbeat()
 
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     allocate_metric_files(setup.directory)
@@ -120,14 +118,17 @@ def _serve_requests(
         server_header=False,
         timeout_keep_alive=KEEP_ALIVE_SECONDS,
         timeout_graceful_shutdown=SHUTDOWN_TIMEOUT_SECONDS,
-        timeout_notify=0,
-        callback_notify=notify_supervisor,
         ssl_context_factory=(lambda *_: tls_context) if tls_context else None,
     )
     request_short_slice()
     logger.info("worker_started", pid=os.getpid())
     BalancedServer(
-        config, listener, setup.connection_counts, setup.index, metrics.get_request_counter(503).inc
+        config,
+        listener,
+        setup.connection_counts,
+        setup.index,
+        metrics.get_request_counter(503).inc,
+        send_heartbeat,
     ).run()
 
 
