@@ -7,6 +7,7 @@ import polars as pl
 from ringvet.bank.pruned_end_layers import EndLayerBackups
 from ringvet.bank.rows.bank_rows import load_bank_rows
 from ringvet.bank.rows.configured_files import list_configured_files
+from ringvet.bank.rows.erased_keys import ERASED_KEY_FILE, read_erased_keys
 from ringvet.bank.rows.history import History
 from ringvet.bank.rows.importing import import_file
 from ringvet.bank.rows.labels import IS_FRAUD, IS_PENDING, describe_label_delay
@@ -25,17 +26,27 @@ _SUBJECT = "stored rows"
 
 
 def check_stored_rows(config: BankConfig) -> Iterator[DoctorFinding]:
-    """Yield a finding for each damaged batch, and each file whose rows the bank does not use."""
+    """Yield a finding for each damaged batch, and for files or rows that the bank does not use."""
     try:
         schema = load_bank_settings(config).data_schema
         manifest = load_manifest(config.state_directory) or Manifest()
-        history = History.load(get_row_directory(config.state_directory), manifest.batches)
+        directory = get_row_directory(config.state_directory)
+        history = History.load(directory, schema, manifest.batches)
         for batch in history.damaged_batches:
             message = (
                 f"batch {batch.number}, from {batch.source_name}, is damaged and not used. Restore "
                 "a bank backup, or import that file again."
             )
             yield DoctorFinding.fail(_SUBJECT, "batch_damaged", message)
+        if read_erased_keys(directory) is None:
+            message = (
+                f"{directory / ERASED_KEY_FILE} is damaged, so expired rows may return. Restore a "
+                "bank backup."
+            )
+            yield DoctorFinding.fail(_SUBJECT, "batch_damaged", message)
+        for notice in manifest.notices:
+            for text in notice.messages:
+                yield DoctorFinding.warn(_SUBJECT, "data_ignored", f"{notice.source_name}: {text}")
         if config.input.id_columns and not (
             manifest.batches or list_configured_files(config, schema)
         ):

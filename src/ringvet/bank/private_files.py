@@ -19,11 +19,12 @@ _DIGEST_LENGTH = 64
 _HEADER_KEY = "header"
 
 
-def encode_private_file(header: Document, **values: NDArray[Any] | bytes | None) -> bytes:
+def encode_private_file(header: Document | bytes, **values: NDArray[Any] | bytes | None) -> bytes:
     """Bytes are stored as an array of uint8, and a value of None is left out."""
+    header_bytes = header if isinstance(header, bytes) else header.to_bytes()
     arrays = {
         name: np.frombuffer(value, np.uint8) if isinstance(value, bytes) else value.copy("C")
-        for name, value in (values | {_HEADER_KEY: header.to_bytes()}).items()
+        for name, value in (values | {_HEADER_KEY: header_bytes}).items()
         if value is not None
     }
     data = safetensors.numpy.save(arrays)

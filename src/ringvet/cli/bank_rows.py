@@ -57,6 +57,8 @@ def open_bank_store(config_path: Path | None) -> "Iterator[RowStore]":
 
 def describe_result(result: "ImportResult") -> str:
     batch = result.batch
+    if result.is_redelivery and result.changed_count:
+        return f"batch {batch.number}: added columns filled in {result.changed_count:,} rows"
     if result.is_redelivery:
         state = "was withdrawn" if batch.is_withdrawn else "has its content"
         return f"batch {batch.number} {state}, so nothing changed. --force applies it again."
@@ -65,7 +67,9 @@ def describe_result(result: "ImportResult") -> str:
     else:
         counts = f"{result.changed_count:,} labels, {result.new_count:,} more for ids without a row"
     if result.unchanged_count:
-        counts += f", {result.unchanged_count:,} ignored as imported or deleted before"
+        counts += f", {result.unchanged_count:,} unchanged"
+    if result.ignored_count:
+        counts += f", {result.ignored_count:,} ignored"
     reasons = "".join(f"\n  although {reason}" for reason in result.waived_reasons)
     return f"batch {batch.number}: {counts}{reasons}"
 
@@ -90,13 +94,8 @@ def import_files(
             result = import_file(store, ImportRequest(path, kind, options, is_confirmed, is_forced))
             store.commit()
             print(f"{path}: {describe_result(result)}", flush=True)
-            for warning in result.warnings:
+            for warning in (*result.warnings, *result.notices):
                 print_warning(f"{path}: {warning}")
-            if kind == "labels" and result.new_count and not result.changed_count:
-                print_warning(
-                    f"no id in {path} is that of a stored row. The labels apply once their rows "
-                    "are imported; if those are, check that both files write ids alike."
-                )
 
 
 @app.command("import")
@@ -133,6 +132,7 @@ def delete_rows(paths: FilesArgument, config: ConfigOption = None) -> None:
         for path in paths:
             result = removal.delete_rows(store, path)
             store.commit()
+            store.remove_unused_files()
             removal.remove_encoded_rows(store.config.state_directory)
             print(
                 f"{path}: batch {result.batch.number}: {result.changed_count:,} rows erased, "
@@ -181,7 +181,9 @@ def confirm_data(config: ConfigOption = None) -> None:
     def print_result(result: "ImportResult") -> None:
         if result.waived_reasons:
             results.append(result)
-            print(f"{result.batch.source_name}: {describe_result(result)}")
+            print(f"{result.source_name}: {describe_result(result)}")
+        for notice in result.notices:
+            print_warning(f"{result.source_name}: {notice}")
 
     schema = load_bank_settings(bank).data_schema
     import_configured_files(bank, schema, print_result, is_confirmed=True)

@@ -1,61 +1,66 @@
-"""Gives stored rows their values of the columns that amendments added.
+"""The values of the columns that amendments added.
 
-A row's identity and its versions depend on the founding columns alone. So a file that repeats
-stored rows with a further column corrects nothing, and these values are filled in instead.
+A row's identity and its versions depend on the founding columns alone. A file that repeats a
+version with other added values is stored as a further event of that version.
 """
 
-from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import polars as pl
+from blake3 import blake3
 
 from ringvet.bank.rows import batch_files
-from ringvet.bank.rows.history import IS_ROW, KEY, is_in
-from ringvet.bank.rows.manifest import Batch
-from ringvet.bank.rows.source_files import ParsedFile
-from ringvet.bank.rows.store import RowStore
+from ringvet.bank.rows.hashing import compute_value_words, normalize_codes
+from ringvet.data.schema import Schema
 
-_VERSION_NAMES = ["key", "value_hash"]
+_WORD_MULTIPLIER = np.uint64(0x9E37_79B9_7F4A_7C15)
 
 
-def fill_added_values(store: RowStore, parsed: ParsedFile, is_correction: bool) -> None:
-    """Copy parsed's added values to the stored rows that have its ids and founding values.
+def list_added_names(directory: Path, values_digest: str | None, schema: Schema) -> list[str]:
+    """Return the added columns of a file of values. schema may lack some, as after a restore."""
+    if values_digest is None:
+        return []
+    names = pl.read_parquet_schema(batch_files.get_file_path(directory, values_digest))
+    required_names = set(schema.required_source_names)
+    return [name for name in names if name not in required_names]
 
-    An empty value removes none, and another replaces a stored value only with is_correction.
+
+def read_added_values(directory: Path, values_digest: str | None, schema: Schema) -> pl.DataFrame:
+    """The result has no rows if the file has no added column."""
+    if not (values_digest and (names := list_added_names(directory, values_digest, schema))):
+        return pl.DataFrame()
+    path = batch_files.get_file_path(directory, values_digest)
+    return pl.read_parquet(path, columns=names, glob=False)
+
+
+def hash_added_values(values: pl.DataFrame, row_count: int) -> pl.Series:
+    """Return a hash for each row, on which empty columns have no effect. It is 0 if all are."""
+    hashes = np.zeros(row_count, np.uint64)
+    for column, words in zip(values, compute_value_words(values).T, strict=True):
+        seed = np.frombuffer(blake3(column.name.encode()).digest(8), "<u8")
+        mixed = (words + seed) * _WORD_MULTIPLIER
+        mixed = (mixed ^ mixed >> np.uint64(32)) * _WORD_MULTIPLIER
+        hashes += mixed * column.is_not_null().to_numpy()
+    return pl.Series("added_hash", (hashes >> np.uint64(32)).astype(np.uint32))
+
+
+def resolve_added_values(
+    versions: pl.Series, is_forced: pl.Series, values: pl.DataFrame, schema: Schema
+) -> pl.DataFrame:
+    """Return the current values of each item of versions.
+
+    The arguments describe events in their order. In each column, an empty value removes none, and
+    a value that the version had before applies only if it is forced.
     """
-    if not (names := list(store.schema.optional_source_names)) or not parsed.values_digest:
-        return
-    path = batch_files.get_file_path(store.directory, parsed.values_digest)
-    values = pl.read_parquet(path, columns=names, glob=False)
-    has_value = values.select(pl.any_horizontal(pl.all().is_not_null())).to_series()
-    versions = parsed.index.select(_VERSION_NAMES).with_row_index().filter(has_value)
-    versions, history = versions.unique("key", keep="last"), store.history
-    known = history.events.filter(IS_ROW & is_in(KEY, versions["key"]))
-    for offset in known["batch"].unique():
-        batch, stored = history.batches[offset], history.events.filter(batch=offset)
-        indexes = stored.join(versions, _VERSION_NAMES, "left", maintain_order="left")["index"]
-        _fill_batch(store, batch, values.select(pl.all().gather(indexes)), is_correction)
-
-
-def _fill_batch(store: RowStore, batch: Batch, values: pl.DataFrame, is_correction: bool) -> None:
-    """values has one row for each row of batch."""
-    digest = batch.values_digest
-    assert digest is not None
-    path = batch_files.get_file_path(store.directory, digest)
-    stored_names = [name for name in values.columns if name in pl.read_parquet_schema(path)]
-    stored = values.clear(values.height)
-    if stored_names:
-        stored = stored.with_columns(pl.read_parquet(path, columns=stored_names, glob=False))
-    first, second = (values, stored) if is_correction else (stored, values)
-    filled = pl.DataFrame([item.fill_null(second[item.name]) for item in first])
-    if filled.equals(stored):
-        return
-
-    def iterate_frames() -> Iterator[pl.DataFrame]:
-        start, mask = 0, np.ones(batch.row_count, np.bool_)
-        for frame in batch_files.iterate_values(store.directory, digest, mask):
-            yield frame.with_columns(filled.slice(start, frame.height))
-            start += frame.height
-
-    update = {"values_digest": batch_files.write_frames(store.directory, iterate_frames())}
-    store.add_batch(batch.model_copy(update=update), batch)
+    version, result = pl.col("version"), pl.DataFrame({"version": versions})
+    words = compute_value_words(normalize_codes(values, schema)).T
+    columns = []
+    for column, column_words in zip(values, words, strict=True):
+        events = result.with_row_index().with_columns(word=column_words, is_forced=is_forced)
+        events = events.filter(column.is_not_null())
+        is_new = version.xor(pl.col("word").cast(pl.UInt64)).is_first_distinct()
+        events = events.filter(pl.col("is_forced") | is_new).filter(version.is_last_distinct())
+        indexes = result.join(events, "version", "left", maintain_order="left")["index"]
+        columns.append(column.gather(indexes))
+    return pl.DataFrame(columns)

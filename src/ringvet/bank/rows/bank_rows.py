@@ -11,6 +11,7 @@ import structlog
 from numpy.typing import NDArray
 
 from ringvet.bank.rows.control_rows import mask_suspect_rows
+from ringvet.bank.rows.erased_keys import load_erased_keys
 from ringvet.bank.rows.history import IS_ROW, KEY, History, resolve_rows
 from ringvet.bank.rows.labels import IS_FRAUD, IS_PENDING, classify_rows, mask_superseded_rows
 from ringvet.bank.rows.manifest import (
@@ -59,6 +60,11 @@ class BankRows:
     def summary(self) -> DataSummary:
         assert self.manifest.summary is not None
         return self.manifest.summary
+
+    @cached_property
+    def expired_keys(self) -> pl.Series:
+        """The keys of the rows that retention_days has erased. 0.5.0 kept none."""
+        return load_erased_keys(self.history.directory).filter("is_expired")["key"]
 
     def iterate_values(self) -> Iterator[pl.DataFrame]:
         """Yield the typed source columns of the rows of index, or raise StaleRowsError."""
@@ -121,8 +127,9 @@ class BankRows:
 
     @cached_property
     def _batch_numbers(self) -> pl.Series:
-        """For each row of index, the number of the newest batch with its values or its label."""
-        numbers = pl.Series([batch.number for batch in self.history.batches], dtype=pl.UInt32)
+        """For each row of index, the newest claimed_revision of the batches that have it."""
+        revisions = [batch.claimed_revision for batch in self.history.batches]
+        numbers = pl.Series(revisions, dtype=pl.UInt32)
         events = self.history.events
         result = numbers.gather(self.index["batch"]).alias("batch_number")
         if events.height == self.index.height:
@@ -144,7 +151,7 @@ def load_bank_rows(config: BankConfig, schema: Schema) -> BankRows | None:
     """Return None if no intact rows are stored. A damaged batch is logged and left out."""
     directory = get_row_directory(config.state_directory)
     while manifest := load_manifest(config.state_directory):
-        history = History.load(directory, manifest.batches)
+        history = History.load(directory, schema, manifest.batches)
         # An import deletes the files that it has replaced.
         if not history.damaged_batches or load_manifest(config.state_directory) == manifest:
             break

@@ -3,8 +3,14 @@
 The index has one row of INDEX_SCHEMA for each row, label or deleted id. The values, which only a
 batch of rows has, are the typed source columns in the same order. The repeats list the file's other
 rows, which an earlier batch has.
+
+An index in memory also has label_verdict: true for a replaced label that a file of rows brings
+back, false for a label that a file of labels does not bring back, and otherwise null. 0.5.0 accepts
+no further column, so the file has the verdicts in its metadata, and null for each ignored label.
 """
 
+import base64
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -26,11 +32,14 @@ INDEX_SCHEMA = pl.Schema(
         "split_hash": pl.UInt64,
         "unix_seconds": pl.Int64,
         "version_id": pl.Int64,
+        "label_verdict": pl.Boolean,
     }
 )
 FILE_PATTERN = "*.parquet"
 _STAGED_FILE = "staged.parquet"
 _CHUNK_BYTES = 1 << 20
+_VERDICT_KEY = "label_verdicts"
+_IGNORED_ZERO, _IGNORED_ONE, _APPLIED = 1, 2, 3
 
 
 def get_file_path(directory: Path, digest: str) -> Path:
@@ -53,7 +62,11 @@ def is_file_intact(directory: Path, digest: str) -> bool:
 
 
 def write_frames(
-    directory: Path, frames: Iterable[pl.DataFrame], compression: str = "zstd", **options: object
+    directory: Path,
+    frames: Iterable[pl.DataFrame],
+    compression: str = "zstd",
+    metadata: dict[str, str] | None = None,
+    **options: object,
 ) -> str:
     """Store one or more frames as the row groups of a file, and return its digest.
 
@@ -73,21 +86,37 @@ def write_frames(
                 )
             )
             writer.write_table(table)
+        if writer and metadata:
+            writer.add_key_value_metadata(metadata)
     path.replace(get_file_path(directory, digest := compute_file_digest(path)))
     return digest
 
 
 def write_index(directory: Path, index: pl.DataFrame) -> str:
+    index, metadata = complete_index(index), {}
+    if index["label_verdict"].count():
+        verdict, label = pl.col("label_verdict"), pl.col("label")
+        code = pl.when(verdict).then(_APPLIED).when(~verdict).then(_IGNORED_ZERO + label)
+        codes = index.select(code.fill_null(0).cast(pl.Int8)).to_series().to_numpy()
+        metadata[_VERDICT_KEY] = base64.b64encode(zlib.compress(codes.tobytes())).decode()
+        index = index.with_columns(label=pl.when(verdict.fill_null(True)).then(label))
     # Hashes do not compress.
-    return write_frames(directory, [complete_index(index)], "none", use_dictionary=False)
+    frames = [index.drop("label_verdict")]
+    return write_frames(directory, frames, "none", metadata, use_dictionary=False)
 
 
 def write_repeats(directory: Path, rows: pl.DataFrame) -> str | None:
     if rows.is_empty():
         return None
-    frame = rows.select("version_id", "label").sort("version_id")
+    frame = rows.select("version_id", "label", "added_hash").sort("version_id")
     encodings = {"version_id": "DELTA_BINARY_PACKED"}
     return write_frames(directory, [frame], use_dictionary=False, column_encoding=encodings)
+
+
+def read_repeats(directory: Path, digest: str) -> pl.DataFrame:
+    """added_hash is null in the files of 0.5.0."""
+    rows = pl.read_parquet(get_file_path(directory, digest), glob=False)
+    return rows if "added_hash" in rows else rows.with_columns(added_hash=pl.lit(None, pl.UInt32))
 
 
 def complete_index(index: pl.DataFrame) -> pl.DataFrame:
@@ -102,7 +131,17 @@ def read_index(directory: Path, digest: str) -> pl.DataFrame | None:
         content = get_file_path(directory, digest).read_bytes()
     except FileNotFoundError:
         return None
-    return pl.read_parquet(content) if blake3(content).hexdigest() == digest else None
+    if blake3(content).hexdigest() != digest:
+        return None
+    index = pl.read_parquet(content)
+    if text := pl.read_parquet_metadata(content).get(_VERDICT_KEY):
+        code = pl.lit(pl.Series(np.frombuffer(zlib.decompress(base64.b64decode(text)), np.int8)))
+        is_ignored = code.is_between(_IGNORED_ZERO, _IGNORED_ONE)
+        return index.with_columns(
+            label=pl.when(is_ignored).then(code - _IGNORED_ZERO).otherwise("label"),
+            label_verdict=pl.when(code > 0).then(code == _APPLIED),
+        )
+    return index.hstack([pl.Series("label_verdict", dtype=pl.Boolean).clear(index.height)])
 
 
 def iterate_values(directory: Path, digest: str, mask: NDArray[np.bool_]) -> Iterator[pl.DataFrame]:

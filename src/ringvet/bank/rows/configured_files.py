@@ -11,8 +11,8 @@ from ringvet.bank.rows.batch_files import is_file_intact
 from ringvet.bank.rows.importing import import_file
 from ringvet.bank.rows.manifest import Manifest, SourceState, get_row_directory, load_manifest
 from ringvet.bank.rows.migration import migrate_accepted_copy
-from ringvet.bank.rows.requests import ImportRequest, ImportResult
-from ringvet.bank.rows.store import RowStore, has_expired_rows, open_store
+from ringvet.bank.rows.requests import DataHeldError, ImportRequest, ImportResult
+from ringvet.bank.rows.store import RowStore, has_expired_rows, list_unused_files, open_store
 from ringvet.consortium.config import BankConfig
 from ringvet.data.errors import DataError
 from ringvet.data.file_lists import get_input_status, list_input_files
@@ -74,13 +74,17 @@ def import_configured_files(
 ) -> None:
     """Import each file that has not been. One that fails is skipped, and its error raised last.
 
-    With verifies_batches, the files of damaged batches are imported again.
+    With verifies_batches, the files of damaged batches are imported again, and the batch files
+    that a crash has left behind are deleted.
     """
     manifest = load_manifest(config.state_directory)
     if manifest and not has_expired_rows(config, manifest) and are_files_imported(config, schema):
         directory = get_row_directory(config.state_directory)
         digests = (digest for batch in manifest.batches for digest in batch.file_digests)
-        if not verifies_batches or all(is_file_intact(directory, digest) for digest in digests):
+        if not verifies_batches or (
+            all(is_file_intact(directory, digest) for digest in digests)
+            and not list_unused_files(directory, manifest)
+        ):
             return
     with open_store(config, schema, timeout_seconds) as store:
         migrate_accepted_copy(store)
@@ -112,13 +116,14 @@ def _import_files(
         if state and state.error is None and state.source_digest not in damaged_digests:
             continue
         # A file that is confirmed later must not undo the corrections of the files after it.
-        arrival_time = state.arrival_unix_nanoseconds if state else None
+        previous = store.manifest.sources.get(file.path_key)
+        arrival_time = previous.arrival_unix_nanoseconds if previous else None
         request = replace(
             file.request, is_confirmed=is_confirmed, arrival_unix_nanoseconds=arrival_time
         )
         try:
             result = import_file(store, request)
-            record_state(file, source_digest=result.source_digest)
+            record_state(file, source_digest=result.batch.source_digest)
         except (RingvetError, OSError) as error:
             errors.append(error)
             store.discard_changes()
@@ -126,6 +131,7 @@ def _import_files(
                 record_state(
                     file,
                     error=str(error).encode(errors="backslashreplace").decode(),
+                    source_digest=error.source_digest if isinstance(error, DataHeldError) else None,
                     arrival_unix_nanoseconds=arrival_time or store.choose_import_time(),
                 )
         else:

@@ -148,10 +148,18 @@ def _get_errno(error: Exception) -> int | None:
 
 
 def _log_import(result: ImportResult) -> None:
-    if not result.is_redelivery:
-        batch = result.batch
+    name = result.source_name
+    if not result.is_redelivery or result.changed_count:
         logger.info(
-            "file_imported", file=batch.source_name, batch=batch.number, row_count=batch.row_count
+            "file_imported",
+            file=name,
+            batch=result.batch.number,
+            row_count=result.batch.row_count,
+            new_count=result.new_count,
+            changed_count=result.changed_count,
+            ignored_count=result.ignored_count,
         )
-    for warning in result.warnings:
-        logger.warning("file_unusual", file=result.batch.source_name, detail=warning)
+    else:
+        logger.info("file_redelivered", file=name, batch=result.batch.number)
+    for warning in (*result.warnings, *result.notices):
+        logger.warning("file_unusual", file=name, detail=warning)

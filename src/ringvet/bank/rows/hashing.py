@@ -8,6 +8,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from ringvet.consortium.kits import load_end_layer_seed
+from ringvet.data.schema import Schema
 from ringvet.data.split import hash_words
 
 _MISSING_WORD = 0xFFFF_FFFF
@@ -56,6 +57,17 @@ def _compute_column_words(values: pl.Series) -> NDArray[np.uint32]:
 
 def hash_values(features: pl.DataFrame) -> NDArray[np.uint64]:
     return hash_words(compute_value_words(features))
+
+
+def normalize_codes(values: pl.DataFrame, schema: Schema) -> pl.DataFrame:
+    """Give the spellings of one code, such as 0742 and 742, one text."""
+    for column in schema.columns:
+        if column.kind == "categorical" and column.source in values:
+            texts = values[column.source].drop_nulls().unique()
+            codes = pl.Series(list(map(column.normalize_value, texts)), dtype=pl.String)
+            if not codes.equals(texts):
+                values = values.with_columns(values[column.source].replace(texts, codes))
+    return values
 
 
 def are_values_identifying(value_hashes: pl.Series) -> bool:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from ringvet.bank.rows.edited_rows import mask_edited_rows
 from ringvet.bank.rows.hashing import are_values_identifying
-from ringvet.bank.rows.history import KEY, History, is_in, resolve_rows
+from ringvet.bank.rows.history import History, is_in
 from ringvet.bank.rows.manifest import DataSummary, Manifest
 from ringvet.data.checks import check_batch
 from ringvet.data.checks.empty_columns import is_newly_empty
@@ -25,8 +25,10 @@ from ringvet.protocol.document import compute_digest
 # Of the previous file's rows. A monthly export shrinks to 28/31 in February.
 MIN_ROW_FRACTION = 0.85
 MIN_CLASS_FRACTION = 0.5
+MIN_REVERSED_COUNT = MIN_CLASS_FRACTION * MIN_CLASS_ROW_COUNT
 MAX_FRAUD_RATE_RATIO, MIN_EXCESS_FRAUD_COUNT = 4, 200
 """An attack on a few cards multiplies the fraud rate of a small file, but adds few rows."""
+MAX_LABELLED_FRAUD_SHARE = 0.1
 MIN_REFERENCE_ROW_COUNT = 1000
 """Fewer rows, such as a first day's, do not show the range of a bank's later ones."""
 MAX_REPEATED_SHARE = 0.5
@@ -121,16 +123,14 @@ def compare_batch(
     staged: StagedRows,
     is_changed: NDArray[np.bool_],
     manifest: Manifest,
-    known_events: pl.DataFrame,
     other_events: pl.DataFrame,
 ) -> Comparison:
     """Compare the rows that a file with ids adds or changes with the stored ones.
 
-    known_events has the stored events of the file's ids, and other_events the other ids' rows.
+    other_events has the stored rows of the ids that the file lacks.
     """
     changed, previous = staged.index.filter(is_changed), manifest.summary
     result = Comparison([*_find_repeated_rows(changed, other_events)])
-    result.reasons += _compare_corrected_labels(changed, resolve_rows(known_events))
     if changed.is_empty() or previous is None or previous.row_count < MIN_REFERENCE_ROW_COUNT:
         return result
     statistics = staged.summarize_rows(is_changed)
@@ -231,15 +231,28 @@ def _compare_label_shares(summary: DataSummary, previous: DataSummary) -> Iterat
         )
 
 
-def _compare_corrected_labels(changed: pl.DataFrame, stored: pl.DataFrame) -> Iterator[str]:
-    """A file whose labels were lost or inverted corrects most stored labels of a class."""
-    labels = changed.select(KEY, new_label="label")
-    pairs = stored.join(labels, on="key", how="left")
+def compare_labels(before: pl.DataFrame, after: pl.DataFrame, owner: str) -> Iterator[str]:
+    """A file whose labels were lost or inverted corrects most labels of a class in before."""
+    pairs = before.select("key", "label").join(after.select("key", new_label="label"), on="key")
     for label, name in enumerate(("legitimate", "fraud")):
-        rows = pairs.filter(label=label)
-        reversed_count = int((rows["new_label"] != label).sum())
-        if _has_class_shrunk(rows.height - reversed_count, rows.height):
-            yield f"it reverses the labels of {reversed_count:,} of its {rows.height:,} {name} rows"
+        row_count = before.filter(label=label).height
+        count = int((pairs.filter(label=label)["new_label"] != label).sum())
+        if _has_class_shrunk(row_count - count, row_count):
+            yield f"it reverses the labels of {count:,} of {owner} {row_count:,} {name} rows"
+
+
+def compare_fraud_counts(stored: pl.DataFrame, added_count: int) -> Iterator[str]:
+    """A list of chargebacks can multiply the stored fraud rows, but leaves them a small share."""
+    previous_count = int(stored["label"].sum())
+    count = previous_count + added_count
+    is_multiplied = count >= max(
+        MAX_FRAUD_RATE_RATIO * previous_count, previous_count + MIN_EXCESS_FRAUD_COUNT
+    )
+    if is_multiplied and count > MAX_LABELLED_FRAUD_SHARE * stored.height:
+        yield (
+            f"{count:,} of the bank's {stored.height:,} rows would be fraud, against "
+            f"{previous_count:,} before"
+        )
 
 
 def _find_repeated_rows(changed: pl.DataFrame, other_events: pl.DataFrame) -> Iterator[str]:

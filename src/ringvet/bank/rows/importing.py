@@ -1,15 +1,16 @@
 """Reads one file into the row store, unless the store has had its content before."""
 
-from collections.abc import Callable
+from dataclasses import replace
 
-from ringvet.bank.rows.added_values import fill_added_values
-from ringvet.bank.rows.appending import append_labels, append_rows, replace_rows
+from ringvet.bank.rows.added_values import list_added_names
+from ringvet.bank.rows.appending import append_batch, describe_redelivery, replace_rows
 from ringvet.bank.rows.hashing import load_id_key
 from ringvet.bank.rows.manifest import Batch
 from ringvet.bank.rows.requests import ImportRequest, ImportResult, require_id_columns
 from ringvet.bank.rows.source_files import (
     ParsedFile,
     describe_batch,
+    get_source_name,
     parse_label_file,
     parse_row_file,
 )
@@ -20,62 +21,148 @@ from ringvet.data.reading_errors import convert_unexpected_errors
 
 
 def import_file(store: RowStore, request: ImportRequest) -> ImportResult:
-    """Add the file to store, without a commit. Raises DataError if it is invalid or held."""
-    with convert_unexpected_errors(request.path):
-        return _import_file(store, request)
+    """Add the file to store, without a commit.
 
-
-def _import_file(store: RowStore, request: ImportRequest) -> ImportResult:
-    path, options = request.path, request.options
+    Raises DataError if it is invalid or held. The store's changes must then be discarded.
+    """
+    path = request.path
     if not request.is_configured or request.kind == "labels" or store.manifest.has_ids:
-        require_id_columns(options, str(path))
-    status, source_digest = get_input_status(path), compute_input_digest(path)
-    earlier = _find_earlier_batch(store, request, lambda item: item.source_digest == source_digest)
-    is_intact = earlier and store.is_batch_intact(earlier)
-    is_same = is_intact and earlier and earlier.input == options
-    may_add_values = request.kind == "rows" and store.schema.optional_source_names
-    if earlier and is_intact and (earlier.is_withdrawn or (is_same and not may_add_values)):
-        return ImportResult(earlier, source_digest, is_redelivery=True)
-    parsed = _parse_file(store, request)
-    if get_input_status(path) != status:
-        raise SourceError(f"{path} changed while it was read. Retry when it is complete.")
-    if is_same or options.id_columns:
-        # The newest batch in force may replace the values of a later one that was withdrawn.
-        is_newest = [earlier] == store.manifest.list_batches("rows")[-1:]
-        fill_added_values(store, parsed, is_correction=not is_same or is_newest)
-        earlier = earlier and _find_earlier_batch(
-            store, request, lambda item: item.source_digest == source_digest
-        )
-    if earlier and is_same:
-        return ImportResult(earlier, source_digest, is_redelivery=True)
-    batch = describe_batch(
-        store.schema, request.kind, path.absolute(), source_digest, options, parsed
+        require_id_columns(request.options, str(path))
+    with convert_unexpected_errors(path):
+        status, source_digest = get_input_status(path), compute_input_digest(path)
+        matches = [
+            item for item in _list_batches(store, request) if item.source_digest == source_digest
+        ]
+        if matches and not any(_may_differ(store, request, item) for item in matches):
+            result = _report_redelivery(store, request, matches, source_digest)
+        else:
+            parsed = _parse_file(store, request)
+            batch = describe_batch(
+                store.schema, request.kind, path.absolute(), source_digest, request.options, parsed
+            )
+            if get_input_status(path) != status:
+                raise SourceError(f"{path} changed while it was read. Retry when it is complete.")
+            result = _import_parsed_file(store, request, batch, parsed, matches)
+    name = get_source_name(path)
+    store.record_notice(name, source_digest, result.notices)
+    return replace(result, source_name=name)
+
+
+def _list_batches(store: RowStore, request: ImportRequest) -> list[Batch]:
+    """Return the batches of which the file may be a redelivery."""
+    key = (request.kind, bool(request.options.id_columns))
+    batches = () if request.is_forced else store.manifest.batches
+    return [batch for batch in batches if (batch.kind, batch.has_ids) == key]
+
+
+def _may_differ(store: RowStore, request: ImportRequest, earlier: Batch) -> bool:
+    """Return whether another reading of the file of earlier may give other rows than it has."""
+    return not earlier.is_withdrawn and (
+        earlier.input != request.options
+        or not store.is_batch_intact(earlier)
+        or _lacks_columns(store, earlier)
     )
-    if not options.id_columns:
+
+
+def _lacks_columns(store: RowStore, batch: Batch) -> bool:
+    names = set(store.schema.optional_source_names) if batch.kind == "rows" else set()
+    return bool(names) and not names <= set(
+        list_added_names(store.directory, batch.values_digest, store.schema)
+    )
+
+
+def _import_parsed_file(
+    store: RowStore, request: ImportRequest, batch: Batch, parsed: ParsedFile, matches: list[Batch]
+) -> ImportResult:
+    if not batch.has_ids:
+        earlier = matches[-1] if matches else None
+        is_same = earlier and earlier.input == batch.input and store.is_batch_intact(earlier)
+        if earlier and is_same and earlier.added_digest == batch.added_digest:
+            return ImportResult(earlier, is_redelivery=True)
         return replace_rows(store, request, batch, parsed, earlier)
-    if earlier and is_intact and earlier.content_digest == batch.content_digest:
-        earlier = store.add_batch(earlier.model_copy(update={"input": options}), earlier)
-        return ImportResult(earlier, source_digest, is_redelivery=True)
-    if equal := _find_earlier_batch(
-        store, request, lambda item: item.content_digest == batch.content_digest
-    ):
-        if store.is_batch_intact(equal):
-            return ImportResult(equal, source_digest, is_redelivery=True)
-        earlier = equal
-    append = append_rows if request.kind == "rows" else append_labels
-    return append(store, request, batch, parsed, earlier)
-
-
-def _find_earlier_batch(
-    store: RowStore, request: ImportRequest, is_match: Callable[[Batch], bool]
-) -> Batch | None:
-    has_ids = bool(request.options.id_columns)
-    batches = (
-        batch
-        for batch in reversed(store.manifest.batches)
-        if (batch.kind, batch.has_ids) == (request.kind, has_ids) and is_match(batch)
+    matches = matches or [
+        item for item in _list_batches(store, request) if item.has_same_content(batch)
+    ]
+    if not matches:
+        return append_batch(store, _reserve_position(store, request, batch), batch, parsed, None)
+    results = [
+        _read_again(store, request, batch, parsed, store.manifest.batches[store.find_offset(item)])
+        for item in matches
+        if not item.is_withdrawn
+    ]
+    return next(filter(None, results), None) or _report_redelivery(
+        store, request, matches, batch.source_digest
     )
-    return None if request.is_forced else next(batches, None)
+
+
+def _reserve_position(store: RowStore, request: ImportRequest, batch: Batch) -> ImportRequest:
+    """A held file keeps its position, even if it is renamed or a command imports it."""
+    states = store.manifest.sources.values()
+    times = [
+        item.arrival_unix_nanoseconds
+        for item in states
+        if item.source_digest == batch.source_digest
+    ]
+    used_times = {item.import_unix_nanoseconds for item in store.manifest.batches}
+    free_times = set(filter(None, [request.arrival_unix_nanoseconds, *times])) - used_times
+    return replace(
+        request,
+        arrival_unix_nanoseconds=None if request.is_forced else min(free_times, default=None),
+    )
+
+
+def _read_again(
+    store: RowStore, request: ImportRequest, batch: Batch, parsed: ParsedFile, earlier: Batch
+) -> ImportResult | None:
+    """Replace the reading that earlier has by batch. Return None if it has the same rows."""
+    is_same_file, is_intact = (
+        batch.source_digest == earlier.source_digest,
+        store.is_batch_intact(earlier),
+    )
+    has_other_options = is_same_file and batch.input != earlier.input
+    has_other_values = batch.added_digest not in (None, earlier.added_digest)
+    is_fill = is_intact and has_other_values and _lacks_columns(store, earlier)
+    # The added values in a batch of 0.5.0, which has no table_digest, may be from other files.
+    is_added_column_reread = (
+        is_intact
+        and has_other_options
+        and not is_fill
+        and earlier.table_digest is not None
+        and bool(store.schema.optional_source_names)
+        and batch.added_digest != earlier.added_digest
+    )
+    is_reread = is_added_column_reread or (
+        is_same_file and batch.content_digest != earlier.content_digest
+    )
+    fields = {"read_unix_nanoseconds": earlier.read_unix_nanoseconds}
+    if has_other_options or is_fill or is_reread:
+        fields["read_unix_nanoseconds"] = store.choose_import_time()
+    if is_intact and not is_fill and not is_reread:
+        if has_other_options:
+            store.update_batch(earlier, input=batch.input, **fields)
+        return None
+    names = ["number", "import_unix_nanoseconds", "is_forced", "change_revision", "changed_count"]
+    if not is_same_file:
+        names += ["source_name", "source_digest", "content_digest", "input", "format"]
+    if not (is_reread and parsed.newest_unix_seconds):
+        names.append("clock_unix_seconds")
+    batch = batch.model_copy(update=fields | {name: getattr(earlier, name) for name in names})
+    result = append_batch(store, request, batch, parsed, earlier, is_reread)
+    return replace(result, is_redelivery=is_fill and not is_reread)
+
+
+def _report_redelivery(
+    store: RowStore, request: ImportRequest, matches: list[Batch], source_digest: str
+) -> ImportResult:
+    stored = [item for item in matches if not item.is_withdrawn]
+    batch = store.manifest.batches[store.find_offset((stored or matches)[-1])]
+    name = get_source_name(request.path)
+    namesakes = [item for item in store.manifest.batches if item.source_name == name]
+    # A restore, an amendment or new options make the bank examine its imported files again.
+    is_examined_again = namesakes[-1:] == [batch] and batch.source_digest == source_digest
+    if not batch.has_ids or (request.is_configured and is_examined_again):
+        return ImportResult(batch, is_redelivery=True)
+    return describe_redelivery(store, batch)
 
 
 def _parse_file(store: RowStore, request: ImportRequest) -> ParsedFile:

@@ -1,11 +1,15 @@
-"""The list of a bank's stored batches. Replacing it is the only step that changes the rows."""
+"""The list of a bank's stored batches. Replacing it is the only step that changes the rows.
+
+0.5.0 refuses a manifest with an unknown field. So later fields are stored in an extension beside
+the header, which that release neither reads nor keeps. Their defaults describe its batches.
+"""
 
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
-from pydantic import Field
+from pydantic import Field, TypeAdapter
 
-from ringvet.bank.private_files import encode_private_file, read_private_file
+from ringvet.bank.private_files import encode_private_file, get_bytes, read_private_file
 from ringvet.data.checks.profile import TrainingProfile
 from ringvet.data.format import FileFormat
 from ringvet.data.options import InputOptions
@@ -18,6 +22,7 @@ MANIFEST_FILES = ("manifest.bin", "manifest-copy.bin")
 """The batches are of no use without their order, so the manifest is stored twice."""
 SECONDS_PER_DAY = 86_400
 ANNOUNCED_BATCH_COUNT = 32
+_EXTENSION_KEY = "extension"
 
 BatchKind = Literal["rows", "labels", "deletion"]
 
@@ -39,13 +44,28 @@ class DataSummary(Document):
         return self.legitimate_count + self.fraud_count
 
 
-class Batch(Document):
+class BatchExtension(Document):
+    read_unix_nanoseconds: int = 0
+    """When the file was last read with other options or columns. An erasure does not change it."""
+    change_revision: int | None = None
+    """The last revision in which a further reading of the file changed rows."""
+    changed_count: int | None = None
+    """How many rows or labels the last reading with a change added or changed."""
+    table_digest: Digest | None = None
+    """Of the content of all columns, unread ones included, in any order and any file format."""
+    added_digest: Digest | None = None
+    """Of the values of the added columns. None if the file has none."""
+    has_label_column: bool | None = None
+    has_erased_rows: bool = False
+
+
+class Batch(BatchExtension):
     """One imported file. The record outlives its rows, so that a redelivery is recognised."""
 
     number: int = 0
     """The name that operators use. It is the revision that added the batch."""
     revision: int = 0
-    """The last revision that changed the batch."""
+    """The last revision that wrote the batch's record, as an erasure does."""
     import_unix_nanoseconds: int = 0
     """Orders the batches, and identifies one across backups."""
     kind: BatchKind
@@ -72,6 +92,24 @@ class Batch(Document):
         return bool(self.input.id_columns)
 
     @property
+    def claimed_revision(self) -> int:
+        """The last revision in which the batch brought values or labels to train on."""
+        return self.change_revision or self.number
+
+    def withdraw(self) -> "Batch":
+        """Return the record without files."""
+        update = dict.fromkeys(("index_digest", "values_digest", "repeats_digest"))
+        return self.model_copy(update=update | {"is_withdrawn": True})
+
+    def has_same_content(self, other: "Batch") -> bool:
+        """0.5.0 did not hash the unread columns, so for its batches the read ones decide."""
+        if self.table_digest and other.table_digest:
+            return self.table_digest == other.table_digest
+        has_added_values = self.added_digest or other.added_digest
+        is_comparable = not has_added_values or self.is_withdrawn or other.is_withdrawn
+        return is_comparable and self.content_digest == other.content_digest
+
+    @property
     def file_digests(self) -> list[str]:
         """The index's digest is the first."""
         return list(filter(None, (self.index_digest, self.values_digest, self.repeats_digest)))
@@ -84,10 +122,27 @@ class SourceState(Document):
     error: str | None = None
     source_digest: Digest | None = None
     arrival_unix_nanoseconds: int | None = None
-    """With an error, the import time that is reserved for the file."""
+    """The import time that is reserved for the path until a file with that path is imported."""
 
 
-class Manifest(Document):
+class ImportNotice(Document):
+    """What an import has ignored."""
+
+    revision: int
+    source_name: str
+    source_digest: Digest
+    messages: tuple[str, ...]
+
+
+class ManifestExtension(Document):
+    newest_row_unix_seconds: int | None = None
+    """Of the current rows, without outliers. None if no row has a transaction time."""
+    erasure_unix_nanoseconds: int = 0
+    """The latest time in the erased keys."""
+    notices: tuple[ImportNotice, ...] = ()
+
+
+class Manifest(ManifestExtension):
     version: Literal[1] = 1
     revision: int = 0
     """Rises with each change of batches."""
@@ -116,6 +171,8 @@ class Manifest(Document):
     @property
     def clock_unix_seconds(self) -> int:
         """The time from which ages are measured, so that a replay ages like live data."""
+        if self.newest_row_unix_seconds is not None:
+            return self.newest_row_unix_seconds
         batches = (batch for batch in self.batches if not batch.is_withdrawn)
         return max((batch.clock_unix_seconds or 0 for batch in batches), default=0)
 
@@ -124,10 +181,11 @@ class Manifest(Document):
 
     def get_newest_batch_sizes(self) -> dict[int, int]:
         """Return, by data revision, the row counts of the newest batches of rows or labels."""
-        batches = (batch for batch in self.batches if batch.row_count and batch.kind != "deletion")
         sizes = sorted(
-            (create_data_revision(batch.number, batch.import_unix_nanoseconds), batch.row_count)
-            for batch in batches
+            (create_data_revision(batch.claimed_revision, batch.import_unix_nanoseconds), count)
+            for batch in self.batches
+            if batch.kind != "deletion" and batch.changed_count != 0
+            if (count := min(batch.changed_count or batch.row_count, batch.row_count))
         )
         return dict(sizes[-ANNOUNCED_BATCH_COUNT:])
 
@@ -139,7 +197,9 @@ class Manifest(Document):
         return [batch for batch in self.batches if batch.revision > revision]
 
     def find_newest_batch(self, kind: BatchKind = "rows") -> Batch | None:
-        return max(self.list_batches(kind), key=lambda batch: batch.revision, default=None)
+        """Return the batch whose file was read last."""
+        batches = self.list_batches(kind)
+        return max(batches, key=lambda batch: batch.read_unix_nanoseconds, default=None)
 
     def attach_format(self, options: InputOptions, kind: BatchKind = "rows") -> InputOptions:
         """Return options with the format in which the newest file of kind was written."""
@@ -161,17 +221,45 @@ def get_row_directory(state_directory: Path) -> Path:
     return state_directory / ROW_DIRECTORY
 
 
-def load_manifest(state_directory: Path) -> Manifest | None:
+_EXTENSIONS = TypeAdapter(tuple[ManifestExtension, list[BatchExtension]])
+
+
+def load_manifest(
+    state_directory: Path, names: tuple[str, ...] = MANIFEST_FILES
+) -> Manifest | None:
     """Return None if no intact manifest is stored."""
-    for name in MANIFEST_FILES:
+    for name in names:
         if content := read_private_file(get_row_directory(state_directory) / name, Manifest):
-            return content[0]
+            return _extend_manifest(content[0], get_bytes(content[1], _EXTENSION_KEY))
     return None
 
 
+def _extend_manifest(header: Manifest, content: bytes | None) -> Manifest:
+    fields: dict[str, Any] = {}
+    if content:
+        extension, batch_extensions = _EXTENSIONS.validate_json(content)
+        fields, updates = dict(extension), list(map(dict, batch_extensions))
+    else:
+        # This orders different batches by their import, and copies of one by their revision.
+        updates = [
+            {"read_unix_nanoseconds": item.import_unix_nanoseconds + item.revision - item.number}
+            for item in header.batches
+        ]
+    pairs = zip(header.batches, updates, strict=True)
+    batches = tuple(batch.model_copy(update=update) for batch, update in pairs)
+    return header.model_copy(update=fields | {"batches": batches})
+
+
 def store_manifest(state_directory: Path, manifest: Manifest, name: str) -> None:
-    path = get_row_directory(state_directory) / name
-    write_atomically(path, encode_private_file(manifest), PRIVATE_FILE_MODE)
+    header = manifest.model_dump(mode="json")
+    extension = {key: header.pop(key) for key in ManifestExtension.model_fields}
+    batch_extensions = [
+        {key: batch.pop(key) for key in BatchExtension.model_fields} for batch in header["batches"]
+    ]
+    content = encode_private_file(
+        encode_json(header), **{_EXTENSION_KEY: encode_json([extension, batch_extensions])}
+    )
+    write_atomically(get_row_directory(state_directory) / name, content, PRIVATE_FILE_MODE)
 
 
 def get_stored_options(state_directory: Path, options: InputOptions) -> InputOptions:

@@ -29,8 +29,7 @@ def migrate_accepted_copy(store: RowStore) -> None:
                 )
                 batch = import_file(store, request).batch
                 # The copy has no separator or header, so the data file is read for its format.
-                update = {"source_name": ACCEPTED_DIRECTORY, "format": None}
-                store.add_batch(batch.model_copy(update=update), batch)
+                store.update_batch(batch, source_name=ACCEPTED_DIRECTORY, format=None)
             return
         except DataError as error:
             if isinstance(error.__cause__, OSError):

@@ -10,7 +10,7 @@ from ringvet.bank.rows.history import (
     is_in,
 )
 from ringvet.bank.rows.manifest import CACHE_DIRECTORY, Batch
-from ringvet.bank.rows.repeats import move_repeated_rows
+from ringvet.bank.rows.repeats import replay_batches
 from ringvet.bank.rows.requests import ImportResult, require_id_columns
 from ringvet.bank.rows.source_files import (
     describe_batch,
@@ -19,7 +19,7 @@ from ringvet.bank.rows.source_files import (
 from ringvet.bank.rows.store import RowStore, StoreError
 from ringvet.data.file_lists import compute_input_digest
 from ringvet.data.reading_errors import convert_unexpected_errors
-from ringvet.storage.files import list_matching_paths
+from ringvet.storage.files import list_matching_paths, sync_directory
 
 
 def delete_rows(store: RowStore, path: Path) -> ImportResult:
@@ -40,14 +40,12 @@ def delete_rows(store: RowStore, path: Path) -> ImportResult:
     erased_count = store.history.events.filter(IS_ROW & is_in(KEY, keys))["key"].n_unique()
     store.erase_rows(keys)
     batch = store.add_batch(store.write_batch_files(batch, parsed.index))
-    return ImportResult(
-        batch, batch.source_digest, new_count=len(keys) - erased_count, changed_count=erased_count
-    )
+    return ImportResult(batch, new_count=len(keys) - erased_count, changed_count=erased_count)
 
 
 def reject_damaged_rows(store: RowStore) -> None:
     """Call after a deletion, which cannot rewrite a damaged batch."""
-    history = History.load(store.directory, store.manifest.batches)
+    history = History.load(store.directory, store.schema, store.manifest.batches)
     if numbers := [str(item.number) for item in history.damaged_batches if item.kind != "deletion"]:
         raise StoreError(
             f"the ids are no longer used, but damaged batches may still hold their rows: "
@@ -70,13 +68,20 @@ def withdraw_batch(store: RowStore, number: int) -> tuple[Batch, int]:
         )
     if not (batch.has_ids or store.manifest.has_ids):
         raise StoreError(f"batch {number} is the bank's only one. Replace data_path instead.")
-    update = dict.fromkeys(("index_digest", "values_digest", "repeats_digest"))
-    store.add_batch(batch.model_copy(update=update | {"is_withdrawn": True}), batch)
+    if batch.kind == "deletion":
+        # The rows stay erased in the earlier batches, even if a backup has them.
+        keys = store.history.events.filter(batch=store.find_offset(batch))["key"]
+        store.keep_erased_keys(keys, is_expired=False)
+    store.update_batch(batch.withdraw())
     store.update_manifest(summary=None, confirmed_profile=None)
-    return batch, move_repeated_rows(store, [batch])
+    store.record_notice(batch.source_name, batch.source_digest, ())
+    if batch.kind == "deletion":
+        return batch, 0
+    return batch, replay_batches(store, store.find_offset(batch), [batch])
 
 
 def remove_encoded_rows(state_directory: Path) -> None:
     """Delete the cache, which has the erased rows until a running bank loads the others."""
     for path in list_matching_paths(state_directory / CACHE_DIRECTORY, "*.rows"):
         path.unlink(missing_ok=True)
+        sync_directory(path.parent)

@@ -15,7 +15,10 @@ REREAD_REASON = "it was imported with other options than [input] has now, and ga
 class DataHeldError(DataError):
     """A valid file differs from the stored rows in a way that requires confirmation."""
 
-    def __init__(self, path: Path, reasons: Sequence[str], command: str) -> None:
+    def __init__(
+        self, path: Path, reasons: Sequence[str], command: str, source_digest: str
+    ) -> None:
+        self.source_digest = source_digest
         super().__init__(
             f"{path} is held, and does not change the bank's rows and models: "
             f"{'; '.join(reasons)}. Correct the file, or run `ringvet bank {command}` if the "
@@ -36,11 +39,11 @@ class ImportRequest:
     arrival_unix_nanoseconds: int | None = None
     """When an import of this file first failed. It precedes the batches that were added since."""
 
-    def require_confirmation(self, reasons: Sequence[str]) -> None:
+    def require_confirmation(self, batch: Batch, reasons: Sequence[str]) -> None:
         if reasons and not self.is_confirmed:
             command = "import" if self.kind == "rows" else "import-labels"
             command = "confirm-data" if self.is_configured else f"{command} --confirm FILE"
-            raise DataHeldError(self.path, reasons, command)
+            raise DataHeldError(self.path, reasons, command, batch.source_digest)
 
 
 @dataclass(frozen=True)
@@ -48,15 +51,21 @@ class ImportResult:
     """The counts are of the file's distinct ids."""
 
     batch: Batch
-    source_digest: str
+    source_name: str = ""
+    """Of the file, which differs from that of batch in a redelivery under another name."""
     is_redelivery: bool = False
     new_count: int = 0
     """For labels, the ids of which no row is stored yet."""
     changed_count: int = 0
     unchanged_count: int = 0
-    """The ids that were deleted, or whose content was imported before."""
+    """The ids whose values and label were the current ones already."""
+    ignored_count: int = 0
+    """The other ids, for which nothing was applied. notices has the reasons."""
     waived_reasons: Sequence[str] = ()
     warnings: Sequence[str] = ()
+    """The findings of the input checks that do not hold the file."""
+    notices: Sequence[str] = ()
+    """What the import has ignored, why, and how to apply it."""
 
 
 def require_id_columns(options: InputOptions, subject: str) -> None:

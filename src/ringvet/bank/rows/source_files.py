@@ -1,5 +1,6 @@
 """Reads a file of rows, labels or ids in one pass, into the form in which it is stored."""
 
+import math
 import os
 import time
 from collections.abc import Iterator
@@ -8,12 +9,14 @@ from pathlib import Path
 
 import numpy as np
 import polars as pl
-from numpy.typing import NDArray
 
 from ringvet.bank.rows import batch_files
-from ringvet.bank.rows.hashing import hash_ids, hash_values
+from ringvet.bank.rows.added_values import hash_added_values
+from ringvet.bank.rows.clock import MAX_OUTLIER_SHARE, find_newest_time, has_time_column
+from ringvet.bank.rows.hashing import hash_ids, hash_values, normalize_codes
 from ringvet.bank.rows.history import KEY, LABEL
 from ringvet.bank.rows.manifest import SECONDS_PER_DAY, Batch, BatchKind
+from ringvet.bank.rows.unread_columns import digest_other_columns
 from ringvet.data.encoding import SOURCE_TYPES, encode_features
 from ringvet.data.file_lists import list_tables
 from ringvet.data.format import FileFormat
@@ -25,18 +28,22 @@ from ringvet.data.split import hash_rows, number_copies
 from ringvet.data.tables import open_table
 from ringvet.protocol.document import compute_digest
 
-_MAX_OUTLIER_SHARE, _MAX_GAP_SECONDS = 0.01, 27 * SECONDS_PER_DAY
+_HASH_TYPES = {"added_hash": pl.UInt32(), "code_hash": pl.UInt64()}
 
 
 @dataclass(frozen=True)
 class ParsedFile:
-    """index has the columns of batch_files.INDEX_SCHEMA, with nulls in split_hash."""
+    """index has the columns of batch_files.INDEX_SCHEMA, with nulls in split_hash.
+
+    For rows, it also has added_hash, and code_hash: the value_hash of the normalized codes.
+    """
 
     index: pl.DataFrame
     values_digest: str | None = None
     format: FileFormat | None = None
     newest_unix_seconds: int | None = None
     """None unless the file has transaction times."""
+    has_label_column: bool = True
 
 
 def parse_row_file(
@@ -50,7 +57,8 @@ def parse_row_file(
         {name: SOURCE_TYPES[kinds[name]] for name in names + schema.optional_source_names}
     )
     time_names = [name for name in names if types[name].is_temporal()]
-    indexes = [pl.DataFrame(schema=batch_files.INDEX_SCHEMA)]
+    index_types = pl.Schema(batch_files.INDEX_SCHEMA | _HASH_TYPES)
+    indexes, label_columns = [pl.DataFrame(schema=index_types)], []
     times = [pl.DataFrame(schema=dict.fromkeys(time_names, pl.Int64))]
 
     def iterate_batches() -> Iterator[RowBatch]:
@@ -59,6 +67,7 @@ def parse_row_file(
             reader = FileReader(table_path, schema, options.attach_format(stored_format))
             yield from reader.iterate_batches()
             formats.append(reader.resolved_format)
+            label_columns.append(reader.table.has_column(schema.label))
 
     def iterate_values() -> Iterator[pl.DataFrame]:
         yield pl.DataFrame(schema=types)
@@ -70,7 +79,11 @@ def parse_row_file(
                 "value_hash": hash_values(features[list(names)]),
                 "encoded_hash": hash_rows(encode_features(batch.features, founding)),
             }
-            indexes.append(batch_files.complete_index(pl.DataFrame(columns)))
+            index = batch_files.complete_index(pl.DataFrame(columns))
+            codes = normalize_codes(features[list(names)], schema) if id_key else None
+            code_hashes = index["value_hash"] if codes is None else pl.Series(hash_values(codes))
+            added_hashes = hash_added_values(features.drop(names), features.height)
+            indexes.append(index.with_columns(added_hashes, code_hash=code_hashes))
             times.append(pl.DataFrame([features[name].dt.epoch("s") for name in time_names]))
             yield features
 
@@ -80,7 +93,7 @@ def parse_row_file(
         index = index.with_columns(key=number_copies(index["value_hash"].to_numpy()))
     reject_conflicting_ids(path, index, options)
     index = index.with_columns(unix_seconds=pl.lit(seconds, pl.Int64))
-    return ParsedFile(index, values_digest, formats[-1], newest)
+    return ParsedFile(index, values_digest, formats[-1], newest, all(label_columns))
 
 
 def parse_label_file(path: Path, label: str, options: InputOptions, id_key: bytes) -> ParsedFile:
@@ -116,22 +129,32 @@ def _choose_transaction_times(times: pl.DataFrame) -> tuple[pl.Series | None, in
     known = column.drop_nulls().to_numpy()
     # A few placeholders, such as 9999-12-31, must not age every other row.
     known = known[known <= limit] if np.median(known) <= limit else known
-    newest = _find_newest_time(known)
+    newest = find_newest_time(known, math.ceil(MAX_OUTLIER_SHARE * (len(known) - 1)))
     return column.fill_null(newest).clip(upper_bound=int(known.max())), newest
 
 
-def _find_newest_time(seconds: NDArray[np.int64]) -> int:
-    """Skip the last few times if they follow a long gap, as a mistyped year does."""
-    tail = np.sort(seconds[seconds >= np.quantile(seconds, 1 - _MAX_OUTLIER_SHARE, method="lower")])
-    gap_indexes = np.flatnonzero(np.diff(tail) > _MAX_GAP_SECONDS)
-    return int(tail[gap_indexes[0] if len(gap_indexes) else -1])
-
-
-def _digest_index(index: pl.DataFrame) -> str:
+def _digest_index(index: pl.DataFrame, hash_name: str) -> str:
     content = index.select(
-        KEY, pl.col("value_hash").fill_null(0), LABEL.cast(pl.UInt64).fill_null(2)
+        KEY,
+        pl.col(hash_name).cast(pl.UInt64).fill_null(0),
+        LABEL.cast(pl.UInt64).fill_null(2),
     )
     return compute_digest(content.unique("key").sort("key").to_numpy(order="c").tobytes())
+
+
+def _digest_table(
+    schema: Schema, kind: BatchKind, path: Path, options: InputOptions, index: pl.DataFrame
+) -> str | None:
+    if kind == "deletion" or not options.id_columns:
+        return None
+    feature_names = schema.required_source_names if kind == "rows" else ()
+    names = [*options.id_columns, *feature_names, schema.label]
+    digest = _digest_index(index, "code_hash" if kind == "rows" else "value_hash")
+    return compute_digest((digest + digest_other_columns(path, options, names)).encode())
+
+
+def get_source_name(path: Path) -> str:
+    return os.fsencode(path.absolute().name).decode(errors="backslashreplace")
 
 
 def describe_batch(
@@ -142,12 +165,16 @@ def describe_batch(
     options: InputOptions,
     parsed: ParsedFile,
 ) -> Batch:
-    has_times = any(column.kind == "time" for column in schema.founding_schema.columns)
+    index, has_times = parsed.index, has_time_column(schema)
+    has_added_values = kind == "rows" and (index["added_hash"] != 0).any()
     return Batch(
         kind=kind,
-        source_name=os.fsencode(path.name).decode(errors="backslashreplace"),
+        source_name=get_source_name(path),
         source_digest=source_digest,
-        content_digest=_digest_index(parsed.index),
+        content_digest=_digest_index(index, "value_hash"),
+        table_digest=_digest_table(schema, kind, path, options, index),
+        added_digest=_digest_index(index, "added_hash") if has_added_values else None,
+        has_label_column=parsed.has_label_column,
         input=options,
         format=parsed.format,
         clock_unix_seconds=parsed.newest_unix_seconds if has_times else int(time.time()),

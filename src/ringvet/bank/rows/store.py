@@ -10,14 +10,30 @@ import filelock
 import polars as pl
 import structlog
 
-from ringvet.bank.private_files import read_private_file
 from ringvet.bank.rows import batch_files
-from ringvet.bank.rows.history import IS_DELETION, IS_ROW, KEY, History, is_in, resolve_rows
+from ringvet.bank.rows.clock import find_newest_row_time
+from ringvet.bank.rows.erased_keys import (
+    create_erased_keys,
+    load_erased_keys,
+    mask_erased_events,
+    merge_erased_keys,
+    store_erased_keys,
+)
+from ringvet.bank.rows.history import (
+    IS_DELETION,
+    IS_ROW,
+    KEY,
+    History,
+    is_in,
+    resolve_rows,
+    resolve_versions,
+)
 from ringvet.bank.rows.holds import summarize_rows
 from ringvet.bank.rows.manifest import (
     MANIFEST_FILES,
     SECONDS_PER_DAY,
     Batch,
+    ImportNotice,
     Manifest,
     get_row_directory,
     load_manifest,
@@ -42,6 +58,7 @@ logger = structlog.get_logger()
 
 MAX_SUMMARY_GROWTH = 1.25
 """The summary is computed again once the store has grown so much, since that reads every row."""
+NOTICE_REVISION_COUNT = 30
 _SUMMARY_ROW_COUNT = 20_000
 _LOCK_FILE = "rows.lock"
 
@@ -58,12 +75,52 @@ class RowStore:
         self.manifest = self._committed = load_manifest(config.state_directory) or Manifest()
         self._next_revision = self.manifest.revision + 1
         self._history: History | None = None
+        self._erased_keys: pl.DataFrame | None = None
+        self._are_erased_keys_changed = False
+        self._clock_batches: Sequence[Batch] | None = None
+
+    @property
+    def next_revision(self) -> int:
+        return self._next_revision
 
     @property
     def history(self) -> History:
         if self._history is None or self._history.batches is not self.manifest.batches:
-            self._history = History.load(self.directory, self.manifest.batches, self._history)
+            batches = self.manifest.batches
+            self._history = History.load(self.directory, self.schema, batches, self._history)
         return self._history
+
+    @property
+    def erased_keys(self) -> pl.DataFrame:
+        if self._erased_keys is None:
+            self._erased_keys = load_erased_keys(get_row_directory(self.config.state_directory))
+        return self._erased_keys
+
+    def replace_erased_keys(self, erased_keys: pl.DataFrame) -> None:
+        if not erased_keys.equals(self.erased_keys):
+            self._erased_keys, self._are_erased_keys_changed = erased_keys, True
+            times = [self.manifest.erasure_unix_nanoseconds, *erased_keys["until"].top_k(1)]
+            self.update_manifest(erasure_unix_nanoseconds=max(times))
+
+    def keep_erased_keys(self, keys: pl.Series, is_expired: bool) -> None:
+        if len(keys):
+            added = create_erased_keys(keys, self.choose_import_time(), is_expired)
+            self.replace_erased_keys(merge_erased_keys(self.erased_keys, added))
+
+    def record_notice(self, source_name: str, source_digest: str, messages: Sequence[str]) -> None:
+        """Replace what `ringvet doctor` reports about the file with source_digest."""
+        notices = [item for item in self.manifest.notices if item.source_digest != source_digest]
+        if messages:
+            notice = ImportNotice(
+                revision=self._next_revision,
+                source_name=source_name,
+                source_digest=source_digest,
+                messages=tuple(messages),
+            )
+            notices.append(notice)
+        min_revision = self._next_revision - NOTICE_REVISION_COUNT
+        notices = [item for item in notices if item.revision > min_revision]
+        self.update_manifest(notices=tuple(notices[-NOTICE_REVISION_COUNT:]))
 
     def is_batch_intact(self, batch: Batch) -> bool:
         return all(batch_files.is_file_intact(self.directory, item) for item in batch.file_digests)
@@ -73,24 +130,31 @@ class RowStore:
 
     def choose_import_time(self) -> int:
         """Return a time after every stored and reserved one, since the clock can step back."""
-        times = [batch.import_unix_nanoseconds for batch in self.manifest.batches]
+        times = [self.manifest.erasure_unix_nanoseconds]
+        for batch in self.manifest.batches:
+            times += [batch.import_unix_nanoseconds, batch.read_unix_nanoseconds]
         times += [state.arrival_unix_nanoseconds or 0 for state in self.manifest.sources.values()]
-        return max(time.time_ns(), max(times, default=0) + 1)
+        return max(time.time_ns(), max(times) + 1)
 
-    def add_batch(
-        self, batch: Batch, replaced: Batch | None = None, import_time: int | None = None
-    ) -> Batch:
-        """Give batch the position and the number of replaced, or else insert it at import_time."""
-        batches, revision = list(self.manifest.batches), self._next_revision
-        import_time = import_time or self.choose_import_time()
-        fields = {"number": revision, "import_unix_nanoseconds": import_time}
-        if replaced:
-            fields = {name: getattr(replaced, name) for name in (*fields, "is_forced")}
-        batch = batch.model_copy(update=fields | {"revision": revision})
-        if replaced:
-            batches[batches.index(replaced)] = batch
-        else:
-            batches.insert(self.manifest.count_batches_before(import_time), batch)
+    def add_batch(self, batch: Batch, import_time: int | None = None) -> Batch:
+        """Insert batch at import_time, or else at the end, with the next number."""
+        batches, now = list(self.manifest.batches), self.choose_import_time()
+        update = dict.fromkeys(("number", "revision"), self._next_revision)
+        update |= {"import_unix_nanoseconds": import_time or now, "read_unix_nanoseconds": now}
+        batch = batch.model_copy(update=update)
+        batches.insert(self.manifest.count_batches_before(import_time or now), batch)
+        self.update_manifest(batches=tuple(batches))
+        return batch
+
+    def find_offset(self, batch: Batch) -> int:
+        """Return the index in the manifest of the record that has the import time of batch."""
+        return self.manifest.count_batches_before(batch.import_unix_nanoseconds)
+
+    def update_batch(self, batch: Batch, **fields: object) -> Batch:
+        """Replace the record that has the import time of batch by batch with fields."""
+        batches = list(self.manifest.batches)
+        batch = batch.model_copy(update=fields | {"revision": self._next_revision})
+        batches[self.find_offset(batch)] = batch
         self.update_manifest(batches=tuple(batches))
         return batch
 
@@ -106,21 +170,19 @@ class RowStore:
             return
         numbered: dict[int, Batch] = {}
         for batch in batches:
-            number = batch.number
-            if number in numbered:
-                number, revision = revision, revision + 1
-            numbered[number] = batch.model_copy(update={"number": number})
-        known = {batch.import_unix_nanoseconds: batch for batch in own.batches}
+            if batch.number in numbered:
+                update = {"number": revision, "revision": revision, "change_revision": None}
+                numbered[revision], revision = batch.model_copy(update=update), revision + 1
+            else:
+                numbered[batch.number] = batch
         self.update_manifest(
-            batches=tuple(
-                batch
-                if batch == known.get(batch.import_unix_nanoseconds)
-                else batch.model_copy(update={"revision": revision})
-                for batch in numbered.values()
-            ),
+            batches=tuple(numbered.values()),
             summary=None,
             confirmed_profile=own.confirmed_profile or other.confirmed_profile,
-            sources={},
+            # The other files are examined again. These keep the positions reserved for them.
+            sources={
+                key: item for key, item in own.sources.items() if item.arrival_unix_nanoseconds
+            },
         )
         self._next_revision = revision
 
@@ -145,20 +207,48 @@ class RowStore:
         return batch.model_copy(update=update)
 
     def erase_rows(self, keys: pl.Series) -> None:
-        """Write the batches again that hold values or labels of keys, without those."""
+        """Erase the values and labels of keys."""
+        self.erase_events(is_in(KEY, keys))
+
+    def erase_events(self, is_erased: pl.Expr | pl.Series) -> None:
+        """Write the batches again without those events of history, unless they are deletions."""
         history = self.history
-        events = history.events.with_columns(is_kept=IS_DELETION | ~is_in(KEY, keys))
+        events = history.events.with_columns(is_kept=IS_DELETION | ~is_erased)
         for offset in events.filter(~pl.col("is_kept"))["batch"].unique():
             batch, index = history.batches[offset], events.filter(batch=offset)
-            self.add_batch(self.write_batch_files(batch, index, index["is_kept"]), batch)
+            batch = self.write_batch_files(batch, index, index["is_kept"])
+            self.update_batch(batch, has_erased_rows=True)
+
+    def apply_erasures(self) -> None:
+        """Erase what deletions and expiry cover, after batches were merged or decided again."""
+        self.erase_events(mask_erased_events(self.history, self.erased_keys))
+
+    def find_expiry(self) -> int:
+        """Return the time before which the next commit erases rows. Needs retention_days."""
+        self._update_clock()
+        return _compute_expiry(self.config, self.manifest)
+
+    def _update_clock(self) -> None:
+        manifest = self.manifest
+        is_known = manifest.batches == self._committed.batches and manifest.newest_row_unix_seconds
+        if is_known or not manifest.batches or manifest.batches is self._clock_batches:
+            return
+        self._clock_batches = manifest.batches
+        self.update_manifest(newest_row_unix_seconds=find_newest_row_time(self.history))
 
     def commit(self) -> None:
         if self.manifest.batches != self._committed.batches:
             self.update_manifest(expiry_unix_seconds=None)
+        self._update_clock()
         self._erase_expired_rows()
         if self.manifest.batches != self._committed.batches:
             self._update_summary()
             self.update_manifest(revision=self._next_revision)
+        if self._are_erased_keys_changed:
+            # If the manifest is not stored, the keys are those of rows that expire at the next
+            # commit, or of a deletion that still applies.
+            store_erased_keys(self.directory, self.erased_keys)
+            self._are_erased_keys_changed = False
         if is_changed := self.manifest != self._committed:
             sync_directory(self.directory)
             reach_failpoint("rows.before_commit")
@@ -171,26 +261,34 @@ class RowStore:
                 store_manifest(self.config.state_directory, self.manifest, MANIFEST_FILES[1])
 
     def _read_manifest_copy(self) -> Manifest:
-        copy = read_private_file(self.directory / MANIFEST_FILES[1], Manifest)
-        return copy[0] if copy else Manifest()
+        return load_manifest(self.config.state_directory, MANIFEST_FILES[1:]) or Manifest()
 
     def discard_changes(self) -> None:
         """Return to the last commit, and delete the files that it does not name."""
         # A commit can fail after the manifest's renaming, so the disk decides.
         self.manifest = self._committed = load_manifest(self.config.state_directory) or Manifest()
         self._next_revision = self.manifest.revision + 1
-        digests = (digest for batch in self.manifest.batches for digest in batch.file_digests)
-        used_paths = {batch_files.get_file_path(self.directory, digest) for digest in digests}
-        for path in set(list_matching_paths(self.directory, batch_files.FILE_PATTERN)) - used_paths:
+        self._erased_keys, self._are_erased_keys_changed = None, False
+        self._history = self._clock_batches = None
+        self.remove_unused_files()
+
+    def remove_unused_files(self) -> None:
+        """Call after commit. Once this returns, a power loss brings back no erased row."""
+        paths = list_unused_files(self.directory, self.manifest)
+        for path in paths:
             path.unlink()
         remove_temporary_files(self.directory)
+        if paths:
+            sync_directory(self.directory)
 
     def _erase_expired_rows(self) -> None:
         if has_expired_rows(self.config, self.manifest):
             expiry = _compute_expiry(self.config, self.manifest)
             # A correction can change a row's time, so its current values decide.
-            rows = resolve_rows(self.history.events)
-            self.erase_rows(rows.filter(pl.col("unix_seconds") < expiry)["key"])
+            rows = resolve_versions(self.history.events)
+            keys = rows.filter(pl.col("unix_seconds") < expiry)["key"]
+            self.keep_erased_keys(keys, is_expired=True)
+            self.erase_rows(keys)
             self.update_manifest(expiry_unix_seconds=expiry)
 
     def _has_unprofiled_values(self, profile: TrainingProfile) -> bool:
@@ -223,6 +321,12 @@ class RowStore:
             update = {"legitimate_count": rows.height - summary.fraud_count}
             summary = summary.model_copy(update=update)
             self.update_manifest(summary=summary, summarized_counts=counts)
+
+
+def list_unused_files(directory: Path, manifest: Manifest) -> set[Path]:
+    digests = (digest for batch in manifest.batches for digest in batch.file_digests)
+    used_paths = {batch_files.get_file_path(directory, digest) for digest in digests}
+    return set(list_matching_paths(directory, batch_files.FILE_PATTERN)) - used_paths
 
 
 def _compute_expiry(config: BankConfig, manifest: Manifest) -> int:

@@ -1,10 +1,18 @@
 """Copies the row store to a backup, and merges such a copy into the store."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from ringvet.bank.rows.batch_files import get_file_path
-from ringvet.bank.rows.history import IS_DELETION
+from ringvet.bank.rows.added_values import list_added_names
+from ringvet.bank.rows.batch_files import get_file_path, is_file_intact
+from ringvet.bank.rows.clock import has_time_column
+from ringvet.bank.rows.erased_keys import (
+    ERASED_KEY_FILE,
+    merge_erased_keys,
+    read_erased_keys,
+    store_erased_keys,
+)
 from ringvet.bank.rows.manifest import (
     MANIFEST_FILES,
     ROW_DIRECTORY,
@@ -14,32 +22,41 @@ from ringvet.bank.rows.manifest import (
     load_manifest,
     store_manifest,
 )
-from ringvet.bank.rows.repeats import move_repeated_rows
+from ringvet.bank.rows.repeats import replay_batches
 from ringvet.bank.rows.store import RowStore, open_store
 from ringvet.consortium.config import BankConfig
-from ringvet.data.options import InputOptions
 from ringvet.data.schema import Schema
 from ringvet.protocol.document import compute_digest
 from ringvet.storage.files import PRIVATE_FILE_MODE, create_directory, write_atomically
 
 
+def _list_copied_batches(manifest: Manifest) -> list[Batch]:
+    """Rows without ids are a copy of data_path, unless rows with ids are stored beside them."""
+    has_ids = manifest.has_ids
+    return [batch for batch in manifest.batches if has_ids or batch.has_ids]
+
+
 def copy_stored_rows(
     state_directory: Path, output_directory: Path
 ) -> tuple[Manifest | None, list[Path]]:
-    """Return the manifest that was copied, and the damaged files. An import may be running.
-
-    Rows without ids are a copy of data_path, so only the record of their format is kept.
-    """
+    """Return the manifest that was copied, and the damaged files. An import may be running."""
     source, target = get_row_directory(state_directory), get_row_directory(output_directory)
     while manifest := load_manifest(state_directory):
         create_directory(target, 0o700)
-        batches = manifest.batches if manifest.has_ids else ()
+        batches = _list_copied_batches(manifest)
         digests = [digest for batch in batches for digest in batch.file_digests]
-        damaged = [digest for digest in digests if not _copy_file(source, target, digest)]
+        damaged = [
+            get_file_path(source, item) for item in digests if not _copy_file(source, target, item)
+        ]
+        erased_keys = read_erased_keys(source)
         if not damaged or load_manifest(state_directory) == manifest:
+            if erased_keys is None:
+                damaged.append(source / ERASED_KEY_FILE)
+            elif batches and erased_keys.height:
+                store_erased_keys(target, erased_keys)
             for name in MANIFEST_FILES:
                 store_manifest(output_directory, manifest, name)
-            return manifest, [get_file_path(source, digest) for digest in damaged]
+            return manifest, damaged
         for path in target.iterdir():  # They may hold rows that were deleted meanwhile.
             path.unlink()
     return None, list(source.glob(MANIFEST_FILES[0]))
@@ -50,87 +67,129 @@ def restore_stored_rows(
 ) -> tuple[int, list[str]]:
     """Return the number of batches that were added or repaired, and the backup's damaged files.
 
-    Nothing that the bank has imported, withdrawn or deleted since the backup is undone.
+    The result is the union of both sides' readings, withdrawals, deletions and expired keys.
     """
     if (backup := load_manifest(backup_directory)) is None:
         return 0, [f"{ROW_DIRECTORY}/{MANIFEST_FILES[0]}"]
-    source, damaged_names, restored_count = get_row_directory(backup_directory), [], 0
+    source, damaged_names = get_row_directory(backup_directory), []
     with open_store(config, schema) as store:
         if not backup.has_ids:
             store.update_manifest(restored_format=backup.attach_format(config.input).stored_format)
-            store.commit()
-            return 0, []
-        stored, damaged = store.manifest, store.history.damaged_batches
-        # Without ids, the stored rows are a copy of data_path, from after the loss of [input].
-        own_batches = [batch for batch in stored.batches if batch.has_ids]
-        own_batches += [batch for batch in stored.batches if not batch.has_ids and stored.has_ids]
-        merged = {batch.import_unix_nanoseconds: batch for batch in own_batches}
-        withdrawn: list[Batch] = []
-        for batch in backup.batches:
-            own = merged.get(batch.import_unix_nanoseconds)
-            if own and own.is_withdrawn != batch.is_withdrawn:
-                # The side that has not withdrawn it may have later batches that repeat its rows.
-                withdrawn.append(batch if own.is_withdrawn else own)
-                for digest in batch.file_digests:
-                    _copy_file(source, store.directory, digest)
-            if own and not _is_preferred(batch, own, own in damaged, config.input):
-                continue
-            if (
-                not batch.has_ids
-                and stored.has_ids
-                and own is None
-                and _has_replaced(stored, backup)
-            ):
-                continue
-            lost = [
-                item for item in batch.file_digests if not _copy_file(source, store.directory, item)
-            ]
-            damaged_names += [str(get_file_path(Path(ROW_DIRECTORY), digest)) for digest in lost]
-            if own is None or not lost:
-                merged[batch.import_unix_nanoseconds] = batch
-                restored_count += not lost
-        batches = _drop_repeated_imports([merged[time] for time in sorted(merged)], store)
-        store.replace_batches(batches, backup)
-        move_repeated_rows(store, withdrawn)
-        store.erase_rows(store.history.events.filter(IS_DELETION)["key"])
+        own, copied = _select_batches(store.manifest, backup)
+        damaged = store.history.damaged_batches
+        own_files = [None if batch in damaged else _identify_files(batch) for batch in own]
+        for digest in dict.fromkeys(digest for batch in copied for digest in batch.file_digests):
+            is_stored = is_file_intact(store.directory, digest)
+            if not (is_stored or _copy_file(source, store.directory, digest)):
+                damaged_names.append(str(get_file_path(Path(ROW_DIRECTORY), digest)))
+        if (erased_keys := read_erased_keys(source)) is None:
+            damaged_names.append(f"{ROW_DIRECTORY}/{ERASED_KEY_FILE}")
+        else:
+            store.replace_erased_keys(merge_erased_keys(store.erased_keys, erased_keys))
+        batches = _merge_readings(store, own, copied)
+        files = list(map(_identify_files, batches))
+        restored_count = sum(
+            item not in own_files and store.is_batch_intact(batch)
+            for batch, item in zip(batches, files, strict=True)
+        )
+        if copied:
+            store.replace_batches(batches, backup)
+            # One side has decided the batches with which it starts from the same earlier batches.
+            copied_files = list(map(_identify_files, copied))
+            start = max(_count_equal_items(files, item) for item in (own_files, copied_files))
+            removed = [item for item in (*own, *copied) if _identify_files(item) not in files]
+            removed = [item for item in removed if item.has_ids and item.kind != "deletion"]
+            if damaged:
+                store.update_manifest(summary=None)
+            replay_batches(store, start, removed, store.manifest.batches)
+            store.apply_erasures()
         store.commit()
     return restored_count, damaged_names
 
 
-def _has_replaced(stored: Manifest, backup: Manifest) -> bool:
-    """Return whether stored continues the history of backup, and so has dropped what it lacks."""
-    times = {batch.import_unix_nanoseconds for batch in stored.batches}
-    return any(batch.import_unix_nanoseconds in times for batch in backup.batches)
-
-
-def _is_preferred(batch: Batch, own: Batch, is_own_damaged: bool, options: InputOptions) -> bool:
-    """Choose between two versions of one import."""
-    if batch.is_withdrawn or own.is_withdrawn:
-        return not own.is_withdrawn
-    return is_own_damaged or (
-        batch.input == options != own.input and batch.content_digest != own.content_digest
+def _select_batches(stored: Manifest, backup: Manifest) -> tuple[list[Batch], list[Batch]]:
+    """Return the batches of both sides, without the rows that rows with ids have replaced."""
+    own, copied = list(stored.batches), _list_copied_batches(backup)
+    own_times, copied_times = (
+        {item.import_unix_nanoseconds for item in side} for side in (own, copied)
     )
+    # A side that continues the other's history has dropped the batches without ids that it lacks.
+    is_continued = not own_times.isdisjoint(copied_times)
+    if stored.has_ids and is_continued:
+        copied = [
+            item for item in copied if item.has_ids or item.import_unix_nanoseconds in own_times
+        ]
+    if backup.has_ids and (is_continued or not stored.has_ids):
+        own = [item for item in own if item.has_ids or item.import_unix_nanoseconds in copied_times]
+    return own, copied
 
 
-def _drop_repeated_imports(batches: list[Batch], store: RowStore) -> list[Batch]:
-    """A bank that started before the restore has imported its files again."""
+def _identify_files(batch: Batch) -> tuple[object, ...]:
+    return batch.import_unix_nanoseconds, *batch.file_digests
+
+
+def _count_equal_items(first: Sequence[object], second: Sequence[object]) -> int:
+    """Return the length of the common prefix."""
+    differences = (index for index, (a, b) in enumerate(zip(first, second, strict=False)) if a != b)
+    return next(differences, min(len(first), len(second)))
+
+
+def _merge_readings(store: RowStore, own: Sequence[Batch], copied: Sequence[Batch]) -> list[Batch]:
+    """Return one batch for each import. A bank that lost its disk may have repeated some."""
+    imports: dict[int, Batch] = {}
+    for batch in (*own, *copied):
+        earlier = imports.get(time := batch.import_unix_nanoseconds)
+        imports[time] = _merge_batches(store, earlier, batch) if earlier else batch
+    sides = [{item.import_unix_nanoseconds for item in side} for side in (own, copied)]
     kept: list[Batch] = []
-    positions: dict[tuple[str, str], int] = {}
-    for batch in batches:
-        keys = [(batch.kind, batch.source_digest), (batch.kind, batch.content_digest)]
-        position = next((positions[key] for key in keys if key in positions), None)
-        if (
-            position is None
-            or batch.is_forced
-            or batch.kind == "deletion"
-            or not kept[position].has_ids
-        ):
-            positions |= dict.fromkeys(keys, len(kept))
+    for time, batch in sorted(imports.items()):
+        # A side that has both of two imports has found that they differ.
+        offsets = (
+            offset
+            for offset, item in enumerate(kept)
+            if _is_repeated_import(item, batch)
+            and not any(time in side and item.import_unix_nanoseconds in side for side in sides)
+        )
+        offset = next(offsets, None)
+        if offset is None or (kept[offset].is_forced and batch.is_withdrawn):
             kept.append(batch)
-        elif not store.is_batch_intact(kept[position]):
-            update = {"import_unix_nanoseconds": kept[position].import_unix_nanoseconds}
-            kept[position] = batch.model_copy(update=update)
+        else:
+            kept[offset] = _merge_batches(store, kept[offset], batch)
     return kept
+
+
+def _is_repeated_import(earlier: Batch, batch: Batch) -> bool:
+    is_comparable = batch.kind == earlier.kind != "deletion" and batch.has_ids and earlier.has_ids
+    is_same = batch.source_digest == earlier.source_digest or batch.has_same_content(earlier)
+    return is_comparable and is_same and not batch.is_forced
+
+
+def _merge_batches(store: RowStore, first: Batch, second: Batch) -> Batch:
+    """Return the record of one import, with the position of first, from two of its records."""
+    if first.is_withdrawn or second.is_withdrawn:
+        return first.withdraw()
+    if first == second:
+        return first
+    is_same_import = first.import_unix_nanoseconds == second.import_unix_nanoseconds
+
+    def rank_reading(batch: Batch) -> tuple[bool, int, int]:
+        is_intact = store.is_batch_intact(batch)
+        digest = batch.values_digest if is_intact else None
+        column_count = len(list_added_names(store.directory, digest, store.schema))
+        has_priority = is_same_import or first.added_digest != second.added_digest
+        return is_intact, column_count, batch.read_unix_nanoseconds * has_priority
+
+    # max keeps the first of equal items.
+    chosen = latest = max(first, second, key=lambda batch: batch.read_unix_nanoseconds)
+    if first.content_digest == second.content_digest or first.has_same_content(second):
+        chosen = max(first, second, key=rank_reading)
+    names = ["number", "import_unix_nanoseconds", "is_forced"]
+    if not has_time_column(store.schema):
+        names.append("clock_unix_seconds")
+    update = {name: getattr(first, name) for name in names}
+    if latest.source_digest == chosen.source_digest and latest.input != chosen.input:
+        update |= {"input": latest.input, "read_unix_nanoseconds": latest.read_unix_nanoseconds}
+    return chosen.model_copy(update=update)
 
 
 def _copy_file(source: Path, target: Path, digest: str) -> bool:
