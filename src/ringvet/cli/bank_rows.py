@@ -57,8 +57,8 @@ def open_bank_store(config_path: Path | None) -> "Iterator[RowStore]":
 
 def describe_result(result: "ImportResult") -> str:
     batch = result.batch
-    if result.is_redelivery and result.changed_count:
-        return f"batch {batch.number}: added columns filled in {result.changed_count:,} rows"
+    if result.is_redelivery and result.filled_count:
+        return f"batch {batch.number}: added columns filled in {result.filled_count:,} rows"
     if result.is_redelivery:
         state = "was withdrawn" if batch.is_withdrawn else "has its content"
         return f"batch {batch.number} {state}, so nothing changed. --force applies it again."
@@ -66,6 +66,8 @@ def describe_result(result: "ImportResult") -> str:
         counts = f"{result.new_count:,} new rows, {result.changed_count:,} corrected"
     else:
         counts = f"{result.changed_count:,} labels, {result.new_count:,} more for ids without a row"
+    if result.filled_count:
+        counts += f", {result.filled_count:,} with new values of added columns"
     if result.unchanged_count:
         counts += f", {result.unchanged_count:,} unchanged"
     if result.ignored_count:

@@ -9,7 +9,6 @@ from ringvet.bank.experts.spent_rows import RowMatcher
 from ringvet.bank.rows.requests import DataHeldError
 from ringvet.data.schema import NumericColumn
 from ringvet.data.schema_growth import grow_schema
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.support.bank_rows import SCHEMA, StoredBank, generate_days
 
 AMOUNT, AGE, SHOP, *TIMES = SCHEMA.columns
@@ -102,7 +101,6 @@ def test_previous_file_restores_the_values_that_a_withdrawn_file_replaced(tmp_pa
     assert read_encoded_rows(bank)[:, 6].tolist() == rows["risk"].to_list()
 
 
-@BROKEN_PROMISE
 def test_withdrawal_restores_the_added_values_that_its_file_replaced(tmp_path):
     bank, rows = StoredBank(tmp_path), generate_rows(0)
     bank.schema = GROWN

@@ -67,12 +67,16 @@ class Changes:
     is_expired: pl.Series
 
     @cached_property
-    def is_changed(self) -> pl.Series:
+    def is_corrected(self) -> pl.Series:
         before, after = self.before.rows, self.after.rows
         is_changed = before["label"].ne_missing(after["label"])
-        for name in ("value_hash", "added_hash"):
-            is_changed |= before[name].ne_missing(after[name])
+        is_changed |= before["value_hash"].ne_missing(after["value_hash"])
         return is_changed & ~self.is_deleted & ~self.is_expired
+
+    @cached_property
+    def is_changed(self) -> pl.Series:
+        is_filled = self.before.rows["added_hash"] != self.after.rows["added_hash"]
+        return self.is_corrected | is_filled.fill_null(False)
 
     def create_result(self, is_redelivery: bool = False) -> ImportResult:
         has_row = self.before.rows["value_hash"].is_not_null()
@@ -92,7 +96,8 @@ class Changes:
             self.batch,
             is_redelivery=is_redelivery,
             new_count=int((self.is_changed & ~has_row).sum()),
-            changed_count=int((self.is_changed & has_row).sum()),
+            changed_count=int((self.is_corrected & has_row).sum()),
+            filled_count=int((self.is_changed & ~self.is_corrected).sum()),
             unchanged_count=int((~self.is_changed & ~is_ignored).sum()),
             ignored_count=int(is_ignored.sum()),
             notices=notices,

@@ -1,7 +1,7 @@
 """Imports the files of data_path and labels_path that are new or have changed."""
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
@@ -20,6 +20,8 @@ from ringvet.data.schema import Schema
 from ringvet.errors import RingvetError
 from ringvet.protocol.document import compute_digest
 
+_UNSETTLED_STATUS_KEY = compute_digest(b"")
+
 
 @dataclass(frozen=True)
 class ConfiguredFile:
@@ -27,6 +29,8 @@ class ConfiguredFile:
     path_key: str
     status_key: str
     """Changes with the file's status, the input options and the added columns. It needs no row."""
+    has_status: bool
+    """False for a dangling link, for example. The import reports the cause."""
 
     def find_state(self, manifest: Manifest) -> SourceState | None:
         state = manifest.sources.get(self.path_key)
@@ -54,14 +58,19 @@ def list_configured_files(config: BankConfig, schema: Schema) -> list[Configured
         requests += [ImportRequest(path, "labels", options) for path in paths]
     # The files are read again for the values of a column that has been added.
     reading = options.to_bytes() + "\0".join(sorted(schema.optional_source_names)).encode()
-    return [
-        ConfiguredFile(
-            replace(request, is_configured=True),
-            compute_digest(request.kind.encode() + os.fsencode(request.path)),
-            compute_digest(repr(get_input_status(request.path)).encode() + reading),
-        )
-        for request in requests
-    ]
+    return [_describe_file(replace(request, is_configured=True), reading) for request in requests]
+
+
+def _describe_file(request: ImportRequest, reading: bytes) -> ConfiguredFile:
+    try:
+        status = get_input_status(request.path)
+    except (DataError, OSError):
+        if not request.options.id_columns:
+            raise
+        status = None
+    path_key = compute_digest(request.kind.encode() + os.fsencode(request.path))
+    status_key = compute_digest(repr(status).encode() + reading)
+    return ConfiguredFile(request, path_key, status_key, status is not None)
 
 
 def import_configured_files(
@@ -71,8 +80,13 @@ def import_configured_files(
     is_confirmed: bool = False,
     verifies_batches: bool = False,
     timeout_seconds: float = -1,
+    settled_statuses: Mapping[str, str] | None = None,
+    on_error: Callable[[Exception], None] | None = None,
 ) -> None:
-    """Import each file that has not been. One that fails is skipped, and its error raised last.
+    """Import each file that has not been. One that fails is skipped.
+
+    Each error of a file goes to on_error. Without that, the first is raised at the end.
+    With settled_statuses, a file waits unless its status_key is there, under its path_key.
 
     With verifies_batches, the files of damaged batches are imported again, and the batch files
     that a crash has left behind are deleted.
@@ -89,8 +103,12 @@ def import_configured_files(
     with open_store(config, schema, timeout_seconds) as store:
         migrate_accepted_copy(store)
         store.commit()
+        errors: list[Exception] = []
         try:
-            _import_files(store, list_configured_files(config, schema), on_import, is_confirmed)
+            files, on_error = list_configured_files(config, schema), on_error or errors.append
+            _import_files(store, files, settled_statuses, on_import, on_error, is_confirmed)
+            if errors:
+                raise errors[0]
         finally:
             if store.manifest.list_batches("rows"):
                 remove_accepted_copy(config.state_directory)
@@ -99,45 +117,61 @@ def import_configured_files(
 def _import_files(
     store: RowStore,
     files: Sequence[ConfiguredFile],
+    settled_statuses: Mapping[str, str] | None,
     on_import: Callable[[ImportResult], None],
+    on_error: Callable[[Exception], None],
     is_confirmed: bool,
 ) -> None:
     damaged_digests = {batch.source_digest for batch in store.history.damaged_batches}
-    path_keys, errors = {file.path_key for file in files}, []
+    path_keys = {file.path_key for file in files}
+    waiting_files: list[ConfiguredFile] = []
 
-    def record_state(file: ConfiguredFile, **fields: Any) -> None:
+    def set_state(file: ConfiguredFile, **fields: Any) -> None:
         states = {key: item for key, item in store.manifest.sources.items() if key in path_keys}
-        states[file.path_key] = SourceState(status_key=file.status_key, **fields)
+        states[file.path_key] = SourceState(**{"status_key": file.status_key} | fields)
         store.update_manifest(sources=states)
-        store.commit()
+
+    def find_arrival_time(file: ConfiguredFile) -> int | None:
+        state = store.manifest.sources.get(file.path_key)
+        return state.arrival_unix_nanoseconds if state else None
+
+    def reserve_positions() -> None:
+        for file in waiting_files:
+            if not find_arrival_time(file):
+                time = store.choose_import_time()
+                set_state(file, status_key=_UNSETTLED_STATUS_KEY, arrival_unix_nanoseconds=time)
 
     for file in files:
         state = file.find_state(store.manifest)
         if state and state.error is None and state.source_digest not in damaged_digests:
             continue
-        # A file that is confirmed later must not undo the corrections of the files after it.
-        previous = store.manifest.sources.get(file.path_key)
-        arrival_time = previous.arrival_unix_nanoseconds if previous else None
+        if settled_statuses is not None and settled_statuses.get(file.path_key) != file.status_key:
+            waiting_files.append(file)
+            continue
+        # A file that settles or is confirmed later must not undo the files after it.
+        reserve_positions()
+        arrival_time = find_arrival_time(file)
         request = replace(
             file.request, is_confirmed=is_confirmed, arrival_unix_nanoseconds=arrival_time
         )
         try:
             result = import_file(store, request)
-            record_state(file, source_digest=result.batch.source_digest)
+            set_state(file, source_digest=result.batch.source_digest)
+            store.commit()
         except (RingvetError, OSError) as error:
-            errors.append(error)
             store.discard_changes()
+            reserve_positions()
+            set_state(
+                file,
+                error=str(error).encode(errors="backslashreplace").decode(),
+                source_digest=error.source_digest if isinstance(error, DataHeldError) else None,
+                arrival_unix_nanoseconds=arrival_time or store.choose_import_time(),
+            )
             with suppress(RingvetError, OSError):  # The disk may be full.
-                record_state(
-                    file,
-                    error=str(error).encode(errors="backslashreplace").decode(),
-                    source_digest=error.source_digest if isinstance(error, DataHeldError) else None,
-                    arrival_unix_nanoseconds=arrival_time or store.choose_import_time(),
-                )
+                store.commit()
+            on_error(error)
         else:
             on_import(result)
-    if errors:
-        raise errors[0]
 
 
 def list_import_errors(config: BankConfig, schema: Schema) -> list[str]:

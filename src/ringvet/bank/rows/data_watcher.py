@@ -3,8 +3,9 @@
 import asyncio
 import errno
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import Generic, TypeVar
 
 import structlog
@@ -55,64 +56,79 @@ class DataWatcher(Generic[Loaded]):
         self._thread = ComputeThread("rows")
         self._loaded_key: str | None = None
         self._has_started = self._has_damaged_batch = False
-        self._attempted_files: list[str] | None = None
+        self._attempted_files: Mapping[str, str] | None = None
+        self._are_files_present = True
         self._attempted_manifest: tuple[int, int] | None = None
         self._retry_time: float | None = None
 
-    async def load_data(self) -> None:
+    async def load_data(self, settled_files: Mapping[str, str] | None = None) -> None:
         """Call once before run. That call raises a file's error if no rows are stored."""
         start_time, self._retry_time = time.monotonic(), None
-        error = await self._thread.run(self._import_and_load)
+        errors = await self._thread.run(self._import_and_load, settled_files)
         is_loaded = self._loaded_key is not None
         if not is_loaded and not self._has_started:
-            is_content_error = isinstance(error, DataError | OSError)
-            if error and is_content_error and _get_errno(error) not in _DISK_FULL_ERRNOS:
-                raise error
+            if errors and all(map(_is_content_error, errors)):
+                raise errors[0]
             self.latest = await self._thread.run(self._load, None)
         self._has_started = True
-        if error:
+        for error in errors:
             # Only an error in a file's content is certain to recur until the file changes.
             if isinstance(error, SourceError):
-                self._attempted_files = None  # The same files may be back before the next poll.
+                if self._are_files_present:
+                    self._attempted_files = None  # The same files may be back before the next poll.
             elif not isinstance(error, DataError) or isinstance(error.__cause__, OSError):
                 now = time.monotonic()
                 self._retry_time = now + RETRY_DELAY_FACTOR * (now - start_time)
             detail = "the bank keeps training on the rows that it has stored"
             detail = detail if is_loaded else "the bank has no rows"
             logger.error("data_not_reloaded", error=str(error), detail=detail)
-        self._on_attempt(self.latest, error is not None)
+        self._on_attempt(self.latest, bool(errors))
 
     async def run(self) -> None:
-        """Import a file once it has been unchanged for one POLL_INTERVAL_SECONDS."""
+        """Import each file once it has been unchanged for one POLL_INTERVAL_SECONDS."""
         previous_files = self._attempted_files
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             files = await asyncio.to_thread(self._get_file_statuses)
             is_retry_due = self._retry_time is not None and time.monotonic() >= self._retry_time
             manifest = await asyncio.to_thread(self._get_manifest_status)
-            if files == previous_files and (
-                is_retry_due
-                or (files, manifest) != (self._attempted_files, self._attempted_manifest)
+            settled = dict((files or {}).items() & (previous_files or {}).items())
+            has_new_files = not settled.items() <= (self._attempted_files or {}).items()
+            if (
+                has_new_files
+                or (files == previous_files and files != self._attempted_files)
+                or (is_retry_due and (settled or files == previous_files))
+                or manifest != self._attempted_manifest
             ):
-                await self.load_data()
+                await self.load_data(settled)
             previous_files = files
 
-    def _import_and_load(self) -> Exception | None:
-        """Return the first error. The stored rows are loaded even if a file is rejected."""
-        self._attempted_files, errors = self._get_file_statuses(), []
-        for step in (self._import_files, self._load_rows):
+    def _import_and_load(self, settled_files: Mapping[str, str] | None) -> list[Exception]:
+        """Return the errors. The stored rows are loaded even if a file is rejected."""
+        files = self._get_file_statuses()
+        has_settled_files = files is not None and settled_files is not None
+        self._attempted_files = settled_files if has_settled_files else files
+        errors: list[Exception] = []
+        for step in (partial(self._import_files, settled_files, errors.append), self._load_rows):
             try:
                 step()
             except (RingvetError, OSError) as error:
                 errors.append(error)
         trim_heap()  # Importing and loading 2M rows leave hundreds of megabytes of free blocks.
-        # An I/O error of the load decides the retry, even for a held file.
-        return errors[-1] if errors else None
+        return errors
 
-    def _import_files(self) -> None:
-        verifies_batches = self._has_damaged_batch or self._loaded_key is None
+    def _import_files(
+        self, settled_files: Mapping[str, str] | None, on_error: Callable[[Exception], None]
+    ) -> None:
         import_configured_files(
-            self._config, self._schema, _log_import, False, verifies_batches, LOCK_TIMEOUT_SECONDS
+            self._config,
+            self._schema,
+            _log_import,
+            False,
+            self._has_damaged_batch or self._loaded_key is None,
+            LOCK_TIMEOUT_SECONDS,
+            settled_files,
+            on_error,
         )
 
     def _load_rows(self) -> None:
@@ -130,10 +146,12 @@ class DataWatcher(Generic[Loaded]):
             else:
                 self._has_damaged_batch = bool(rows.history.damaged_batches)
 
-    def _get_file_statuses(self) -> list[str] | None:
-        """Return None while a file is absent or unreadable; load_data reports the cause."""
+    def _get_file_statuses(self) -> dict[str, str] | None:
+        """Return None while the files cannot be listed; load_data reports the cause."""
         with suppress(RingvetError, OSError):
-            return [file.status_key for file in list_configured_files(self._config, self._schema)]
+            files = list_configured_files(self._config, self._schema)
+            self._are_files_present = all(file.has_status for file in files)
+            return {file.path_key: file.status_key for file in files}
         return None
 
     def _get_manifest_status(self) -> tuple[int, int] | None:
@@ -143,13 +161,14 @@ class DataWatcher(Generic[Loaded]):
         return None
 
 
-def _get_errno(error: Exception) -> int | None:
-    return getattr(error.__cause__ or error, "errno", None)
+def _is_content_error(error: Exception) -> bool:
+    is_disk_full = getattr(error.__cause__ or error, "errno", None) in _DISK_FULL_ERRNOS
+    return isinstance(error, DataError | OSError) and not is_disk_full
 
 
 def _log_import(result: ImportResult) -> None:
     name = result.source_name
-    if not result.is_redelivery or result.changed_count:
+    if not result.is_redelivery or result.filled_count:
         logger.info(
             "file_imported",
             file=name,

@@ -41,7 +41,13 @@ def decide_labels(
     offsets = pairs.filter(is_returning)["change_batch"].unique().to_list()
     offsets = [offset for offset in offsets if history.batches[offset].kind == batch.kind]
     is_applied = is_in(_CHANGE_BATCH, _select_restating_batches(history, offsets, overlap, earlier))
-    is_rows = batch.kind == "rows"
+    if not (is_rows := batch.kind == "rows"):
+        # A file that knows a label from after a chargeback cannot predate its first reversal.
+        zero_keys = earlier.filter(~IS_ROW & (LABEL == 0) & pl.col("label_verdict").is_null())[
+            "key"
+        ]
+        is_first_reversal = (LABEL == 0) & ~is_in(KEY, zero_keys)
+        is_applied |= is_first_reversal & _CHANGE_BATCH.le(overlap["change_batch"].max())
     # The other outcome is the default for this kind of file.
     verdict = pl.when(is_returning & (is_applied == is_rows)).then(is_rows)
     return pairs.select(label_verdict=verdict).to_series()

@@ -57,6 +57,8 @@ class ImportResult:
     new_count: int = 0
     """For labels, the ids of which no row is stored yet."""
     changed_count: int = 0
+    filled_count: int = 0
+    """The rows in which only the values of added columns have changed."""
     unchanged_count: int = 0
     """The ids whose values and label were the current ones already."""
     ignored_count: int = 0
