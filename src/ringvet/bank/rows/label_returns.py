@@ -9,8 +9,10 @@ from ringvet.bank.rows.history import (
     KEY,
     LABEL,
     LABEL_HASH,
+    VERSION_HASH,
     History,
     is_in,
+    resolve_versions,
     select_applied_labels,
 )
 from ringvet.bank.rows.manifest import Batch
@@ -40,8 +42,11 @@ def decide_labels(
     is_returning = pl.col("is_contested") & (pl.col("current_label") != LABEL)
     offsets = pairs.filter(is_returning)["change_batch"].unique().to_list()
     offsets = [offset for offset in offsets if history.batches[offset].kind == batch.kind]
-    is_applied = is_in(_CHANGE_BATCH, _select_restating_batches(history, offsets, overlap, earlier))
-    if not (is_rows := batch.kind == "rows"):
+    offsets = _select_restating_batches(history, offsets, overlap, earlier)
+    if is_rows := batch.kind == "rows":
+        is_applied = _CHANGE_BATCH.is_in(_select_older_exports(history, offsets, stated, earlier))
+    else:
+        is_applied = _CHANGE_BATCH.is_in(offsets)
         # A file that knows a label from after a chargeback cannot predate its first reversal.
         zero_keys = earlier.filter(~IS_ROW & (LABEL == 0) & pl.col("label_verdict").is_null())[
             "key"
@@ -72,7 +77,7 @@ def _find_label_changes(events: pl.DataFrame) -> pl.DataFrame:
 
 def _select_restating_batches(
     history: History, offsets: list[int], overlap: pl.DataFrame, earlier: pl.DataFrame
-) -> pl.Series:
+) -> list[int]:
     """Return those of offsets that state most of the labels in overlap that are older than them.
 
     If none is older, one label of overlap is enough.
@@ -88,4 +93,22 @@ def _select_restating_batches(
     restated = pl.concat(frames).unique().join(overlap, on=["key", "label"])
     counts = restated.group_by("batch").agg(count=(_CHANGE_BATCH < BATCH).sum())
     older_counts = overlap["change_batch"].sort().search_sorted(counts["batch"], side="left")
-    return counts.filter((2 * counts["count"] > older_counts) | (older_counts == 0))["batch"]
+    return counts.filter((2 * counts["count"] > older_counts) | (older_counts == 0))["batch"].to_list()
+
+
+def _select_older_exports(
+    history: History, offsets: list[int], stated: pl.DataFrame, earlier: pl.DataFrame
+) -> list[int]:
+    """Return those batches of rows that stated may be a later export of.
+
+    A later export has no replaced values, and some of the rows that the batch added.
+    """
+    if not offsets:
+        return []
+    versions = earlier.filter(IS_ROW).select(VERSION_HASH).to_series()
+    current = resolve_versions(earlier).select(VERSION_HASH).to_series()
+    if stated.select((is_in(VERSION_HASH, versions) & ~is_in(VERSION_HASH, current)).any()).item():
+        return []
+    added = history.events.filter(IS_ROW).filter(KEY.is_first_distinct() & BATCH.is_in(offsets))
+    batches = added.group_by("batch").agg(is_shared=is_in(KEY, stated["key"]).any())
+    return list(set(offsets) - set(batches.filter(~pl.col("is_shared"))["batch"]))
