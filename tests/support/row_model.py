@@ -5,6 +5,7 @@ the manual allows two results, the model raises UnspecifiedError or returns ANY.
 """
 
 from dataclasses import dataclass, field, replace
+from datetime import datetime
 from typing import NamedTuple
 
 ANY = "any"
@@ -31,7 +32,7 @@ class Table(NamedTuple):
 
     kind: str
     records: tuple[Record, ...]
-    note: str | None = None
+    note: str | float | datetime | None = None
 
 
 @dataclass(frozen=True)
@@ -89,10 +90,10 @@ class Transaction:
     label: int | None = None
     label_source: Operation | None = None
     """The file that last changed label."""
-    has_row_label: bool = False
     seen_values: set = field(default_factory=set)
     seen_risks: set = field(default_factory=set)
     seen_labels: set = field(default_factory=set)
+    """Pairs of a kind of file and a label."""
 
 
 class Row(NamedTuple):
@@ -130,9 +131,6 @@ class Replay:
         for erasure, _ in erasures:
             if (erasure.withdrawal_position or float("inf")) > operation.position:
                 return True
-        if erasures and not operation.is_forced:
-            raise UnspecifiedError("an unforced file names an id whose deletion was withdrawn")
-        self._erasures.pop(record.id, None)
         return False
 
     def _apply_file(self, operation):
@@ -155,8 +153,7 @@ class Replay:
                 else:
                     ignored_ids.add(record.id)
             if record.label is not None:
-                item.seen_labels.add(record.label)
-                item.has_row_label |= is_row_file
+                item.seen_labels.add((operation.table.kind, record.label))
         self.ignored_ids[operation.position] = ignored_ids
 
     def _apply_values(self, record, item, operation):
@@ -178,20 +175,24 @@ class Replay:
         kind, replacing_file = operation.table.kind, item.label_source
         if operation.is_forced or item.label is None:
             return True
-        if kind == "rows" and label == 0 and not item.has_row_label:
+        stating_kinds = {name for name, value in item.seen_labels if value == label}
+        if kind == "rows" and label == 0 and all(name != "rows" for name, _ in item.seen_labels):
             return False
-        if label not in item.seen_labels or (kind == "labels" and not overlap):
+        if not stating_kinds or (kind == "labels" and not overlap):
+            return True
+        older_ids = {
+            key
+            for key, other in overlap.items()
+            if other.label_source.position < replacing_file.position
+        }
+        is_first_reversal = kind == "labels" and label == 0 and kind not in stating_kinds
+        if is_first_reversal and overlap.keys() - older_ids:
             return True
         if replacing_file.table.kind != kind:
             return False
         stated_labels = self._stated_labels[replacing_file.position]
         shared_ids = {
             key for key, other in overlap.items() if stated_labels.get(key) == other.label
-        }
-        older_ids = {
-            key
-            for key, other in overlap.items()
-            if other.label_source.position < replacing_file.position
         }
         return 2 * len(shared_ids & older_ids) > len(older_ids) if older_ids else bool(shared_ids)
 
@@ -226,8 +227,8 @@ class StoreModel:
                 }
             elif item.withdrawal_position and item.is_forced:
                 unforced = operations.get((item.table, None))
-                if unforced and not unforced.withdrawal_position:
-                    raise UnspecifiedError("a forced reading is withdrawn beside an unforced one")
+                if unforced and unforced.position > item.position:
+                    raise UnspecifiedError("a forced reading is withdrawn before an unforced one")
         for item in operations.values():
             if item.table.kind == "deletion" and item.withdrawal_position:
                 ids = {record.id for record in item.table.records}
@@ -243,14 +244,16 @@ class StoreModel:
             if any(item.is_inverted != operation.is_inverted for item in readings):
                 raise UnspecifiedError("a forced reading has other options")
             return self.add_operations(operation), "new"
+        if not (readings := [item for item in readings if not item.withdrawal_position]):
+            return self, "redelivery"
         has_risk = any(record.risk is not None for record in operation.table.records)
         is_filled = has_risk and operation.reads_risk and not all(x.reads_risk for x in readings)
         if all(item.is_inverted == operation.is_inverted for item in readings):
-            if not is_filled or all(item.withdrawal_position for item in readings):
+            if not is_filled:
                 return self, "redelivery"
             return self.add_operations(*(replace(x, reads_risk=True) for x in readings)), "fill"
-        if len(readings) > 1 or readings[0].is_forced or readings[0].withdrawal_position:
-            raise UnspecifiedError("a forced or withdrawn file has corrected options")
+        if len(readings) > 1 or readings[0].is_forced:
+            raise UnspecifiedError("a forced file has corrected options")
         operation = replace(operation, outdated_ids=readings[0].outdated_ids)
         return self.add_operations(operation), "correction"
 

@@ -11,6 +11,7 @@ import tempfile
 import zlib
 from collections import Counter
 from dataclasses import replace
+from datetime import datetime, timedelta
 from pathlib import Path
 from random import Random
 
@@ -133,7 +134,9 @@ class SequenceRunner:
         else:
             records = [item._replace(risk=None) for item in records]
         require_state(records)
-        return Table(kind, tuple(records), self.random.choice([None, f"n{next(self.counter)}"]))
+        number = next(self.counter)
+        notes = [f"n{number}", number + 0.5, datetime(2025, 1, 1) + timedelta(number, 3601)]
+        return Table(kind, tuple(records), self.random.choice([None, None, *notes]))
 
     def create_operation(self, table, **fields):
         position = next(self.counter)
@@ -165,7 +168,7 @@ class SequenceRunner:
         return is_successful, output
 
     def expire_rows(self, model, is_specified=True, operation=None, new_ids=()):
-        """Only an import and a restore are known to apply retention_days."""
+        """Only an import, a withdrawal and a restore are known to apply retention_days."""
         model, expired_ids = model.expire_rows(
             next(self.counter), self.bank.day, operation, new_ids
         )
@@ -224,11 +227,12 @@ class SequenceRunner:
         changed_ids = {
             key
             for key in stored_ids
-            if before[key]._replace(is_mature=ANY) != after[key]._replace(is_mature=ANY)
+            if any(
+                getattr(before[key], x) != getattr(after[key], x)
+                for x in ("day", "amount", "label")
+            )
         }
         if operation.table.kind == "rows":
-            if any(after[key].risk == ANY for key in stored_ids):
-                return
             expected = {
                 "new rows?": len(after.keys() - before.keys()),
                 "corrected": len(changed_ids),
@@ -243,8 +247,8 @@ class SequenceRunner:
                 ignored_ids - changed_ids - (ids - before.keys() & replay.transactions.keys())
             )
             assert count <= get_count("ignored") <= len(ignored_ids), f"counts: {count} ignored"
-        nouns = [*expected, "more for ids", "unchanged", "ignored"]
-        assert sum(map(get_count, nouns)) == len(ids), f"counts: the file has {len(ids)} ids"
+            nouns = [*expected, "more for ids", "unchanged", "ignored"]
+            assert sum(map(get_count, nouns)) == len(ids), f"counts: the file has {len(ids)} ids"
 
     def compare_rows(self):
         """While a batch is damaged, only compare the values of the ids that it lacks."""
@@ -431,7 +435,7 @@ class SequenceRunner:
         model = self.model.add_operations(
             replace(operation, withdrawal_position=next(self.counter))
         )
-        model, _ = self.expire_rows(model, is_specified=False)
+        model, _ = self.expire_rows(model)
         numbers = [
             batch["number"]
             for batch in self.bank.get_report()["batches"]

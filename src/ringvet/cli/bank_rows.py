@@ -129,8 +129,10 @@ def import_labels(
 def delete_rows(paths: FilesArgument, config: ConfigOption = None) -> None:
     """Erase the rows whose ids the files list. No later file brings them back."""
     from ringvet.bank.rows import removal
+    from ringvet.bank.rows.store import StoreError
 
     with open_bank_store(config) as store:
+        errors = []
         for path in paths:
             result = removal.delete_rows(store, path)
             store.commit()
@@ -140,7 +142,10 @@ def delete_rows(paths: FilesArgument, config: ConfigOption = None) -> None:
                 f"{path}: batch {result.batch.number}: {result.changed_count:,} rows erased, "
                 f"{result.new_count:,} ids had no row"
             )
+            errors += [f"{path}: {text}. Their rows are not erased." for text in result.warnings]
         removal.reject_damaged_rows(store)
+        if errors:
+            raise StoreError("\n".join(errors))
 
 
 @app.command("withdraw-batch")

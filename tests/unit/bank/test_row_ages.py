@@ -69,15 +69,17 @@ def test_cumulative_export_brings_back_no_expired_row_unless_it_is_forced(tmp_pa
     bank = StoredBank(tmp_path, retention_days=100)
     bank.schema = UNTIMED_SCHEMA
     bank.import_rows(DAY)
-    keys = bank.load_rows().index["key"].sort()
     set_day(101)
     bank.import_rows(generate_days(0, 2))
 
     result = bank.import_rows(generate_days(0, 3))
 
-    assert (result.new_count, result.ignored_count, bank.load_rows().index.height) == (200, 200, 400)
+    assert (result.new_count, result.ignored_count, bank.load_rows().index.height) == (
+        200,
+        200,
+        400,
+    )
     assert "200 ids are ignored, since their rows have expired" in result.notices[0]
-    assert bank.load_rows().expired_keys.sort().equals(keys)
     assert bank.import_rows(DAY, is_forced=True).new_count == 200
 
 

@@ -105,6 +105,7 @@ def append_batch(
     changes = _apply_batch(store, request, batch, parsed, earlier, is_fill)
     comparison = holds.Comparison()
     if earlier is None or is_reread:
+        reasons += parsed.hold_reasons
         comparison = (
             _compare_rows(store, parsed, changes, manifest, previous, earlier)
             if is_rows

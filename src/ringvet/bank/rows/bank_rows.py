@@ -11,7 +11,6 @@ import structlog
 from numpy.typing import NDArray
 
 from ringvet.bank.rows.control_rows import mask_suspect_rows
-from ringvet.bank.rows.erased_keys import load_erased_keys
 from ringvet.bank.rows.history import IS_ROW, KEY, History, resolve_rows
 from ringvet.bank.rows.labels import IS_FRAUD, IS_PENDING, classify_rows, mask_superseded_rows
 from ringvet.bank.rows.manifest import (
@@ -60,11 +59,6 @@ class BankRows:
     def summary(self) -> DataSummary:
         assert self.manifest.summary is not None
         return self.manifest.summary
-
-    @cached_property
-    def expired_keys(self) -> pl.Series:
-        """The keys of the rows that retention_days has erased. 0.5.0 kept none."""
-        return load_erased_keys(self.history.directory).filter("is_expired")["key"]
 
     def iterate_values(self) -> Iterator[pl.DataFrame]:
         """Yield the typed source columns of the rows of index, or raise StaleRowsError."""

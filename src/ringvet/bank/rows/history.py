@@ -22,7 +22,7 @@ VERSION_HASH = KEY * pl.lit(0x9E37_79B9_7F4A_7C15, pl.UInt64) + pl.col("value_ha
 LABEL_HASH = KEY.xor(LABEL.cast(pl.UInt64))
 """Identifies one label of one row. Null if the row is unlabelled."""
 MAX_JOINED_ROW_COUNT = 32_768
-_ORDER_NAME = ""
+_ORDER_NAME = "\0order"
 """No column of a schema has this name."""
 _KINDS = ("rows", "labels", "deletion")
 IS_ROW, IS_LABEL, IS_DELETION = (pl.col("kind") == index for index in range(len(_KINDS)))

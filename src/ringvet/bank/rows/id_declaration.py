@@ -5,7 +5,6 @@ from contextlib import suppress
 
 import polars as pl
 
-from ringvet.bank.rows.hashing import load_id_key
 from ringvet.bank.rows.history import IS_ROW, is_in
 from ringvet.bank.rows.holds import MIN_ROW_FRACTION
 from ringvet.bank.rows.manifest import Batch
@@ -34,13 +33,13 @@ def compare_id_count(
     store: RowStore, request: ImportRequest, superseded: Sequence[Batch]
 ) -> list[str]:
     """Return a reason to hold the file, if all of data_path has too few rows to replace those."""
-    options, id_key = request.options, load_id_key(store.config.kit_directory)
+    options, resolver = request.options, store.create_id_resolver()
     names = [*store.schema.required_source_names, store.schema.label, *options.id_columns]
     keys = [_select_rows(store, has_ids=True)["key"]]
     for path in list_input_files(store.config.data_path, names):
         # The import of that file reports its error.
         with suppress(DataError), convert_unexpected_errors(path):
-            keys.append(parse_id_file(path, options, id_key).index["key"])
+            keys.append(parse_id_file(path, store.schema, options, resolver).index["key"])
     id_count, row_count = pl.concat(keys).n_unique(), _count_rows(superseded)
     if id_count >= MIN_ROW_FRACTION * row_count:
         return []

@@ -4,7 +4,6 @@ from dataclasses import replace
 
 from ringvet.bank.rows.added_values import list_added_names
 from ringvet.bank.rows.appending import append_batch, describe_redelivery, replace_rows
-from ringvet.bank.rows.hashing import load_id_key
 from ringvet.bank.rows.manifest import Batch
 from ringvet.bank.rows.requests import ImportRequest, ImportResult, require_id_columns
 from ringvet.bank.rows.source_files import (
@@ -29,7 +28,8 @@ def import_file(store: RowStore, request: ImportRequest) -> ImportResult:
     if not request.is_configured or request.kind == "labels" or store.manifest.has_ids:
         require_id_columns(request.options, str(path))
     with convert_unexpected_errors(path):
-        status, source_digest = get_input_status(path), compute_input_digest(path)
+        names = [*store.schema.source_names, store.schema.label, *request.options.id_columns]
+        status, source_digest = get_input_status(path), compute_input_digest(path, names)
         matches = [
             item for item in _list_batches(store, request) if item.source_digest == source_digest
         ]
@@ -166,8 +166,10 @@ def _report_redelivery(
 
 
 def _parse_file(store: RowStore, request: ImportRequest) -> ParsedFile:
-    id_key = load_id_key(store.config.kit_directory) if request.options.id_columns else None
+    resolver = store.create_id_resolver() if request.options.id_columns else None
     options = store.manifest.attach_format(request.options, request.kind)
-    if request.kind == "labels" and id_key:
-        return parse_label_file(request.path, store.schema.label, options, id_key)
-    return parse_row_file(request.path, store.schema, options, id_key, store.directory)
+    if request.kind == "labels" and resolver:
+        parsed = parse_label_file(request.path, store.schema, options, resolver)
+    else:
+        parsed = parse_row_file(request.path, store.schema, options, resolver, store.directory)
+    return replace(parsed, hold_reasons=resolver.list_hold_reasons()) if resolver else parsed

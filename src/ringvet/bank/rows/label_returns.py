@@ -93,7 +93,9 @@ def _select_restating_batches(
     restated = pl.concat(frames).unique().join(overlap, on=["key", "label"])
     counts = restated.group_by("batch").agg(count=(_CHANGE_BATCH < BATCH).sum())
     older_counts = overlap["change_batch"].sort().search_sorted(counts["batch"], side="left")
-    return counts.filter((2 * counts["count"] > older_counts) | (older_counts == 0))["batch"].to_list()
+    return counts.filter((2 * counts["count"] > older_counts) | (older_counts == 0))[
+        "batch"
+    ].to_list()
 
 
 def _select_older_exports(

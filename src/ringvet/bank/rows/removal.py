@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-from ringvet.bank.rows.hashing import load_id_key
 from ringvet.bank.rows.history import (
     IS_ROW,
     KEY,
@@ -23,7 +22,10 @@ from ringvet.storage.files import list_matching_paths, sync_directory
 
 
 def delete_rows(store: RowStore, path: Path) -> ImportResult:
-    """Erase the rows whose ids the file lists, and ignore those ids in later files."""
+    """Erase the rows whose ids the file lists, and ignore those ids in later files.
+
+    The result's warnings name the ids that may be those of stored rows, which are not erased.
+    """
     options = store.config.input
     require_id_columns(options, str(path))
     if not store.manifest.has_only_ids:
@@ -31,8 +33,9 @@ def delete_rows(store: RowStore, path: Path) -> ImportResult:
             "the bank has no rows, or rows without ids, which cannot be found. Import them with "
             "id_columns first."
         )
+    resolver = store.create_id_resolver()
     with convert_unexpected_errors(path):
-        parsed = parse_id_file(path, options, load_id_key(store.config.kit_directory))
+        parsed = parse_id_file(path, store.schema, options, resolver)
     batch = describe_batch(
         store.schema, "deletion", path, compute_input_digest(path), options, parsed
     )
@@ -40,7 +43,12 @@ def delete_rows(store: RowStore, path: Path) -> ImportResult:
     erased_count = store.history.events.filter(IS_ROW & is_in(KEY, keys))["key"].n_unique()
     store.erase_rows(keys)
     batch = store.add_batch(store.write_batch_files(batch, parsed.index))
-    return ImportResult(batch, new_count=len(keys) - erased_count, changed_count=erased_count)
+    return ImportResult(
+        batch,
+        new_count=len(keys) - erased_count,
+        changed_count=erased_count,
+        warnings=resolver.list_hold_reasons(),
+    )
 
 
 def reject_damaged_rows(store: RowStore) -> None:

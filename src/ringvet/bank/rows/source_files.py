@@ -3,7 +3,7 @@
 import math
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,8 +13,9 @@ import polars as pl
 from ringvet.bank.rows import batch_files
 from ringvet.bank.rows.added_values import hash_added_values
 from ringvet.bank.rows.clock import MAX_OUTLIER_SHARE, find_newest_time, has_time_column
-from ringvet.bank.rows.hashing import hash_ids, hash_values, normalize_codes
+from ringvet.bank.rows.hashing import hash_values, normalize_codes
 from ringvet.bank.rows.history import KEY, LABEL
+from ringvet.bank.rows.id_keys import IdResolver
 from ringvet.bank.rows.manifest import SECONDS_PER_DAY, Batch, BatchKind
 from ringvet.bank.rows.unread_columns import digest_other_columns
 from ringvet.data.encoding import SOURCE_TYPES, encode_features
@@ -44,12 +45,13 @@ class ParsedFile:
     newest_unix_seconds: int | None = None
     """None unless the file has transaction times."""
     has_label_column: bool = True
+    hold_reasons: Sequence[str] = ()
 
 
 def parse_row_file(
-    path: Path, schema: Schema, options: InputOptions, id_key: bytes | None, directory: Path
+    path: Path, schema: Schema, options: InputOptions, resolver: IdResolver | None, directory: Path
 ) -> ParsedFile:
-    """Write the values of path to directory. Without id_key, a row's values give its key."""
+    """Write the values of path to directory. Without resolver, a row's values give its key."""
     formats: list[FileFormat] = []
     founding, names = schema.founding_schema, schema.required_source_names
     kinds = {column.source: column.kind for column in schema.columns}
@@ -74,13 +76,13 @@ def parse_row_file(
         for batch in iterate_batches():
             features = pl.DataFrame([batch.features[name].cast(types[name]) for name in types])
             columns = {
-                "key": hash_ids(batch.ids, id_key) if id_key else None,
+                "key": resolver.resolve_keys(batch.ids) if resolver else None,
                 "label": batch.labels,
                 "value_hash": hash_values(features[list(names)]),
                 "encoded_hash": hash_rows(encode_features(batch.features, founding)),
             }
             index = batch_files.complete_index(pl.DataFrame(columns))
-            codes = normalize_codes(features[list(names)], schema) if id_key else None
+            codes = normalize_codes(features[list(names)], schema) if resolver else None
             code_hashes = index["value_hash"] if codes is None else pl.Series(hash_values(codes))
             added_hashes = hash_added_values(features.drop(names), features.height)
             indexes.append(index.with_columns(added_hashes, code_hash=code_hashes))
@@ -89,27 +91,32 @@ def parse_row_file(
 
     values_digest = batch_files.write_frames(directory, iterate_values())
     index, (seconds, newest) = pl.concat(indexes), _choose_transaction_times(pl.concat(times))
-    if not id_key:
+    if not resolver:
         index = index.with_columns(key=number_copies(index["value_hash"].to_numpy()))
     reject_conflicting_ids(path, index, options)
     index = index.with_columns(unix_seconds=pl.lit(seconds, pl.Int64))
     return ParsedFile(index, values_digest, formats[-1], newest, all(label_columns))
 
 
-def parse_label_file(path: Path, label: str, options: InputOptions, id_key: bytes) -> ParsedFile:
+def parse_label_file(
+    path: Path, schema: Schema, options: InputOptions, resolver: IdResolver
+) -> ParsedFile:
     """A row with an empty label says nothing, and is left out."""
     frames = [pl.DataFrame(schema=batch_files.INDEX_SCHEMA)]
-    for batch in iterate_label_batches(path, label, options):
-        frame = pl.DataFrame({"key": hash_ids(batch.ids, id_key), "label": batch.labels})
+    for batch in iterate_label_batches(path, schema.label, options, schema.version):
+        frame = pl.DataFrame({"key": resolver.resolve_keys(batch.ids), "label": batch.labels})
         frames.append(batch_files.complete_index(frame))
     reject_conflicting_ids(path, index := pl.concat(frames), options)
     return ParsedFile(index.drop_nulls("label"))
 
 
-def parse_id_file(path: Path, options: InputOptions, id_key: bytes) -> ParsedFile:
+def parse_id_file(
+    path: Path, schema: Schema, options: InputOptions, resolver: IdResolver
+) -> ParsedFile:
+    """The result has the key of each stored spelling of an id."""
     names, keys = options.id_columns, [np.empty(0, np.uint64)]
-    for batch in open_table(path, options, names).iterate_batches(names):
-        keys.append(hash_ids(parse_ids(batch, names), id_key))
+    for batch in open_table(path, options, names, schema.version).iterate_batches(names):
+        keys.append(resolver.find_all_keys(parse_ids(batch, names)))
     index = pl.DataFrame({"key": np.unique(np.concatenate(keys))})
     return ParsedFile(batch_files.complete_index(index))
 

@@ -19,6 +19,7 @@ from ringvet.bank.rows.erased_keys import (
     merge_erased_keys,
     store_erased_keys,
 )
+from ringvet.bank.rows.hashing import load_id_key
 from ringvet.bank.rows.history import (
     IS_DELETION,
     IS_ROW,
@@ -29,6 +30,7 @@ from ringvet.bank.rows.history import (
     resolve_versions,
 )
 from ringvet.bank.rows.holds import summarize_rows
+from ringvet.bank.rows.id_keys import IdResolver
 from ringvet.bank.rows.manifest import (
     MANIFEST_FILES,
     SECONDS_PER_DAY,
@@ -95,6 +97,17 @@ class RowStore:
         if self._erased_keys is None:
             self._erased_keys = load_erased_keys(get_row_directory(self.config.state_directory))
         return self._erased_keys
+
+    def create_id_resolver(self) -> IdResolver:
+        keys = pl.concat([self.history.events["key"], self.erased_keys["key"]])
+        return IdResolver(load_id_key(self.config.kit_directory), self.schema.version, keys)
+
+    def verify_damaged_batches(self) -> None:
+        """Call after their files may have been repaired."""
+        batches = self.manifest.batches
+        self._history = History.load(self.directory, self.schema, batches, self._history)
+        self._clock_batches = None
+        self.update_manifest(summary=None, newest_row_unix_seconds=None)
 
     def replace_erased_keys(self, erased_keys: pl.DataFrame) -> None:
         if not erased_keys.equals(self.erased_keys):
@@ -241,7 +254,8 @@ class RowStore:
             self.update_manifest(expiry_unix_seconds=None)
         self._update_clock()
         self._erase_expired_rows()
-        if self.manifest.batches != self._committed.batches:
+        lacks_summary = self.manifest.batches and self.manifest.summary is None
+        if self.manifest.batches != self._committed.batches or lacks_summary:
             self._update_summary()
             self.update_manifest(revision=self._next_revision)
         if self._are_erased_keys_changed:

@@ -100,7 +100,7 @@ def restore_stored_rows(
             removed = [item for item in (*own, *copied) if _identify_files(item) not in files]
             removed = [item for item in removed if item.has_ids and item.kind != "deletion"]
             if damaged:
-                store.update_manifest(summary=None)
+                store.verify_damaged_batches()
             replay_batches(store, start, removed, store.manifest.batches)
             store.apply_erasures()
         store.commit()

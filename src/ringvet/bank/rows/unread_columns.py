@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
+from ringvet.data.canonical_text import CANONICAL_SCHEMA_VERSION, canonicalize_column
 from ringvet.data.errors import DataError
 from ringvet.data.file_lists import list_tables
 from ringvet.data.names import normalize_name
@@ -26,13 +27,13 @@ def digest_other_columns(path: Path, options: InputOptions, read_names: Sequence
     sums: dict[str, int] = {}
     read_keys = set(map(normalize_name, read_names))
     for table_path in list_tables(path):
-        table = open_table(table_path, options, read_names)
+        table = open_table(table_path, options, read_names, CANONICAL_SCHEMA_VERSION)
         keys = list(map(normalize_name, table.header))
         pairs = zip(table.header, keys, strict=True)
         names = [
             name for name, key in pairs if key and key not in read_keys and keys.count(key) == 1
         ]
-        with suppress(DataError):
+        with suppress(DataError, pl.exceptions.PolarsError):
             for batch in table.iterate_batches(names, optional_names=names) if names else ():
                 for frame in batch.frame.iter_slices(_SLICE_ROW_COUNT):
                     for column in (item for item in frame if not item.dtype.is_nested()):
@@ -43,7 +44,7 @@ def digest_other_columns(path: Path, options: InputOptions, read_names: Sequence
 
 def _sum_hashes(column: pl.Series) -> int:
     """The hash is stored, so it cannot be that of polars, which may change with its version."""
-    texts = column.cast(pl.String).drop_nulls()
+    texts = canonicalize_column(column, strips_zeros=True).drop_nulls()
     texts = texts.filter(texts != "")
     if texts.is_empty():
         return 0
