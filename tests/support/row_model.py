@@ -85,13 +85,12 @@ class Transaction:
     """What the replay knows of one id. values is None until its row arrives."""
 
     values: tuple | None = None
-    first_import_day: int | None = None
-    risk: int | str | None = None
+    first_import: Operation | None = None
     label: int | None = None
     label_source: Operation | None = None
     """The file that last changed label."""
-    seen_values: set = field(default_factory=set)
-    seen_risks: set = field(default_factory=set)
+    risks: dict = field(default_factory=dict)
+    """For each version of values, the risks that it has had. The last is the current one."""
     seen_labels: set = field(default_factory=set)
     """Pairs of a kind of file and a label."""
 
@@ -99,7 +98,7 @@ class Transaction:
 class Row(NamedTuple):
     day: int
     amount: float
-    risk: int | str | None
+    risk: int | None
     label: int | None
     is_mature: bool | str
 
@@ -143,35 +142,33 @@ class Replay:
             record.id: item for record, item in pairs if record.label == item.label is not None
         }
         self._stated_labels[operation.position] = {item.id: item.label for item in records}
-        is_row_file = operation.table.kind == "rows"
+        stale_ids = set()
+        if operation.table.kind == "rows":
+            stale_ids = {x.id for x, item in pairs if not self._apply_values(x, item, operation)}
         for record, item in pairs:
-            if is_row_file and not self._apply_values(record, item, operation):
-                ignored_ids.add(record.id)
             if record.label not in (None, item.label):
-                if self._is_label_applied(record.label, item, operation, overlap):
+                if self._is_label_applied(record.label, item, operation, overlap, stale_ids):
                     item.label, item.label_source = record.label, operation
                 else:
                     ignored_ids.add(record.id)
-            if record.label is not None:
+            if record.label is not None and (
+                record.label == item.label or operation.table.kind == "rows"
+            ):
                 item.seen_labels.add((operation.table.kind, record.label))
-        self.ignored_ids[operation.position] = ignored_ids
+        self.ignored_ids[operation.position] = ignored_ids | stale_ids
 
     def _apply_values(self, record, item, operation):
         """Return False if the values are ignored, because a later file has replaced them."""
         values = record.day, record.amount
-        if item.values is None:
-            item.first_import_day = operation.day
-        is_stale = values != item.values and values in item.seen_values and not operation.is_forced
-        if not is_stale:
+        item.first_import = item.first_import or operation
+        if operation.is_forced or values not in item.risks:
             item.values = values
-            item.seen_values.add(values)
-        if record.risk not in (None, item.risk):
-            if operation.is_forced or record.risk not in item.seen_risks:
-                item.risk = ANY if is_stale else record.risk
-            item.seen_risks.add(record.risk)
-        return not is_stale
+        risks = item.risks.setdefault(values, [None])
+        if record.risk is not None and (operation.is_forced or record.risk not in risks):
+            risks.append(record.risk)
+        return values == item.values
 
-    def _is_label_applied(self, label, item, operation, overlap):
+    def _is_label_applied(self, label, item, operation, overlap, stale_ids):
         kind, replacing_file = operation.table.kind, item.label_source
         if operation.is_forced or item.label is None:
             return True
@@ -189,6 +186,14 @@ class Replay:
         if is_first_reversal and overlap.keys() - older_ids:
             return True
         if replacing_file.table.kind != kind:
+            return False
+        added_ids = {
+            key for key, x in self.transactions.items() if x.first_import is replacing_file
+        }
+        lacks_added_ids = (
+            added_ids and not added_ids & self._stated_labels[operation.position].keys()
+        )
+        if kind == "rows" and (stale_ids or lacks_added_ids):
             return False
         stated_labels = self._stated_labels[replacing_file.position]
         shared_ids = {
@@ -279,14 +284,16 @@ class StoreModel:
         """Return the current rows by their id."""
         items = {key: x for key, x in self.replay_operations().transactions.items() if x.values}
         days = {
-            key: item.values[0] if self.has_times else item.first_import_day
+            key: item.values[0] if self.has_times else item.first_import.day
             for key, item in items.items()
         }
         clock_days, rows = self._list_clock_days(days.values(), today), {}
         for key, item in items.items():
             low, high = (days[key] <= day - LABEL_DELAY_DAYS for day in clock_days)
             is_mature = low if low == high else ANY
-            rows[key] = Row(days[key], item.values[1], item.risk, item.label, is_mature)
+            rows[key] = Row(
+                days[key], item.values[1], item.risks[item.values][-1], item.label, is_mature
+            )
         return rows
 
     def expire_rows(self, position, today, operation=None, new_ids=()):
