@@ -139,7 +139,8 @@ def test_ids_are_marked_as_text_and_can_be_imported(bank, prefix):
     sample = import_and_sample(bank, rows)
 
     assert sample["id"].cast(pl.String).str.starts_with("'").all()
-    assert bank.import_labels(sample, 0).changed_count == sample.height > 0
+    bank.import_labels(sample, 0)
+    assert bank.load_rows().index["has_imported_label"].sum() == sample.height > 0
 
 
 def test_ceiling_survives_a_lost_disk_and_damage_is_reported(bank, tmp_path):

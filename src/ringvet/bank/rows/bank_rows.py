@@ -122,15 +122,12 @@ class BankRows:
     @cached_property
     def _batch_numbers(self) -> pl.Series:
         """For each row of index, the newest claimed_revision of the batches that have it."""
-        revisions = [batch.claimed_revision for batch in self.history.batches]
-        numbers = pl.Series(revisions, dtype=pl.UInt32)
-        events = self.history.events
-        result = numbers.gather(self.index["batch"]).alias("batch_number")
+        events, result = self.history.events, self.index["revision"].alias("batch_number")
         if events.height == self.index.height:
             return result
         # A row's other events are the few that index lacks, so only those are joined.
         events = events.filter(~IS_ROW | KEY.is_duplicated())
-        newest = events.select(KEY, number=numbers.gather(events["batch"])).group_by(KEY).max()
+        newest = events.select(KEY, number="revision").group_by(KEY).max()
         later = self.index.select(KEY).join(newest, "key", "left", maintain_order="left")["number"]
         return later.fill_null(0).clip(lower_bound=result).alias(result.name)
 

@@ -33,7 +33,7 @@ class History:
     """events has the indexes of all intact batches in order.
 
     Its further columns are batch, which is a position in batches, position within that batch, and
-    the batch's kind and is_forced.
+    the batch's kind, is_forced and, as revision, its claimed_revision.
     """
 
     directory: Path
@@ -165,6 +165,7 @@ def _annotate_index(index: pl.DataFrame, offset: int, batch: Batch | None) -> pl
         "position": np.arange(row_count, dtype=np.uint32),
         "kind": np.full(row_count, _KINDS.index(batch.kind) if batch else 0, np.uint8),
         "is_forced": np.full(row_count, batch is not None and batch.is_forced),
+        "revision": np.full(row_count, batch.claimed_revision if batch else 0, np.uint32),
     }
     return index.hstack([pl.Series(name, values) for name, values in columns.items()])
 
@@ -201,13 +202,14 @@ def resolve_rows(events: pl.DataFrame) -> pl.DataFrame:
     labels = select_applied_labels(events)
     imported_hashes = labels.filter(~IS_ROW).select(LABEL_HASH).to_series()
     labels = labels.filter(KEY.is_last_distinct()).select(
-        KEY, LABEL, has_imported_label=is_in(LABEL_HASH, imported_hashes)
+        KEY, LABEL, label_revision="revision", has_imported_label=is_in(LABEL_HASH, imported_hashes)
     )
     return (
         resolve_versions(events)
         .filter(~is_in(KEY, events.filter(IS_DELETION)["key"]))
         .drop("label")
         .join(labels, on="key", how="left", maintain_order="left")
+        .with_columns(revision=pl.max_horizontal("revision", "label_revision"))
         .select(*events.columns, pl.col("has_imported_label").fill_null(False))
     )
 
