@@ -25,11 +25,14 @@ DECIMAL_PATTERN = r"(-?[0-9]+)\.([0-9]+)"
 EXPONENT_PATTERN = r"^\s*-?[0-9](?:[.,][0-9]{1,20}[eE][+-]?|[eE]\+)[0-9]{1,3}\s*$"
 # From 1e16, Python and polars print a float with an exponent.
 _PRINTED_FLOAT_PATTERN = rf"{EXPONENT_PATTERN}|^\s*-?9[0-9]{{15}}\.0\s*$"
+UUID_BYTE_COUNT = 16
+CONTROL_PATTERN = r"[\x00-\x08\x0e-\x1f\x7f]"
+"""Shows that a text is the bytes of a UUID, which happen to be valid UTF-8."""
 _CANONICAL_UUID_PATTERN = r"^[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}$"
 _MAX_EXACT_FLOAT32, _MAX_EXACT_FLOAT64 = 2**24, 2**53
 
 _UUID, _TIMESTAMP, _DECIMAL = map(re.compile, (UUID_PATTERN, TIMESTAMP_PATTERN, DECIMAL_PATTERN))
-_PRINTED_FLOAT = re.compile(_PRINTED_FLOAT_PATTERN)
+_PRINTED_FLOAT, _CONTROL = map(re.compile, (_PRINTED_FLOAT_PATTERN, CONTROL_PATTERN))
 
 
 def canonicalize_text(text: str, strips_zeros: bool = False) -> str:
@@ -38,6 +41,9 @@ def canonicalize_text(text: str, strips_zeros: bool = False) -> str:
     With strips_zeros, 1.10 becomes 1.1. Any other text is returned unchanged.
     """
     value = text.strip()
+    # NUL also pads a text of fixed width.
+    if _CONTROL.search(text.rstrip("\0")) and len(content := text.encode()) == UUID_BYTE_COUNT:
+        value = content.hex()
     if match := _UUID.fullmatch(value):
         return "-".join(match.groups()).lower()
     if match := _DECIMAL.fullmatch(value):
@@ -66,7 +72,7 @@ def _format_timestamp(match: re.Match[str]) -> str | None:
 def canonicalize_column(values: pl.Series, strips_zeros: bool = False) -> pl.Series:
     """Return canonicalize_text of each of values, which may have any type that is not nested."""
     text = values.cast(pl.String)
-    pattern = rf"^\s*(?:{UUID_PATTERN}|{DECIMAL_PATTERN}|{TIMESTAMP_PATTERN})\s*$"
+    pattern = rf"^\s*(?:{UUID_PATTERN}|{DECIMAL_PATTERN}|{TIMESTAMP_PATTERN})\s*$|{CONTROL_PATTERN}"
     candidates = text.filter(text.str.contains(pattern))
     candidates = candidates.filter(~candidates.str.contains(_CANONICAL_UUID_PATTERN)).unique()
     if candidates.is_empty():

@@ -33,8 +33,8 @@ CASES = {
     "uuid_of_utf8_bytes": (
         "text",
         str(UUID(int=10)),
-        [UUID(int=10)],
-        [(UUID(int=10).bytes, pyarrow.uuid())],
+        [UUID(int=10), UUID(int=10).bytes],
+        [(UUID(int=10).bytes, pyarrow.uuid()), (UUID(int=10).bytes, pyarrow.binary(16))],
     ),
     "timestamp": (
         "text",

@@ -6,7 +6,12 @@ from typing import TypeVar
 
 import polars as pl
 
-from ringvet.data.canonical_text import canonicalize_column, match_rounded_numbers
+from ringvet.data.canonical_text import (
+    CONTROL_PATTERN,
+    UUID_BYTE_COUNT,
+    canonicalize_column,
+    match_rounded_numbers,
+)
 from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.tables.base import RawBatch
@@ -14,8 +19,6 @@ from ringvet.data.tables.base import RawBatch
 _Text = TypeVar("_Text", pl.Series, pl.Expr)
 
 _TEXT_MARKER = "'"
-_UUID_BYTE_COUNT = 16
-_CONTROL_PATTERN = r"[\x00-\x08\x0e-\x1f\x7f]"
 _EMPTY_PATTERN = r"^[\s']*(?i:|nan|null|none|\\n|#?n/a|<na>)\s*$"
 _ROUNDED_PATTERN = r"^[0-9](?:[.,][0-9]+[eE]\+?|[eE]\+)[0-9]+$"
 
@@ -33,7 +36,7 @@ def canonicalize_ids(ids: pl.DataFrame) -> pl.DataFrame:
     columns = []
     for text in ids:
         # The bytes of a UUID have been read as text if they happen to be valid UTF-8.
-        is_binary = (text.str.len_bytes() == _UUID_BYTE_COUNT) & text.str.contains("[^ -~]")
+        is_binary = (text.str.len_bytes() == UUID_BYTE_COUNT) & text.str.contains("[^ -~]")
         digits = text.cast(pl.Binary).bin.encode("hex") if is_binary.any() else text
         columns.append(canonicalize_column(digits.zip_with(is_binary, text)))
     return pl.DataFrame(columns)
@@ -85,7 +88,7 @@ def _parse_id_column(batch: RawBatch, name: str) -> pl.Series:
         batch.reject_values(name, match_rounded_numbers(values) | (values % 1 != 0), rounded_cause)
         values = values.cast(pl.Int64)
     text = values.cast(pl.String)
-    is_binary = (text.str.len_bytes() == _UUID_BYTE_COUNT) & text.str.contains(_CONTROL_PATTERN)
+    is_binary = (text.str.len_bytes() == UUID_BYTE_COUNT) & text.str.contains(CONTROL_PATTERN)
     text = text.zip_with(is_binary, strip_ids(text))  # Each byte of a UUID counts.
     if values.dtype == pl.Decimal:
         text = text.str.replace(r"\.0+$", "")
