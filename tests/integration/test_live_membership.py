@@ -51,6 +51,7 @@ PERMITTED_ROLES = {
     "SubmitReceipt": {Role.REPLICA},
     "PlanCommand": {Role.OPERATOR},
     "PreviewRollback": {Role.OPERATOR},
+    "FindFlagTargets": {Role.OPERATOR},
     "SubmitCommand": {Role.OPERATOR},
     "Fetch": {Role.BANK, Role.REPLICA},
     "GetState": set(Role),

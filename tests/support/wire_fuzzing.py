@@ -10,6 +10,7 @@ from ringvet.protocol.amendments.documents import Consent
 from ringvet.protocol.command_effects import ActionRequest
 from ringvet.protocol.commands import Command, FlagCheckpoint, ResumeRing
 from ringvet.protocol.experts.documents import ExpertReceipt, ExpertSubmission, ExpertVerdict
+from ringvet.protocol.flag_targets import FlagTargetQuery
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
@@ -79,6 +80,9 @@ async def create_request_samples(bank, operator):
     )
     receipt = ExpertReceipt.create(signer, state.run_id, batch_digest=digest)
     consent = Consent.create(bank.credentials, state.run_id, amendment_id=1, terms={"a": "1"})
+    target_query = FlagTargetQuery(
+        checkpoint_ids=(state.tip.id,), turns=((1, "bank-0"),), release_digests=(state.tip.digest,)
+    )
     samples = {
         "Follow": [hello, messages.FollowRequest(ready_row_count=5)],
         "Train": [messages.TrainRequest(attempt_id=5), messages.TrainRequest(frame=b"frame")],
@@ -90,6 +94,7 @@ async def create_request_samples(bank, operator):
                 data=ActionRequest(action=FlagCheckpoint(checkpoint_id=state.tip.id)).to_bytes()
             )
         ],
+        "FindFlagTargets": [messages.Json(data=target_query.to_bytes())],
         "SubmitCommand": [messages.Json(data=command.to_bytes())],
         "SubmitConsent": [messages.Json(data=consent.to_bytes())],
         "Fetch": [messages.FetchRequest(digest=state.tip.digest, offset=1)],

@@ -25,6 +25,7 @@ from ringvet.protocol.commands import (
     WithdrawBanks,
 )
 from ringvet.protocol.document import compute_digest
+from ringvet.protocol.flag_targets import FlagTargetQuery, FlagTargets, find_flag_targets
 from ringvet.protocol.identity import Role
 from ringvet.protocol.ledger import LedgerEntry, fold_entry
 from ringvet.protocol.records import AttemptKind, AttemptOpened, CandidateSealed, CommandApplied
@@ -36,14 +37,16 @@ from ringvet.transport.client import ClusterUnavailableError, RingClient
 
 SEARCHED_ENTRY_COUNT = 64
 READ_TIMEOUT_SECONDS = 5.0
+STORE_TIMEOUT_SECONDS = 30.0
+"""Outlasts a failover, since a recovery undoes a command that was not stored without notice."""
 
 
 @dataclass(frozen=True)
 class StoredCommand:
     entry: LedgerEntry
     target_entries: tuple[LedgerEntry, ...]
-    """For a flag: the opening of its checkpoint, of those that a restore copies, and of the earlier
-    checkpoints of the same turn. For a release also its sealing, which has the digest.
+    """For a flag: the opening of its checkpoint, and of those that a restore copies. For a release
+    also its sealing, which has the digest.
 
     Empty if they were archived, and no archive answered."""
 
@@ -99,23 +102,18 @@ class _EntryList:
             yield entry
 
 
-async def _fetch_target_entries(
-    client: EntrySource, state: RingState, checkpoint_id: int
-) -> list[LedgerEntry]:
+async def _fetch_target_entries(client: EntrySource, checkpoint_id: int) -> list[LedgerEntry]:
     """Return StoredCommand.target_entries for a flag of checkpoint_id, as flag_checkpoints acts."""
     entries = list(await client.read_entries(checkpoint_id, 1))
     if not (entries and isinstance(opening := entries[0].record, AttemptOpened)):
         raise RingvetError(f"ledger entry {checkpoint_id} no longer opens an attempt")
     if opening.kind is AttemptKind.RESTORE:
-        return entries + await _fetch_target_entries(client, state, opening.parent_id)
+        return entries + await _fetch_target_entries(client, opening.parent_id)
     if opening.kind is AttemptKind.RELEASE:
         async for entry in client.iterate_entries(checkpoint_id):
             record = entry.record
             if isinstance(record, CandidateSealed) and record.attempt_id == checkpoint_id:
                 return [*entries, entry]
-    for item in reversed(state.checkpoints.values()):
-        if item.id < checkpoint_id and item.slot and item.slot.turn == (opening.lap, opening.bank):
-            entries += await client.read_entries(item.id, 1)
     return entries
 
 
@@ -154,12 +152,10 @@ async def _delete_superseded_commands(
             _get_path(config, lost_action).unlink(missing_ok=True)
 
 
-async def _encode_command(
-    source: EntrySource, state: RingState, action: Action, entry: LedgerEntry
-) -> bytes:
+async def _encode_command(source: EntrySource, action: Action, entry: LedgerEntry) -> bytes:
     entries = [entry]
     if isinstance(action, FlagCheckpoint):
-        entries += await _fetch_target_entries(source, state, action.checkpoint_id)
+        entries += await _fetch_target_entries(source, action.checkpoint_id)
     return b"\n".join(item.to_bytes() for item in entries)
 
 
@@ -167,10 +163,10 @@ async def import_commands(config: ClientConfig, entries: Sequence[LedgerEntry]) 
     """Store the commands of a copy of the ledger, for which 0.3.0 and earlier wrote no files."""
     state, contents = None, {}
     for entry in entries:
-        state = fold_entry(state, entry)
+        state = fold_entry(state, entry)  # Raises for a damaged copy.
         if isinstance(entry.record, CommandApplied):
             action = entry.record.command.action
-            contents[action] = await _encode_command(_EntryList(entries), state, action, entry)
+            contents[action] = await _encode_command(_EntryList(entries), action, entry)
     for action, content in contents.items():
         if not (path := _get_path(config, action)).exists():
             write_atomically(path, content)
@@ -180,7 +176,7 @@ async def store_entry(config: ClientConfig, client: RingClient, action: Action) 
     """Call once the ledger holds action. A failure does not make the command fail."""
     path = _get_path(config, action)
     try:
-        state = await client.get_state(READ_TIMEOUT_SECONDS)
+        state = await client.get_state(STORE_TIMEOUT_SECONDS)
         entries: list[LedgerEntry] = []
         start = length = state.length
         while start and not entries:  # A repeated command may have been applied long ago.
@@ -194,11 +190,29 @@ async def store_entry(config: ClientConfig, client: RingClient, action: Action) 
         if entries:
             content = entries[-1].to_bytes()
             with suppress(ClusterUnavailableError):  # These read entries that may be archived.
-                content = await _encode_command(client, state, action, entries[-1])
+                content = await _encode_command(client, action, entries[-1])
                 await _delete_superseded_commands(config, client, state, action, entries[-1])
             write_atomically(path, content)
     except (RingvetError, OSError) as error:
         print(f"Warning: the command is applied, but {path} lacks it: {error}", file=sys.stderr)
+
+
+async def _fetch_targets(
+    client: RingClient, state: RingState, command: StoredCommand
+) -> FlagTargets:
+    records = {entry.index: entry.record for entry in command.target_entries}
+    openings = {key: item for key, item in records.items() if isinstance(item, AttemptOpened)}
+    query = FlagTargetQuery(
+        checkpoint_ids=tuple(openings),
+        turns=tuple(
+            {(item.lap, item.bank) for item in openings.values() if item.lap and item.bank}
+        ),
+        release_digests=tuple(
+            item.digest for item in records.values() if isinstance(item, CandidateSealed)
+        ),
+    )
+    targets = await client.fetch_flag_targets(query, READ_TIMEOUT_SECONDS)
+    return targets or FlagTargets(checkpoints=find_flag_targets(state, query))
 
 
 async def _list_target_ids(
@@ -206,19 +220,45 @@ async def _list_target_ids(
 ) -> list[int]:
     """Return the ids by which the present ledger knows what the flag in command removed.
 
-    A checkpoint's id is the index of an entry, and the next epoch uses that index again.
+    A checkpoint's id is the index of an entry, and the next epoch uses that index again. The
+    archives are read only if they hold entries of an epoch after that of command.
     """
+    targets, epoch = await _fetch_targets(client, state, command), command.entry.epoch
+    # The entries below this index are from the history in which command was given.
+    shared_length = targets.first_index if targets.archived_epoch <= epoch else 0
+
+    async def read_entry(index: int) -> list[LedgerEntry]:
+        return await client.read_entries(index, 1, READ_TIMEOUT_SECONDS)
+
+    async def has_opening(entry: LedgerEntry, opening: AttemptOpened) -> bool:
+        if entry.index >= shared_length:
+            return entry in await read_entry(entry.index)
+        attempt = state.open_attempts.get(entry.index)
+        return bool(attempt and attempt.opening == opening) or any(
+            item.id == entry.index and item.matches_opening(opening) for item in targets.checkpoints
+        )
+
+    async def predates_recovery(index: int) -> bool:
+        return index < shared_length or any(item.epoch <= epoch for item in await read_entry(index))
+
     target_ids = []
     for entry in command.target_entries:
-        if isinstance(entry.record, CandidateSealed):
+        if isinstance(record := entry.record, CandidateSealed):
             target_ids += [
                 item.id
-                for item in state.checkpoints.values()
-                if item.kind is AttemptKind.RELEASE and item.digest == entry.record.digest
+                for item in reversed(targets.checkpoints)
+                if item.kind is AttemptKind.RELEASE and item.digest == record.digest
             ]
-        elif entry in await client.read_entries(entry.index, 1):
-            target_ids.append(entry.index)
-    return target_ids
+        elif isinstance(record, AttemptOpened):
+            if await has_opening(entry, record):
+                target_ids.append(entry.index)
+            target_ids += [
+                item.id
+                for item in targets.checkpoints
+                if item.id < entry.index and item.turn == (record.lap, record.bank)
+                if await predates_recovery(item.id)
+            ]
+    return list(dict.fromkeys(target_ids))
 
 
 async def refuse_reused_id(config: ClientConfig, client: RingClient, action: Action) -> None:
@@ -266,33 +306,46 @@ def is_superseded(action: Action, later_action: Action) -> bool:
     return False
 
 
-async def list_undone_actions(
-    client: RingClient, commands: Sequence[StoredCommand], state: RingState
-) -> tuple[Action, ...]:
-    """Return the actions that repeat those of commands that the later state lacks and needs."""
+async def _find_needed_action(
+    client: RingClient, state: RingState, lost_action: Action, command: StoredCommand
+) -> Action | None:
+    """Return the action that repeats lost_action, or None if state does not need it."""
+    if isinstance(lost_action, ChangeReplicas):
+        # A replicas_restored record or a repetition may hold that set or a later one.
+        is_newer = lost_action.replica_set.revision > state.replica_set.revision
+        return lost_action if is_newer else None
     # Any other command can become necessary again once an earlier one is repeated.
-    permanent_types = AdmitMember, RotateKey, FlagCheckpoint
-    needed_actions: list[Action] = []
+    if not isinstance(lost_action, AdmitMember | RotateKey | FlagCheckpoint):
+        return lost_action
+    candidates = [lost_action]
+    if isinstance(flag := lost_action, FlagCheckpoint) and command.target_entries:
+        target_ids = await _list_target_ids(client, state, command)
+        candidates = [flag.model_copy(update={"checkpoint_id": item}) for item in target_ids]
+    for action in candidates:
+        # The flag of an open attempt is refused only until that attempt is accepted again.
+        is_open = isinstance(action, FlagCheckpoint) and action.checkpoint_id in state.open_attempts
+        if is_open or not await client.is_command_obsolete(action, READ_TIMEOUT_SECONDS):
+            return action
+    return None
+
+
+async def list_undone_actions(
+    client: RingClient,
+    commands: Sequence[StoredCommand],
+    state: RingState,
+    includes_unverified: bool = False,
+) -> tuple[Action, ...]:
+    """Return the actions that repeat those of commands that the later state lacks and needs.
+
+    If one cannot be checked, raise ClusterUnavailableError, or with includes_unverified return it
+    unchanged. Submit such an action only after refuse_reused_id.
+    """
+    actions = []
     for lost_action, command in _find_lost_commands(commands, state).items():
-        if (
-            isinstance(lost_action, ChangeReplicas)
-            and lost_action.replica_set.revision <= state.replica_set.revision
-        ):
-            continue  # A replicas_restored record or a repetition holds that set or a later one.
-        candidates = [lost_action]
-        if isinstance(flag := lost_action, FlagCheckpoint) and command.target_entries:
-            target_ids = await _list_target_ids(client, state, command)
-            candidates = [flag.model_copy(update={"checkpoint_id": item}) for item in target_ids]
-        for action in candidates:
-            # The flag of an open attempt is refused only until that attempt is accepted again.
-            is_open = (
-                isinstance(action, FlagCheckpoint) and action.checkpoint_id in state.open_attempts
-            )
-            if (
-                is_open
-                or not isinstance(action, permanent_types)
-                or not await client.is_command_obsolete(action, READ_TIMEOUT_SECONDS)
-            ):
-                needed_actions.append(action)
-                break
-    return tuple(dict.fromkeys(needed_actions))
+        try:
+            actions.append(await _find_needed_action(client, state, lost_action, command))
+        except ClusterUnavailableError:
+            if not includes_unverified:
+                raise
+            actions.append(lost_action)
+    return tuple(dict.fromkeys(filter(None, actions)))

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Sequence
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import Annotated, Literal
 
@@ -255,8 +254,10 @@ async def fetch_status(
         set(progress.active_banks) - set(leader.connected_banks) if progress and leader else set()
     )
     undone_commands: tuple[Action, ...] = ()
-    with suppress(ClusterUnavailableError):
-        undone_commands = await list_undone_actions(client, stored_commands, state) if state else ()
+    if state:
+        undone_commands = await list_undone_actions(
+            client, stored_commands, state, includes_unverified=True
+        )
     return ClusterStatus(
         phase=_get_phase(state if any(status.is_ready for status in answers) else None, leader),
         progress=progress,

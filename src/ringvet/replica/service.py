@@ -15,7 +15,9 @@ from ringvet.protocol.amendments.documents import AmendCharter, Consent, Consent
 from ringvet.protocol.command_effects import ActionRequest, plan_command
 from ringvet.protocol.commands import Command
 from ringvet.protocol.end_layer_versions import PAGE_CHECKPOINT_COUNT, list_versions
+from ringvet.protocol.flag_targets import FlagTargetQuery, FlagTargets, find_flag_targets
 from ringvet.protocol.identity import Role
+from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.model_status import (
     ModelQuery,
     ModelStatus,
@@ -150,6 +152,18 @@ class RingService(ExpertService):
             await self._catch_up()
             preview = await self._log.preview_rollback(action)
         return messages.Json(data=preview.to_bytes())
+
+    async def FindFlagTargets(self, request: messages.Json, context: Context) -> messages.Json:
+        async with self._serve(context, Role.OPERATOR):
+            query = FlagTargetQuery.model_validate_json(limit_size(request.data))
+            await self._catch_up()
+            prefix = self._ledger.log.prefix
+            targets = FlagTargets(
+                checkpoints=find_flag_targets(self._log.state, query),
+                first_index=prefix.length,
+                archived_epoch=prefix.length and LedgerEntry.from_bytes(prefix.last_entry).epoch,
+            )
+        return messages.Json(data=targets.to_bytes())
 
     async def SubmitCommand(self, request: messages.Json, context: Context) -> messages.Empty:
         async with self._serve(context, Role.OPERATOR) as identity:

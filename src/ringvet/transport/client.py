@@ -14,7 +14,8 @@ from ringvet.protocol.amendments.documents import Consent
 from ringvet.protocol.command_effects import ActionRequest, CommandPlan
 from ringvet.protocol.commands import Action, Command, RotateKey
 from ringvet.protocol.end_layer_versions import VersionPage
-from ringvet.protocol.identity import parse_certificate
+from ringvet.protocol.flag_targets import FlagTargetQuery, FlagTargets
+from ringvet.protocol.identity import Role, parse_certificate
 from ringvet.protocol.ledger import LedgerEntry, parse_snapshot
 from ringvet.protocol.model_status import ModelQuery, ModelStatus
 from ringvet.protocol.rollback_preview import RollbackPreview
@@ -221,6 +222,26 @@ class RingClient(ExpertClient):
         )
         return RollbackPreview.parse_report(reply.data)
 
+    async def fetch_flag_targets(
+        self, query: FlagTargetQuery, timeout_seconds: float
+    ) -> FlagTargets | None:
+        """Return None if the only replicas that answer have release 0.5.0, which lacks the call."""
+        request, error_codes = messages.Json(data=query.to_bytes()), set()
+
+        async def call_replica(stub: "RingAsyncStub") -> FlagTargets:
+            try:
+                reply = await stub.FindFlagTargets(request, timeout=CALL_TIMEOUT_SECONDS)
+            except grpc.aio.AioRpcError as error:
+                error_codes.add(error.code())
+                raise
+            return FlagTargets.parse_report(reply.data)
+
+        with suppress(ClusterUnavailableError):
+            return await self._call(call_replica, 0)
+        if grpc.StatusCode.UNIMPLEMENTED in error_codes:
+            return None
+        return await self._call(call_replica, timeout_seconds)
+
     async def is_command_obsolete(self, action: Action, timeout_seconds: float) -> bool:
         """Return whether submitting action would change nothing, or be refused when planned."""
         try:
@@ -318,7 +339,10 @@ class RingClient(ExpertClient):
         if download.offset and download.has_digest(digest):
             return _finish_download(download, digest)
         errors, loop = {}, asyncio.get_running_loop()
-        replicas = self._order_replicas(first_replica or self.preferred_replica)
+        replicas = self.order_sources(first_replica)
+        if self.credentials.identity.role is Role.REPLICA:
+            # After a forced recovery, only a joining replica may hold the object.
+            replicas += [name for name in self.addresses if name not in replicas]
         sources = deque((replica, 0.0) for replica in replicas)
         while sources:
             if may_read:

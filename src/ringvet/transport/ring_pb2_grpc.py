@@ -64,6 +64,11 @@ class RingStub:
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
                 response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                 _registered_method=True)
+        self.FindFlagTargets = channel.unary_unary(
+                '/ringvet.v4.Ring/FindFlagTargets',
+                request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+                response_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                _registered_method=True)
         self.SubmitCommand = channel.unary_unary(
                 '/ringvet.v4.Ring/SubmitCommand',
                 request_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
@@ -166,6 +171,13 @@ class RingServicer:
 
     def PreviewRollback(self, request, context):
         """What a flag or a withdrawal would undo.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def FindFlagTargets(self, request, context):
+        """The checkpoints of any age with given ids, turns or release weights. It reads no archive.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -281,6 +293,11 @@ def add_RingServicer_to_server(servicer, server):
             ),
             'PreviewRollback': grpc.unary_unary_rpc_method_handler(
                     servicer.PreviewRollback,
+                    request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+                    response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ),
+            'FindFlagTargets': grpc.unary_unary_rpc_method_handler(
+                    servicer.FindFlagTargets,
                     request_deserializer=ringvet_dot_transport_dot_ring__pb2.Json.FromString,
                     response_serializer=ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ),
@@ -505,6 +522,33 @@ class Ring:
             request,
             target,
             '/ringvet.v4.Ring/PreviewRollback',
+            ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
+            ringvet_dot_transport_dot_ring__pb2.Json.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def FindFlagTargets(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/ringvet.v4.Ring/FindFlagTargets',
             ringvet_dot_transport_dot_ring__pb2.Json.SerializeToString,
             ringvet_dot_transport_dot_ring__pb2.Json.FromString,
             options,

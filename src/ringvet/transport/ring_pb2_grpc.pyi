@@ -45,6 +45,8 @@ class RingStub:
     """Whether an operator's action is in the ledger, and the id under which to submit it if not."""
     PreviewRollback: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]
     """What a flag or a withdrawal would undo."""
+    FindFlagTargets: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]
+    """The checkpoints of any age with given ids, turns or release weights. It reads no archive."""
     SubmitCommand: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]
     SubmitConsent: _grpc.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]
     """A bank's consent to an amendment. Repeating it changes nothing."""
@@ -83,6 +85,8 @@ class RingAsyncStub(RingStub):
     """Whether an operator's action is in the ledger, and the id under which to submit it if not."""
     PreviewRollback: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]  # type: ignore[assignment]
     """What a flag or a withdrawal would undo."""
+    FindFlagTargets: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Json]  # type: ignore[assignment]
+    """The checkpoints of any age with given ids, turns or release weights. It reads no archive."""
     SubmitCommand: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]  # type: ignore[assignment]
     SubmitConsent: _aio.UnaryUnaryMultiCallable[_ring_pb2.Json, _ring_pb2.Empty]  # type: ignore[assignment]
     """A bank's consent to an amendment. Repeating it changes nothing."""
@@ -154,6 +158,14 @@ class RingServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_ring_pb2.Json, _abc.Awaitable[_ring_pb2.Json]]:
         """What a flag or a withdrawal would undo."""
+
+    @_abc_1.abstractmethod
+    def FindFlagTargets(
+        self,
+        request: _ring_pb2.Json,
+        context: _ServicerContext,
+    ) -> _typing.Union[_ring_pb2.Json, _abc.Awaitable[_ring_pb2.Json]]:
+        """The checkpoints of any age with given ids, turns or release weights. It reads no archive."""
 
     @_abc_1.abstractmethod
     def SubmitCommand(

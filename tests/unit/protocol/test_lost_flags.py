@@ -2,6 +2,7 @@
 
 import copy
 from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -23,11 +24,13 @@ from tests.support.ring_driver import REPLICAS, RingDriver, create_digest, get_m
 class Operator:
     """Stores its commands as the command line does, and recovers from a copy of the ring."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, **rules):
         self.config, self.ring = (
             SimpleNamespace(kit_directory=directory / "kit", command_directory=None),
-            RingDriver(5),
+            RingDriver(5, **rules),
         )
+        self.first_index = 0
+        """The entries before it are in archives that do not answer."""
 
     def create_backup(self):
         self.backup = copy.deepcopy(self.ring)
@@ -37,22 +40,28 @@ class Operator:
         self.ring.append_entry(self.ring.build_entry(LedgerRecovered(), epoch=7))
 
     async def flag_checkpoint(self, checkpoint_id):
-        flag, client = FlagCheckpoint(checkpoint_id=checkpoint_id), create_client(self.ring)
+        flag = FlagCheckpoint(checkpoint_id=checkpoint_id)
+        client = create_client(self.ring, self.first_index)
         await acknowledged_commands.refuse_reused_id(self.config, client, flag)
         self.ring.append(self.ring.build_command(flag))
         await acknowledged_commands.store_entry(self.config, create_client(self.ring), flag)
 
     async def list_lost_ids(self):
+        return [action.checkpoint_id for action in await self.list_lost_actions()]
+
+    async def list_lost_actions(self, includes_unverified=False):
         async def is_command_obsolete(action, _timeout_seconds):
             with suppress(InvalidRecordError):
                 return plan_command(self.ring.state, action).is_applied
             return True
 
-        client = create_client(self.ring)
+        client = create_client(self.ring, self.first_index)
         client.is_command_obsolete = is_command_obsolete
         commands = acknowledged_commands.load_commands(self.config)
-        actions = await acknowledged_commands.list_undone_actions(client, commands, self.ring.state)
-        return [action.checkpoint_id for action in actions]
+        state = await client.get_state()
+        return await acknowledged_commands.list_undone_actions(
+            client, commands, state, includes_unverified
+        )
 
     def accept_release(self, digest):
         ring = self.ring
@@ -112,6 +121,77 @@ async def test_flag_of_an_abandoned_retraining_is_listed_as_that_of_the_same_tur
     operator.recover_backup()
 
     assert await operator.list_lost_ids() == [turn_id]
+
+
+@pytest.mark.parametrize("is_entry_archived", [False, True])
+@run_in_event_loop
+async def test_flag_of_a_retraining_is_listed_as_that_of_a_turn_beyond_the_horizon(
+    tmp_path, is_entry_archived
+):
+    operator = Operator(tmp_path, rollback_horizon=32)
+    ring = operator.ring
+    _, flagged_id, turn_id, *_ = ring.accept_attempts(100)
+    turn = ring.state.get_checkpoint(turn_id).slot.turn
+    ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=flagged_id)))
+    operator.create_backup()
+    while not (ring.state.tip.slot and ring.state.tip.slot.turn == turn):
+        ring.accept_attempts()
+    await operator.flag_checkpoint(ring.state.tip.id)
+    operator.recover_backup()
+    operator.first_index = 100 * is_entry_archived
+
+    assert turn_id not in operator.ring.state.checkpoints
+    assert await operator.list_lost_ids() == [turn_id]
+
+
+@run_in_event_loop
+async def test_flag_of_a_turn_that_only_the_new_epoch_trained_is_not_listed(tmp_path):
+    operator = Operator(tmp_path)
+    operator.ring.accept_attempts(3)
+    operator.create_backup()
+    for _ in range(3):
+        operator.ring.append(operator.ring.build_command(SetLapCount(lap_count=9)))
+    await operator.flag_checkpoint(flagged_id := operator.ring.accept_attempts()[0])
+    turn = operator.ring.state.checkpoints[flagged_id].slot.turn
+    operator.recover_backup()
+    operator.ring.build_entry = partial(operator.ring.build_entry, epoch=7)
+    operator.ring.accept_attempts()
+
+    assert operator.ring.state.tip.slot.turn == turn
+    assert operator.ring.state.tip.id < flagged_id
+    assert await operator.list_lost_ids() == []
+
+
+@run_in_event_loop
+async def test_flag_of_an_archived_turn_is_listed_and_repeated_without_the_archives(tmp_path):
+    operator = Operator(tmp_path)
+    turn_id = operator.ring.accept_attempts(3)[1]
+    operator.create_backup()
+    await operator.flag_checkpoint(turn_id)
+    operator.recover_backup()
+    operator.first_index = turn_id + 1
+
+    assert await operator.list_lost_ids() == [turn_id]
+    await operator.flag_checkpoint(turn_id)
+    assert await operator.list_lost_ids() == []
+
+
+@run_in_event_loop
+async def test_flag_that_cannot_be_checked_hides_no_other_command(tmp_path):
+    operator = Operator(tmp_path)
+    ring = operator.ring
+    flag = FlagCheckpoint(checkpoint_id=ring.accept_attempts(3)[1])
+    suspension = SetMemberStatus(name="bank-03", status="suspended")
+    operator.create_backup()
+    for action in (flag, suspension):
+        ring.append(ring.build_command(action))
+        await acknowledged_commands.store_entry(operator.config, create_client(ring), action)
+    operator.recover_backup()
+    operator.first_index = operator.ring.state.length  # It includes an entry of the new epoch.
+
+    assert await operator.list_lost_actions(includes_unverified=True) == (flag, suspension)
+    with pytest.raises(ClusterUnavailableError):
+        await operator.list_lost_actions()
 
 
 @pytest.mark.parametrize("has_same_weights", [False, True])
