@@ -19,6 +19,6 @@ retry continues where an unreachable peer stopped it.
 
 ## Limits
 
-A forced recovery has no confirmed newest entry, so it does not read the corrupt files. A file whose header or schema page is damaged supplies nothing.
+A forced recovery has no confirmed newest entry, so it [reads the corrupt files forwards](bugs/recovery-ignores-corrupt-files.md). A file whose header or schema page is damaged supplies nothing.
 
 Tests: `tests/integration/test_entry_repair.py`.

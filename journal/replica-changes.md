@@ -22,7 +22,7 @@ that list: the receipts in the ledger, etcd's, and the one by which a stopped et
    So P1 holds for the new voters before the removed one leaves, and the old Raft logs are redundant.
 3. The roster spreads the set. Each replica sets `etcd/` aside, and ignores the statuses of any other
    cluster. The new cluster starts by the usual proof: all its voters are present, and fewer than a
-   majority have lost data. At least one of them therefore holds N.
+   majority have lost data. At least one of them therefore holds N, and the others [wait for it](required-head.md).
 
 The operator's check that the new voters are healthy only keeps the wait short. Safety does not depend on it.
 

@@ -1,6 +1,7 @@
 """Replicas repair corrupt ledger entries from whichever copy is intact."""
 
 import asyncio
+import shutil
 from contextlib import closing
 
 import pytest
@@ -9,6 +10,7 @@ from structlog.testing import capture_logs
 from ringvet.ledger.entry_log import connect_database, insert_entries, iterate_entries
 from ringvet.ledger.etcd_client import EtcdClient
 from ringvet.ledger.ledger import LedgerRewoundError
+from ringvet.replica.recovery.operations import request_recovery
 from tests.support.ledger_cluster import connect_etcd, run_in_event_loop, run_ledger_cluster
 from tests.support.ledger_recovery import corrupt_entry
 
@@ -89,6 +91,41 @@ async def test_stopped_replicas_with_different_corrupt_entries_repair_each_other
 
         await cluster.check_entries(cluster.names)
         await cluster.append("c")
+
+
+@run_in_event_loop
+async def test_forced_recovery_joins_the_intact_entries_of_corrupt_files(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await append_and_trim(cluster, 200)
+        cluster.replace_disk("c", "empty")
+        for name, indexes in {"a": (10, 150), "b": (100,)}.items():
+            shutil.rmtree(cluster.configs[name].state_directory / "etcd")
+            for index in indexes:
+                corrupt_entry(cluster, name, index)
+        request_recovery(cluster.configs["a"])
+
+        await cluster.start(cluster.names)
+
+        await cluster.check_entries(cluster.names)
+
+
+@run_in_event_loop
+async def test_forced_recovery_ignores_abandoned_entries_in_a_corrupt_file(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await cluster.append("a", 5)
+        abandoned = cluster.create_entry("a").to_bytes()
+        request_recovery(cluster.configs["a"])
+        await cluster.wait_until(lambda: all(item.epoch for item in cluster.ledgers.values()))
+        await cluster.check_entries(cluster.names)
+        path = cluster.configs["b"].state_directory / "ledger.sqlite.corrupt-1"
+        with closing(connect_database(path)) as connection:
+            insert_entries(connection, 5, [abandoned])
+        epoch = cluster.ledgers["a"].epoch
+
+        request_recovery(cluster.configs["a"])
+
+        await cluster.wait_until(lambda: all(x.epoch > epoch for x in cluster.ledgers.values()))
+        await cluster.check_entries(cluster.names)
 
 
 @run_in_event_loop

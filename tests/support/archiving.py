@@ -40,6 +40,7 @@ class ArchivingReplica(StoppedReplica):
         self.config = self.config.model_copy(update={"archive": archive})
         self.peers = Mock(
             replica_names=[],
+            addresses={},
             get_statuses=AsyncMock(return_value={}),
             fetch_object=AsyncMock(side_effect=ClusterUnavailableError("no peer")),
         )

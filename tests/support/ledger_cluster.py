@@ -10,6 +10,9 @@ from functools import wraps
 from pathlib import Path
 from typing import Any
 
+import grpc
+
+from ringvet.consortium.authority import Authority
 from ringvet.consortium.config import ReplicaAddress, ReplicaConfig
 from ringvet.consortium.kits import load_charter
 from ringvet.consortium.local import provision_local_consortium
@@ -19,6 +22,7 @@ from ringvet.ledger.segments import SegmentStore
 from ringvet.protocol.document import Document, compute_digest
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import TurnSkipped
+from ringvet.protocol.replica_set import ReplicaSet
 from ringvet.protocol.rules import RingRules
 from ringvet.replica.recovery import ReplicaLedger, open_ledger
 from ringvet.simulation.cluster import find_free_address
@@ -49,6 +53,7 @@ class LedgerCluster:
         self.configure({name: find_free_address() for name in self.names})
         self.credentials = {name: Credentials.load(kit) for name, kit in self.kits.replicas.items()}
         self.ledgers: dict[str, ReplicaLedger] = {}
+        self.servers: dict[str, grpc.aio.Server] = {}
         self.tasks: dict[str, asyncio.Task[None]] = {}
         self.entries: list[bytes] = []
         """Every entry whose append returned."""
@@ -67,6 +72,22 @@ class LedgerCluster:
                 replicas=tuple(ReplicaAddress(name=n, address=a) for n, a in addresses.items()),
                 bind_address=addresses[name],
             )
+
+    def change_voters(self, voter_names: str, joining_names: str = "") -> None:
+        """Give the stopped replicas a set with a new etcd cluster."""
+        revision = self.credentials["a"].roster.replica_set.revision + 1
+        unsigned = ReplicaSet(
+            revision=revision,
+            cluster_revision=revision,
+            voter_names=tuple(voter_names),
+            joining_names=tuple(joining_names),
+            certificates=tuple(
+                self.credentials[name].certificate_pem for name in voter_names + joining_names
+            ),
+        )
+        replica_set = Authority.load(self.kits.authority_directory).sign_replica_set(unsigned)
+        for credentials in self.credentials.values():
+            credentials.roster.adopt_replica_set(replica_set)
 
     async def start(self, names: Iterable[str]) -> None:
         for name in names:
@@ -89,7 +110,7 @@ class LedgerCluster:
                 archives=self.archives,
             ) as ledger:
                 await server.start()
-                self.ledgers[name] = ledger
+                self.ledgers[name], self.servers[name] = ledger, server
                 while True:
                     for bank, entry in self.witnesses.items():
                         ledger.record_witness(bank, entry)

@@ -27,7 +27,7 @@ def describe_backup(manifest: "BackupManifest") -> str:
     object_count = len(manifest.object_digests) + manifest.older_object_count
     text = f"{manifest.ledger_length:,} ledger entries and {object_count:,} objects"
     if manifest.first_local_id:
-        text += f". The archives hold the checkpoints below {manifest.first_local_id}"
+        text += f". Other checkpoints below {manifest.first_local_id} need the archives"
     return text
 
 

@@ -21,6 +21,7 @@ from ringvet.ledger.ledger import (
     LedgerUnavailableError,
     check_entry_size,
 )
+from ringvet.storage.failpoints import reach_failpoint
 
 BATCH_ENTRY_COUNT = 64
 RETAINED_ENTRY_COUNT = 512
@@ -258,11 +259,13 @@ class EtcdLedger:
         entries = await self.log.read(start, BATCH_ENTRY_COUNT)
         while len(entries) > 1 and sum(map(len, entries)) > MAX_ENTRY_BYTES:
             entries.pop()
+        reach_failpoint("founding.before_publish")
         logger.info("entries_published", start=start, count=len(entries))
         if await self.client.append_entries(
             start, entries, None, BULK_TIMEOUT_SECONDS, start - etcd_length
         ):
             self.published_length = start + len(entries)
+            reach_failpoint("founding.after_publish")
 
 
 class EtcdLeadership:

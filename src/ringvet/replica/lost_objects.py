@@ -27,7 +27,7 @@ async def is_absent_from_peers(peers: RingClient, digest: str) -> bool:
             return error.code() is grpc.StatusCode.NOT_FOUND
         return False
 
-    return all(await asyncio.gather(*map(is_absent, peers.replica_names)))
+    return all(await asyncio.gather(*map(is_absent, peers.addresses)))
 
 
 def list_expert_authors(state: RingState, digests: Container[str]) -> list[str]:

@@ -12,9 +12,9 @@ from ringvet.protocol.archive_status import ArchiveProgress
 from ringvet.protocol.commands import FlagCheckpoint
 from ringvet.protocol.status import ReplicaStatus
 from ringvet.replica import object_index
-from ringvet.replica.archiving import checks
+from ringvet.replica.archiving import checks, local_objects
 from ringvet.replica.archiving.verification import verify_archives
-from ringvet.replica.recovery import backup_objects
+from ringvet.replica.recovery import backup_archives, backup_objects
 from ringvet.replica.recovery.backup import create_backup
 from ringvet.replica.recovery.backup_files import IncompleteBackupError
 from ringvet.replica.recovery.operations import restore_backup
@@ -438,6 +438,44 @@ def test_backup_and_archives_restore_everything(tmp_path):
     assert replica.progress.first_local_id == expected_progress.first_local_id
     assert not replica.store.missing
     replica.assert_nothing_is_lost()
+
+
+@pytest.mark.parametrize("is_backup_complete", [False, True])
+def test_restore_copies_or_names_what_emptied_archives_have_lost(tmp_path, is_backup_complete):
+    turn_ids = (replica := ArchivingReplica(tmp_path)).accept_turns(30)
+    if is_backup_complete:
+        create_backup(replica.config, replica.backup)
+    asyncio.run(replica.start())
+    asyncio.run(replica.archive_objects())
+    create_backup(replica.config, replica.backup)
+    replica.erase_disk()
+    for directory in replica.targets:
+        empty_directory(directory)
+
+    if is_backup_complete:
+        restore_backup(replica.config, replica.backup)
+        assert replica.list_local_digests() == replica.list_accepted_digests()
+    else:
+        with pytest.raises(IncompleteBackupError, match=f"checkpoints {turn_ids[0]}, "):
+            restore_backup(replica.config, replica.backup)
+
+
+@pytest.mark.parametrize("lost_count", [1, 5])
+def test_backup_names_every_delta_that_the_archives_have_lost(tmp_path, monkeypatch, lost_count):
+    for module in (local_objects, backup_archives):
+        monkeypatch.setattr(module, "MAX_DAMAGED_COUNT", 2)
+    replica, warnings = asyncio.run(start_replica(tmp_path)), []
+    anchor_ids = dict(replica.progress.anchors)
+    lost_ids = [item for item in replica.turn_ids if item not in anchor_ids][:lost_count]
+    for checkpoint in map(replica.ring.state.get_checkpoint, lost_ids):
+        for index in range(2):
+            replica.get_blob_path(index, checkpoint.delta_digest).unlink()
+    asyncio.run(replica.recheck_archives())
+
+    create_backup(replica.config, replica.backup, warnings.append)
+
+    (warning,) = warnings
+    assert f"lacks the deltas of checkpoints {', '.join(map(str, lost_ids))}." in warning
 
 
 def test_backup_beside_one_archive_is_the_second_copy(tmp_path):

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
+from functools import cache
 
 import grpc
 
@@ -23,6 +24,7 @@ from ringvet.replica.recovery.embedded import EmbeddedLedger
 from ringvet.replica.recovery.joining import JoiningLedger, create_length_handler
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import ReplicaLedger
+from ringvet.replica.recovery.peers import JoiningChannels
 from ringvet.replica.recovery.replicated import ReplicatedLedger
 from ringvet.replica.recovery.witnesses import StateGetter, Witnesses
 from ringvet.transport.access import AccessControl
@@ -77,6 +79,25 @@ async def _connect_peers(
         for name in addresses
         if name != credentials.identity.name
     }
+
+
+def _create_joining_channels(
+    stack: AsyncExitStack, config: ReplicaConfig, credentials: Credentials, voters: Sequence[str]
+) -> JoiningChannels:
+    """Each channel is opened at its first use, and closed with stack."""
+    roster = credentials.roster
+    addresses = ReplicaAddresses(config, roster)
+
+    def list_names() -> list[str]:
+        return [n for n in roster.replica_set.joining_names if n in addresses and n not in voters]
+
+    @cache
+    def get_channel(name: str) -> grpc.aio.Channel:
+        channel = create_channel(addresses, credentials, name)
+        stack.push_async_exit(channel)
+        return channel
+
+    return JoiningChannels(list_names, get_channel)
 
 
 def _list_voter_names(config: ReplicaConfig, roster: ReplicaRoster) -> Sequence[str]:
@@ -147,8 +168,10 @@ async def open_ledger(
                     ledger = JoiningLedger(
                         identity, layout, log, witnesses, replica_set, channels, timeout_seconds
                     )
+                    ledger.peers.add_to_server(server, access)
                 else:
                     clients = await _connect_members(stack, config, credentials, settings)
+                    channel_stack = await stack.enter_async_context(AsyncExitStack())
                     ledger = ReplicatedLedger(
                         config,
                         credentials.identity,
@@ -162,6 +185,7 @@ async def open_ledger(
                         can_write_objects,
                         replica_set,
                         addresses,
+                        _create_joining_channels(channel_stack, config, credentials, names),
                     )
                     ledger.peers.add_to_server(server, access)
                     server.add_generic_rpc_handlers([create_length_handler(access, ledger)])

@@ -16,7 +16,7 @@ from ringvet.ledger.etcd_client import Term
 from ringvet.ledger.etcd_wal import LogPosition
 from ringvet.protocol.document import Document
 from ringvet.protocol.voting import get_majority
-from ringvet.replica.recovery.layout import RecoveryRequest
+from ringvet.replica.recovery.layout import RecoveryRequest, RequiredHead
 from ringvet.replica.recovery.witnesses import WitnessedEntry, WitnessSummary
 
 MAX_LISTED_NAME_COUNT = 5
@@ -67,6 +67,8 @@ class PeerStatus(Document):
     """The entries before it have moved from that log to the archives."""
     snapshot_length: int = 0
     witnessed_length: int = 0
+    required_head: RequiredHead | None = None
+    """An entry that the replica saw at a peer before its member started, and still lacks."""
     is_member_running: bool = False
     """Also true once the replica has announced the member's start."""
     is_member_failing: bool = False

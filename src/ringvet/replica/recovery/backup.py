@@ -35,6 +35,7 @@ from ringvet.protocol.validation import InvalidRecordError
 from ringvet.replica.archiving.progress_file import save_archive_progress
 from ringvet.replica.fold import ReplicaFold
 from ringvet.replica.fold_snapshot import get_snapshot_path, load_fold
+from ringvet.replica.recovery.backup_archives import list_lost_ids
 from ringvet.replica.recovery.backup_files import (
     ABANDONED_BACKUP_PREFIX,
     EARLIER_BACKUP_ADVICE,
@@ -261,10 +262,12 @@ def _copy_entries(
 def _copy_objects(
     config: ReplicaConfig, fold: ReplicaFold, target: ObjectStore, earlier: UnchangedBackup | None
 ) -> ObjectCopy:
-    """Copy from the replica's disk what it has not archived."""
+    """Copy from the replica's disk what the archives do not hold."""
     source = ObjectStore(StateLayout(config.state_directory).objects_directory)
     progress = load_copy_progress(config, fold, source.directory)
-    copy = ObjectCopy(fold, target, progress, earlier.settled if earlier else NO_SETTLED_OBJECTS)
+    assert fold.state is not None
+    settled = earlier.settled if earlier else NO_SETTLED_OBJECTS
+    copy = ObjectCopy(fold, target, progress, list_lost_ids(config, fold.state, progress), settled)
     if earlier:
         copy.trust_unused_objects(earlier.end_time_ns)
     copy.copy_objects([source])

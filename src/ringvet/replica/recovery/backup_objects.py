@@ -53,7 +53,8 @@ def load_copy_progress(
 class ObjectCopy:
     """The objects that the ledger of fold requires, and which of them target holds.
 
-    It omits those that are archived or settled, unless the tip or a served release needs them.
+    It omits those that are archived or settled, unless the tip or a served release needs them,
+    or they belong to lost_ids, the checkpoints that the archives have lost.
     """
 
     def __init__(
@@ -61,6 +62,7 @@ class ObjectCopy:
         fold: ReplicaFold,
         target: ObjectStore,
         progress: ArchiveProgress,
+        lost_ids: Sequence[int],
         settled: SettledObjects = NO_SETTLED_OBJECTS,
     ) -> None:
         state = fold.state
@@ -69,7 +71,7 @@ class ObjectCopy:
         self.progress = progress
         self._index = index = ObjectIndex(max(progress.first_local_id, settled.end_id))
         absent_ids = [item for item in settled.absent_ids if item >= progress.first_local_id]
-        for checkpoint in map(state.get_checkpoint, absent_ids):
+        for checkpoint in map(state.get_checkpoint, (*lost_ids, *absent_ids)):
             index.require_objects(checkpoint.id, list_checkpoint_objects(checkpoint))
         index.add_checkpoints(state, state.iterate_checkpoints(index.first_id))
         index.require_bases(state)

@@ -1,9 +1,11 @@
 """A forced recovery: before any Raft log is discarded, its entries are copied to the local logs.
 
 Every replica that is up stops its member and copies the entries that it has applied. One with the
-best Raft log then copies the newest local log, replays its Raft log, and founds the next epoch. The
-others copy from it, since their Raft logs may end with entries that a later Raft leader overwrote.
+best Raft log then copies the newest local log, adds what corrupt files still hold, replays its Raft
+log, and founds the next epoch. The others copy from it, since their Raft logs may end with entries
+that a later Raft leader overwrote.
 
+A joining replica's local log counts like a voter's, but that replica counts in no quorum.
 An absent replica gets the time to start. Between two ledgers of which neither has abandoned the
 other, the operator chooses.
 """
@@ -12,15 +14,18 @@ import asyncio
 import itertools
 import time
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import structlog
 
 from ringvet.ledger.entry_log import EntryLog, EntryLogError
+from ringvet.ledger.entry_repair import CopyReader
 from ringvet.ledger.etcd_ledger import LedgerDivergedError
 from ringvet.ledger.etcd_salvage import read_database, replay_raft_log
 from ringvet.ledger.ledger import LedgerUnavailableError
+from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.voting import get_majority
 from ringvet.replica.recovery.absence import AbsenceTimer
 from ringvet.replica.recovery.admission import (
@@ -30,9 +35,10 @@ from ringvet.replica.recovery.admission import (
     format_names,
 )
 from ringvet.replica.recovery.layout import RecoveryRequest
+from ringvet.replica.recovery.ledger import choose_next_epoch
 from ringvet.replica.recovery.lineage import find_last_epoch_start, read_last_epoch
-from ringvet.replica.recovery.log_copy import copy_from_peer, extend_log
-from ringvet.replica.recovery.peers import Peers
+from ringvet.replica.recovery.log_copy import copy_from_corrupt_files, copy_from_peer, extend_log
+from ringvet.replica.recovery.peers import POLL_INTERVAL_SECONDS, JoiningChannels, Peers
 
 logger = structlog.get_logger()
 
@@ -57,14 +63,31 @@ class ForcedRecovery:
         peers: Peers,
         data_directory: Path,
         addresses: Mapping[str, str],
+        joining_channels: JoiningChannels,
         get_status: Callable[[], PeerStatus],
     ) -> None:
+        """addresses lists the voters, and also resolves the name of a joining replica."""
         self._log, self._peers, self._data_directory = log, peers, data_directory
         self._replica_names, self._get_status = list(addresses), get_status
         self._quorum = get_majority(len(addresses))
+        self._joining_channels = joining_channels
+        self._joining_statuses: dict[str, PeerStatus] = {}
         self.absence_timer = AbsenceTimer(addresses, self._list_absent_names)
         self._creation_time = time.monotonic()
         self.last_entry_epoch: int | None = None
+
+    async def poll_joining_replicas(self) -> None:
+        """Keep their statuses current while a recovery is requested. Runs until cancelled."""
+        channels = self._joining_channels
+
+        async def fetch_status(name: str) -> PeerStatus | None:
+            return await self._peers.fetch_joining_status(name, channels.get_channel(name))
+
+        while True:
+            names = channels.list_names() if self._list_requests() else ()
+            statuses = await asyncio.gather(*map(fetch_status, names))
+            self._joining_statuses = {item.name: item for item in statuses if item}
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def is_pending(self) -> bool:
         """Return whether a peer has a later epoch, or a quorum can found a requested one."""
@@ -78,7 +101,7 @@ class ForcedRecovery:
 
     def find_awaited_replicas(self) -> str | None:
         """Return the wait reason if only the wait for absent replicas delays a recovery."""
-        has_quorum = len(self._replica_names) - len(self._list_absent_names()) >= self._quorum
+        has_quorum = len(self._peers.list_statuses()) + 1 >= self._quorum
         if not (has_quorum and (awaited := self._list_awaited_names())):
             return None
         seconds = max(map(self.absence_timer.get_remaining_seconds, awaited))
@@ -99,7 +122,8 @@ class ForcedRecovery:
         if not self._list_requests():
             return []
         present = {item.name for item in (self._get_status(), *self._peers.list_statuses())}
-        return [name for name in self._replica_names if name not in present]
+        names = [*self._replica_names, *self._joining_channels.list_names()]
+        return [name for name in names if name not in {*present, *self._joining_statuses}]
 
     def _list_awaited_names(self) -> list[str]:
         abandoned = {name for item in self._list_requests() for name in item.abandoned_replicas}
@@ -185,6 +209,14 @@ class ForcedRecovery:
         cause = f"the ledger of {source.name} differs from that of {format_names(sorted(names))}"
         return describe_fork(cause) if names else None
 
+    async def _add_last_epoch(self, joining: PeerStatus) -> PeerStatus:
+        """Return the status of a joining replica with its last_entry_epoch."""
+        epoch = 0
+        if length := joining.ledger_length:
+            page = await self._peers.read_page(joining.name, length - 1, length)
+            epoch = LedgerEntry.from_bytes(page.entries[0]).epoch
+        return joining.model_copy(update={"last_entry_epoch": epoch})
+
     async def _found_epoch(self, own: PeerStatus, peers: Sequence[PeerStatus]) -> NextEpoch | str:
         present = [own, *peers]
         ends = {
@@ -194,22 +226,40 @@ class ForcedRecovery:
         }
         if running := [item.name for item in present if item.name not in ends]:
             return f"{format_names(running)} to stop its etcd member for the recovery"
-        source = max(present, key=lambda item: (item.last_entry_epoch, item.ledger_length))
-        if fork := await self._find_fork(source, present):
+        joining = [await self._add_last_epoch(item) for item in [*self._joining_statuses.values()]]
+        holders = [*present, *joining]
+        source = max(holders, key=lambda item: (item.last_entry_epoch, item.ledger_length))
+        if fork := await self._find_fork(source, holders):
             return fork
         if ends[own.name] < max(ends.values()):
             return f"{max(ends, key=ends.__getitem__)} to copy the entries in its etcd log"
         if source is not own:
             await copy_from_peer(self._log, self._peers, source)
-        entries = await asyncio.to_thread(replay_raft_log, self._data_directory, self._log.length)
-        await self._copy_from_member(entries)
+        known_epoch = max(item.epoch for item in holders)
+        await self._copy_remaining_entries([item.name for item in (*peers, *joining)], known_epoch)
         is_empty_allowed = any(item.is_empty_ledger_allowed for item in self._list_requests())
-        if not self._log.length and (absent := self._list_absent_names()):
+        absent = [name for name in self._replica_names if name not in ends]
+        if not self._log.length and absent:
             return f"{format_names(absent)}, or a restored backup: no other replica has an entry"
         if not (self._log.length or is_empty_allowed):
             return EMPTY_LEDGER_REASON
         number = max(item.requested_epoch or 0 for item in present)
+        if number <= known_epoch:
+            number = choose_next_epoch(known_epoch)
         return NextEpoch(number, tuple(item.process_nonce for item in present))
+
+    async def _copy_remaining_entries(self, peer_names: Sequence[str], epoch: int) -> None:
+        """Alternate between the corrupt files and the Raft log, since either may fill a gap.
+
+        The files come first, because they hold only committed entries.
+        """
+        log, length = self._log, -1
+        readers: list[CopyReader] = [partial(self._peers.read_copies, name) for name in peer_names]
+        while length < log.length:
+            await copy_from_corrupt_files(log, [log.read_copies, *readers], epoch)
+            length = log.length
+            entries = await asyncio.to_thread(replay_raft_log, self._data_directory, length)
+            await self._copy_from_member(entries)
 
     async def _copy_from_member(self, entries: Mapping[int, bytes]) -> None:
         length = self._log.length

@@ -7,15 +7,16 @@ from contextlib import suppress
 import grpc
 
 from ringvet.concurrency import run_until_first_completes
-from ringvet.ledger.entry_log import EntryLog, EntryLogError
+from ringvet.ledger.entry_log import EntryLog, EntryLogError, is_restored_from_backup
 from ringvet.ledger.etcd_ledger import LedgerDivergedError
 from ringvet.ledger.ledger import Leadership, LedgerUnavailableError
 from ringvet.protocol.document import Document
 from ringvet.protocol.identity import Identity, Role
 from ringvet.protocol.replica_set import ReplicaSet
-from ringvet.replica.recovery.admission import PeerStatus
+from ringvet.replica.recovery.admission import PeerStatus, describe_fork
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.ledger import CHECK_INTERVAL_SECONDS, ReplicaLedger
+from ringvet.replica.recovery.lineage import read_last_epoch
 from ringvet.replica.recovery.log_copy import copy_from_peer
 from ringvet.replica.recovery.peers import Peers
 from ringvet.replica.recovery.witnesses import Witnesses
@@ -61,7 +62,7 @@ class JoiningLedger(ReplicaLedger):
         super().__init__(identity, layout, log, witnesses)
         self.replica_set = replica_set
         self._channels, self._timeout_seconds = channels, timeout_seconds
-        self._peers = Peers(
+        self.peers = Peers(
             identity.name,
             channels,
             log,
@@ -76,13 +77,16 @@ class JoiningLedger(ReplicaLedger):
             cluster_revision=self.replica_set.cluster_revision,
             prepared_revision=self.get_prepared_revision(),
             epoch=self.epoch,
+            is_ledger_restored=self._is_ledger_restored(),
+            ledger_length=self._log.length,
+            first_index=self._log.prefix.length,
         )
 
     def list_peer_statuses(self) -> list[PeerStatus]:
-        return self._peers.list_statuses(epoch=self.epoch)
+        return self.peers.list_statuses(epoch=self.epoch)
 
     def list_prepared_peers(self, revision: int) -> list[str]:
-        return self._peers.list_prepared_names(revision)
+        return self.peers.list_prepared_names(revision)
 
     async def get_length(self) -> int:
         for peer in [] if self._wait_reason else self.list_peer_statuses():
@@ -107,7 +111,9 @@ class JoiningLedger(ReplicaLedger):
         """A joining replica holds no term."""
 
     async def _supervise_backend(self) -> None:
-        await run_until_first_completes(self._peers.poll_continuously(), self._copy_continuously())
+        if self._layout.recovery_request_path.exists():  # It would take effect at the promotion.
+            await self._remove_request()
+        await run_until_first_completes(self.peers.poll_continuously(), self._copy_continuously())
 
     async def _copy_continuously(self) -> None:
         while True:
@@ -118,13 +124,23 @@ class JoiningLedger(ReplicaLedger):
                 self._close(f"the ledger from its peers ({error})")
             except EntryLogError as error:
                 self._close(f"an operator: {error}")
+            except LedgerDivergedError as error:
+                if await self._is_log_abandoned():
+                    raise
+                self._close(describe_fork(f"the peers have another ledger ({error})"))
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
+    async def _is_log_abandoned(self) -> bool:
+        """Return whether a forced recovery explains why the log differs from the voters'."""
+        epoch = max([self.epoch, *(item.epoch for item in self.peers.list_statuses())])
+        is_earlier = await read_last_epoch(self._log) < epoch
+        return is_earlier and not is_restored_from_backup(self._log.path)
+
     async def _copy_entries(self) -> None:
-        """Raises LedgerDivergedError if a forced recovery has abandoned entries of the log."""
+        """Raises LedgerDivergedError if the log has entries that the voters' ledger cannot have."""
         peers = [
             item
-            for item in self._peers.list_statuses()
+            for item in self.peers.list_statuses()
             if item.has_quorum and item.epoch >= self.epoch
         ]
         if not peers:
@@ -132,7 +148,7 @@ class JoiningLedger(ReplicaLedger):
         source = max(peers, key=lambda item: (item.epoch, item.ledger_length, not item.term))
         if source.epoch > self.epoch and not self._log.length:
             await self._enter_epoch(source.epoch)
-        await copy_from_peer(self._log, self._peers, source)
+        await copy_from_peer(self._log, self.peers, source)
         if source.epoch > self.epoch:
             if self._log.length > source.ledger_length:
                 raise LedgerDivergedError(

@@ -7,10 +7,10 @@ from pathlib import Path
 from typing import Literal
 
 import structlog
-from pydantic import ConfigDict, NonNegativeInt, ValidationError
+from pydantic import ConfigDict, NonNegativeInt, PositiveInt, ValidationError
 
 from ringvet.errors import RingvetError
-from ringvet.protocol.document import Document
+from ringvet.protocol.document import Digest, Document
 from ringvet.protocol.voting import get_majority
 from ringvet.storage.files import create_directory, write_atomically
 from ringvet.storage.locks import lock_directory
@@ -28,6 +28,15 @@ class Epoch(Document):
     number: NonNegativeInt
 
 
+class RequiredHead(Document):
+    """The last entry of a peer's local log. In epoch, no shorter ledger may open."""
+
+    epoch: NonNegativeInt
+    length: PositiveInt
+    entry_hash: Digest
+    entry_epoch: NonNegativeInt
+
+
 class RecoveryRequest(Document):
     """What an operator permits a forced recovery to give up."""
 
@@ -35,15 +44,14 @@ class RecoveryRequest(Document):
     """The replicas that the recovery does not wait for."""
     is_empty_ledger_allowed: bool = False
 
-    def validate_names(self, replica_names: Sequence[str]) -> None:
-        names = set(self.abandoned_replicas)
-        if unknown_names := sorted(names.difference(replica_names)):
+    def validate_names(self, voter_names: Sequence[str], joining_names: Sequence[str]) -> None:
+        names = set(self.abandoned_replicas).difference(joining_names)
+        if unknown_names := sorted(names.difference(voter_names)):
+            replica_names = ", ".join([*voter_names, *joining_names])
+            raise RingvetError(f"--without {unknown_names[0]}: the replicas are {replica_names}")
+        if len(voter_names) - len(names) < get_majority(len(voter_names)):
             raise RingvetError(
-                f"--without {unknown_names[0]}: the replicas are {', '.join(replica_names)}"
-            )
-        if len(replica_names) - len(names) < get_majority(len(replica_names)):
-            raise RingvetError(
-                f"--without names {len(names)} of {len(replica_names)} replicas, but a recovery "
+                f"--without names {len(names)} of {len(voter_names)} replicas, but a recovery "
                 "needs a majority. Start an empty replacement for a lost replica."
             )
 
@@ -75,6 +83,10 @@ class StateLayout:
     @property
     def replica_set_path(self) -> Path:
         return self.directory / "etcd.replica-set"
+
+    @property
+    def required_head_path(self) -> Path:
+        return self.directory / "etcd.required-head"
 
     def load_epoch(self) -> int:
         """A replica that has lost the file learns the epoch from its ledger and its peers."""

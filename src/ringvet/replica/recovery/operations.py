@@ -16,6 +16,7 @@ from ringvet.consortium.archives import open_archives
 from ringvet.consortium.config import ReplicaConfig
 from ringvet.consortium.kits import load_charter
 from ringvet.consortium.service import lock_kit
+from ringvet.errors import RingvetError
 from ringvet.ledger.entry_log import (
     EntryLogError,
     connect_database,
@@ -36,6 +37,7 @@ from ringvet.replica.archiving.progress_file import save_archive_progress
 from ringvet.replica.fold import ReplicaFold
 from ringvet.replica.fold_database import UnusableSnapshotError, remove_database
 from ringvet.replica.fold_snapshot import get_snapshot_path
+from ringvet.replica.recovery.backup_archives import list_lost_ids
 from ringvet.replica.recovery.backup_files import (
     ABANDONED_BACKUP_PREFIX,
     EARLIER_BACKUP_ADVICE,
@@ -231,7 +233,8 @@ def _restore_state(
             archives = [directory.with_name("objects"), *archives]
         directories = [directory / "objects", *archives]
         progress = load_copy_progress(config, fold, target.directory, *directories)
-        copy = ObjectCopy(fold, target, progress)
+        assert fold.state is not None
+        copy = ObjectCopy(fold, target, progress, list_lost_ids(config, fold.state, progress))
         copy.copy_objects([ObjectStore(item) for item in directories if item.is_dir()])
         if copy.list_absent_objects() and config.archive.targets:
             asyncio.run(copy.fetch_archived_objects(open_archives(config)))
@@ -326,10 +329,15 @@ def request_recovery(
     request = RecoveryRequest(
         abandoned_replicas=abandoned_replicas, is_empty_ledger_allowed=is_empty_ledger_allowed
     )
-    roster = Credentials.load(config.kit_directory, config.state_directory).roster
-    request.validate_names(
-        roster.replica_set.voter_names or [replica.name for replica in config.replicas]
-    )
+    credentials = Credentials.load(config.kit_directory, config.state_directory)
+    name, replica_set = credentials.identity.name, credentials.roster.replica_set
+    voter_names = replica_set.voter_names or [replica.name for replica in config.replicas]
+    if name in replica_set.joining_names:
+        raise RingvetError(
+            f"{name} is joining and has no vote. Keep it running, and request the recovery on one "
+            f"of {', '.join(voter_names)}. The recovery keeps what {name} holds."
+        )
+    request.validate_names(voter_names, replica_set.joining_names)
     write_atomically(StateLayout(config.state_directory).recovery_request_path, request.to_bytes())
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -95,6 +95,14 @@ class _Peer:
         return await method(request, timeout=timeout_seconds)
 
 
+@dataclass(frozen=True)
+class JoiningChannels:
+    """The replicas that are admitted and not promoted. They change while a ledger is open."""
+
+    list_names: Callable[[], Sequence[str]]
+    get_channel: Callable[[str], grpc.aio.Channel]
+
+
 class Peers:
     def __init__(
         self,
@@ -109,9 +117,11 @@ class Peers:
         self._get_own_status = get_own_status
         self._adoption_time = 0.0
         self._prepared_revisions: dict[str, int] = {}
-        """Also of a joining replica, which calls this one and is not called."""
+        """Also of a joining replica, which calls this one."""
         self._call_timeout_seconds = timeout_seconds / MAX_FAILURE_COUNT
         self._peers = {name: _Peer(channel) for name, channel in channels.items()}
+        self._joining_peers: dict[str, _Peer] = {}
+        """They count in no quorum, and only a forced recovery calls them."""
 
     def list_prepared_names(self, revision: int) -> list[str]:
         return [name for name, item in self._prepared_revisions.items() if item == revision]
@@ -238,6 +248,15 @@ class Peers:
         service = grpc.method_handlers_generic_handler(SERVICE_NAME, handlers)
         server.add_generic_rpc_handlers([service])
 
+    async def fetch_joining_status(self, name: str, channel: grpc.aio.Channel) -> PeerStatus | None:
+        """Return None if the joining replica name does not answer. read_page then accepts name."""
+        peer = self._joining_peers.setdefault(name, _Peer(channel))
+        with suppress(grpc.aio.AioRpcError, ValidationError):
+            request = self._get_own_status().to_bytes()
+            reply = await peer.call("ExchangeStatus", request, READ_TIMEOUT_SECONDS)
+            return PeerStatus.parse_report(reply)
+        return None
+
     async def read_entries(self, start: int, stop: int) -> list[bytes]:
         """Return at least one entry of the range, from a peer with a quorum if there is one."""
         epoch = self._get_own_status().epoch
@@ -286,7 +305,8 @@ class Peers:
     async def _request_page(self, method_name: str, name: str, start: int, stop: int) -> EntryPage:
         request = EntryRange(start=start, stop=stop).to_bytes()
         with suppress(grpc.aio.AioRpcError):
-            reply = await self._peers[name].call(method_name, request, READ_TIMEOUT_SECONDS)
+            peer = self._peers.get(name) or self._joining_peers[name]
+            reply = await peer.call(method_name, request, READ_TIMEOUT_SECONDS)
             if (page := EntryPage.model_validate_json(reply)).entries:
                 return page
         raise LedgerUnavailableError(f"{name} did not return ledger entry {start}")

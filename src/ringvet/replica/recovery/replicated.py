@@ -39,10 +39,12 @@ from ringvet.replica.recovery.ledger import (
     ReplicaLedger,
 )
 from ringvet.replica.recovery.lineage import read_last_epoch
-from ringvet.replica.recovery.peers import Peers
+from ringvet.replica.recovery.peers import JoiningChannels, Peers
+from ringvet.replica.recovery.required_head import RequiredHeadStore
 from ringvet.replica.recovery.startup import MemberStartup
 from ringvet.replica.recovery.watchdog import MemberWatchdog
 from ringvet.replica.recovery.witnesses import Witnesses
+from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import DiskFullError
 
 FAILURE_RETRY_SECONDS = 1.0
@@ -72,6 +74,7 @@ class ReplicatedLedger(ReplicaLedger):
         can_write_objects: Callable[[], bool],
         replica_set: ReplicaSet,
         addresses: Mapping[str, str],
+        joining_channels: JoiningChannels,
     ) -> None:
         super().__init__(identity, StateLayout(config.state_directory), log, witnesses)
         self.replica_set, revision = replica_set, replica_set.cluster_revision
@@ -105,12 +108,19 @@ class ReplicatedLedger(ReplicaLedger):
             repair,
             self.peers.adopt_prefix,
         )
+        self._required_heads = RequiredHeadStore(self._layout, log, self.peers)
         self._startup = MemberStartup(
-            self._member, self.peers, witnesses, self._layout, self._replica_names, self._get_status
+            self._member,
+            self.peers,
+            witnesses,
+            self._layout,
+            self._required_heads,
+            self._replica_names,
+            self._get_status,
         )
         self._quorum = get_majority(len(self._replica_names))
         self._recovery = ForcedRecovery(
-            log, self.peers, settings.data_directory, addresses, self._get_status
+            log, self.peers, settings.data_directory, addresses, joining_channels, self._get_status
         )
         self._watchdog = MemberWatchdog()
         self._quota_guard = QuotaGuard(client, settings.quota_bytes, self._get_copied_length)
@@ -162,6 +172,7 @@ class ReplicatedLedger(ReplicaLedger):
             first_index=self._log.prefix.length,
             snapshot_length=self.get_snapshot_length(),
             witnessed_length=self._get_witnessed_length(),
+            required_head=self._required_heads.get_head(self.epoch),
             is_member_running=self._member.is_running or self._startup.is_announced,
             is_member_failing=bool(self._member.failure or self._fork_reason),
             is_member_unregistered=self._member.is_unregistered,
@@ -276,6 +287,7 @@ class ReplicatedLedger(ReplicaLedger):
             tasks.create_task(self._detect_takeover())
             tasks.create_task(self._replace_isolated_raft_leader())
             tasks.create_task(self._recovery.absence_timer.probe_continuously())
+            tasks.create_task(self._recovery.poll_joining_replicas())
             tasks.create_task(self._backend.copy_continuously())
             tasks.create_task(self._quota_guard.check_continuously())
             while True:
@@ -372,6 +384,8 @@ class ReplicatedLedger(ReplicaLedger):
         try:
             async with self._member.run(start, f"{self._cluster_name}/{self.epoch}"):
                 try:
+                    if start is Start.BOOTSTRAP:
+                        reach_failpoint("founding.after_member_start")
                     await self._monitor_member()
                 finally:
                     self._has_quorum = False
@@ -441,10 +455,16 @@ class ReplicatedLedger(ReplicaLedger):
         self._has_quorum = True
         self._startup.record_quorum()
         self._member.record_success()
+        head_conflict = await self._required_heads.verify_log(self.epoch, length)
+        head = self._required_heads.get_head(self.epoch)
+        if head and head.length > required_length:
+            required_length, holder = head.length, "another replica"
         if length < required_length:
             absent = self._list_absent_names()
             self._close(describe_missing_entries(length, required_length, holder, absent))
-        elif reason := await self._find_conflict() or self._quota_guard.wait_reason:
+        elif (
+            reason := head_conflict or await self._find_conflict() or self._quota_guard.wait_reason
+        ):
             self._close(reason)
         else:
             self._watchdog.record_catch_up()

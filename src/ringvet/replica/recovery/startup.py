@@ -19,6 +19,7 @@ from ringvet.replica.recovery.etcd_supervisor import EtcdSupervisor
 from ringvet.replica.recovery.forced import NextEpoch
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.peers import Peers
+from ringvet.replica.recovery.required_head import RequiredHeadStore
 from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.files import write_atomically
 
@@ -49,11 +50,12 @@ class MemberStartup:
         peers: Peers,
         witnesses: Witnesses,
         layout: StateLayout,
+        required_heads: RequiredHeadStore,
         replica_names: Sequence[str],
         get_status: Callable[[], PeerStatus],
     ) -> None:
         self._member, self._peers, self._witnesses = member, peers, witnesses
-        self._marker_path = layout.discarded_log_marker_path
+        self._marker_path, self._required_heads = layout.discarded_log_marker_path, required_heads
         self._replica_names, self._get_status = replica_names, get_status
         self.process_nonce = secrets.token_hex(8)
         self.founder_nonces: tuple[str, ...] = ()
@@ -106,6 +108,12 @@ class MemberStartup:
             return None
         witnesses = self._witnesses.summarize(own.epoch)
         decision = decide_start(own, peers, self._replica_names, witnesses)
+        if decision in (Start.JOIN, Start.RESUME, Start.BOOTSTRAP):
+            try:
+                await self._required_heads.store_from_peers(own, peers)
+            except LedgerUnavailableError as error:
+                self._request_time = time.monotonic()  # The peer's length may have changed.
+                return f"the last entry of the longest ledger ({error})"
         if decision is Start.JOIN:
             return await self._prepare_join(quorum_names)
         if decision is Start.ANNOUNCE:
