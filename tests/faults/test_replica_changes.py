@@ -10,6 +10,7 @@ import pytest
 
 from ringvet.bench.faults.failpoints import FailpointBoard
 from ringvet.bench.faults.session import initialize_process
+from ringvet.bench.faults.steps import FOUNDING_STEPS
 from ringvet.bench.history import event_checks
 from ringvet.bench.history.events import RecordedHistory, read_json_lines
 from ringvet.bench.history.ledger_checks import check_ledger
@@ -152,7 +153,7 @@ def test_ring_grows_to_five_shrinks_to_three_and_restores_an_earlier_backup(clus
     with pytest.raises(RequestRefusedError, match="replica-1 does not answer"):
         run_as_operator(cluster, "member", "remove", "replica-0", "--yes", "--timeout", 0)
     start_processes(cluster, "replica-1")
-    change_replica(cluster, "remove", "replica-0", "--yes")
+    change_replica(cluster, "remove", "replica-0", "--yes", crash_steps=FOUNDING_STEPS)
     leader = wait_for(cluster, "healthy")["leader"]
     cluster.children[leader].should_run = False
     change_replica(cluster, "remove", leader, "--yes", crash_steps=SWITCH_STEPS[2:])
@@ -235,3 +236,21 @@ def test_members_follow_a_moved_leader_and_remember_its_address(cluster, monkeyp
     wait_until(has_every_bank, TIMEOUT_SECONDS)
     start_processes(cluster, other)
     check_ledger_and_disks(cluster, load_history(cluster).entries)
+
+
+def test_recovery_takes_the_ledger_and_the_objects_from_a_joining_replica(cluster):
+    voters = list_voters(cluster)
+    admit_replica(cluster, "replica-3")
+    start_processes(cluster, "replica-3")
+    pause_ring(cluster)
+    wait_for(cluster, "healthy")
+    expected_entries = read_ledger(cluster)
+
+    erase_disks(cluster, *voters)
+    start_processes(cluster, *voters)
+    run_as_replica(cluster, voters[0], "recover", "--yes")
+
+    wait_for(cluster, "healthy")
+    entries = read_ledger(cluster)
+    assert entries[: len(expected_entries)] == expected_entries
+    check_ledger_and_disks(cluster, entries)

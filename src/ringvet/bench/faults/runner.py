@@ -2,10 +2,12 @@
 
 import asyncio
 import random
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 
 from ringvet.bench.faults.flags import FlagFault
+from ringvet.bench.faults.founding import disturb_founding
 from ringvet.bench.faults.injector import DATA_LOSS_KINDS
 from ringvet.bench.faults.plan import Fault, FaultKind, FaultPlan, Target
 from ringvet.bench.faults.replica_changes import ReplicaChanger
@@ -67,11 +69,27 @@ class FaultRunner:
                 await changer.move_replica(name, keeps_disk=generator.random() < 0.5)
                 await observer.wait_for_replicas([name])
             else:
-                await changer.promote_replica(await changer.add_replica())
-                await changer.remove_replica(name := await self._reserve_replica(generator))
+                await self._change_voters(
+                    generator, changer.promote_replica, await changer.add_replica()
+                )
+                name = await self._reserve_replica(generator)
+                await self._change_voters(generator, changer.remove_replica, name)
             self._damaged_replicas.discard(name)
             self._busy_names.remove(name)
             self.replica_change_count += 1
+
+    async def _change_voters(
+        self, generator: random.Random, change: Callable[[str], Awaitable[None]], name: str
+    ) -> None:
+        """Promote or remove name, with faults while the new etcd cluster starts."""
+        has_old_disk = generator.random() < 0.5
+        old_name = await self._reserve_replica(generator, loses_data=True) if has_old_disk else None
+        pause_seconds = self._plan.max_duration_seconds
+        async with disturb_founding(self._session, generator, pause_seconds, old_name):
+            await change(name)
+        if old_name:
+            self._damaged_replicas.remove(old_name)
+            self._busy_names.remove(old_name)
 
     async def _reserve_replica(self, generator: random.Random, loses_data: bool = False) -> str:
         """Return a replica that no fault holds, and keep later faults away from it."""

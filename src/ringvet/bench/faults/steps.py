@@ -59,6 +59,12 @@ EXPERT_STEPS = (
     "replica.experts_stored",
     "bank.experts_checked",
 )
+FOUNDING_STEPS = (
+    "founding.after_member_start",
+    "founding.before_publish",
+    "founding.after_publish",
+)
+"""Every new etcd cluster reaches these before it opens."""
 RECURRING_STEPS = (
     *REFUSAL_CAUSES,
     *LEADER_STEPS,
