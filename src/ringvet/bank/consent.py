@@ -5,7 +5,6 @@ saves reading old entries, and keeps what a key rotation or a forced recovery ta
 """
 
 import json
-from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from ringvet.consortium.amendable_keys import KEY_RULES
@@ -25,6 +24,7 @@ from ringvet.transport.client import RingClient
 
 _IN_FORCE_PREFIX = "in_force."
 """Of a term that applies instead of a pending amendment's, unless that is enacted."""
+_LOCAL_TURNS = "turn_kind", json.dumps("local")
 
 
 @dataclass(frozen=True)
@@ -112,26 +112,19 @@ def adopt_settings(
 ) -> AdoptedSettings:
     """Return the settings of state, with the bank's own value wherever they would reveal more."""
     terms = list_terms(adopted.settings) | dict(history.terms)
-    # With only its charter, a bank may have consented to each change with a key that it has lost.
-    ring_terms = {} if history.terms or adopted.enacted_id else dict(terms)
-    for amendment in history.amendments:
-        _apply_changes(terms, ring_terms, dict(amendment.changes))
+    changes = [change for amendment in history.amendments for change in amendment.changes]
+    for key, value in changes:
+        # A value that reveals less replaces its term, so a return to the earlier one needs consent.
+        if key in terms and not KEY_RULES[key].is_revealing(*map(json.loads, (terms[key], value))):
+            terms[key] = value
     ring = LearningSettings.model_validate_json(state.settings)
+    has_only_charter = not (history.terms or adopted.enacted_id)
+    if has_only_charter and ring.turn_kind == "split" and _LOCAL_TURNS in changes:
+        # The bank may have consented to local turns with a key that it has lost.
+        terms |= [_LOCAL_TURNS]
     return AdoptedSettings.create(
         digest_settings(state),
         constrain_settings(adopted.settings, ring, terms),
         state.amendments.enacted_id,
         history.consent_index,
     )
-
-
-def _apply_changes(
-    terms: dict[str, str], ring_terms: dict[str, str], changes: Mapping[str, str]
-) -> None:
-    """A value that reveals less replaces its term, so a return to the earlier one needs consent."""
-    for key in changes.keys() & terms.keys():
-        rule, value = KEY_RULES[key], changes[key]
-        if ring_terms and rule.is_common and rule.revealing_change == "any":
-            terms[key], ring_terms[key] = ring_terms[key], value
-        elif not rule.is_revealing(json.loads(terms[key]), json.loads(value)):
-            terms[key] = value

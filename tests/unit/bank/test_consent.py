@@ -155,6 +155,21 @@ def test_lost_disk_does_not_resume_the_split_turns_that_the_bank_refused(bank, i
     assert bank.start().turn_kind == "local"
 
 
+@pytest.mark.parametrize("key", ["turn_kind", "training.batch_row_count"])
+def test_bank_that_joins_late_takes_no_value_from_the_history(bank, key):
+    charter = SETTINGS.model_copy(update={"turn_kind": "local"})
+    bank.ring.state.settings = charter.model_dump_json()
+    (bank.config.kit_directory / "settings.json").write_text(bank.ring.state.settings)
+    other_value = "split" if key == "turn_kind" else 2 * list_values(charter)[key]
+    bank.enact({key: other_value})
+    bank.enact({key: list_values(charter)[key]})
+    assert bank.start() == charter
+
+    bank.enact({key: other_value})
+
+    assert bank.start() == charter
+
+
 def test_bank_without_work_notices_a_return_to_the_same_settings(bank):
     bank.enact({"training.damping": 0.5})
     bank.start()
