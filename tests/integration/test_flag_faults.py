@@ -30,9 +30,11 @@ from ringvet.serving.following.store import FALLBACK_DIRECTORY, LOCAL_MODEL_DIRE
 from ringvet.storage.locks import try_lock_directory
 from ringvet.transport.access import PeerLimits
 from ringvet.transport.credentials import IDENTITY_FILE
+from ringvet.transport.pool import PermissionDeniedError, ReplacedKeyError
 from tests.support.commands import wait_until
 from tests.support.live_cluster import (
     create_cluster,
+    rotate_key,
     run_as_operator,
     wait_for,
 )
@@ -238,3 +240,24 @@ def test_flag_applies_whichever_resources_have_failed(cluster, tmp_path, monkeyp
         for name in FAULTS.keys() - {"silent"}:
             wait_until(lambda item=servers[name]: has_learned_flag(item))
         wait_until(lambda: followed.model_id == fallback_id)
+
+
+def test_ring_tells_a_replaced_key_from_a_removal(cluster, tmp_path):
+    async def poll_ring():
+        link = RingLink(config.model_copy(update={"kit_directory": tmp_path / "kit"}))
+        try:
+            await link.fetch_status([])
+        finally:
+            await link._client.close_channels()
+
+    config = cluster.bank_configs[name := "bank-001"]
+    shutil.copytree(config.kit_directory, tmp_path / "kit")
+
+    rotate_key(cluster, config.kit_directory, count=1)
+    with pytest.raises(ReplacedKeyError):
+        asyncio.run(poll_ring())
+
+    run_as_operator(cluster, "member", "remove", name, "--yes")
+    with pytest.raises(PermissionDeniedError) as error:
+        asyncio.run(poll_ring())
+    assert error.type is PermissionDeniedError

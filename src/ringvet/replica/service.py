@@ -46,7 +46,7 @@ from ringvet.replica.snapshot_transfer import create_snapshot_handler
 from ringvet.storage.files import DiskFullError
 from ringvet.storage.objects import ObjectUnavailableError
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.access import Context, start_reply_stream
+from ringvet.transport.access import REPLACED_KEY_METADATA, Context, start_reply_stream
 from ringvet.transport.channels import MAX_MESSAGE_BYTES, create_server
 from ringvet.transport.client import CALL_TIMEOUT_SECONDS, LEDGER_PAGE_SIZE
 from ringvet.transport.decoding import MAX_REQUEST_BYTES, DecodingInterceptor
@@ -227,6 +227,8 @@ class RingService(ExpertService):
             await self._shared_catch_up.wait_for_run()
             # A flag suspends its bank, whose scorers must still learn of it.
             member = self._log.state.members.get(identity.name)
+            if member and member.status != "removed" and not identity.has_same_key(member.identity):
+                context.set_trailing_metadata(((REPLACED_KEY_METADATA, "1"),))
             if not (
                 member and member.status == "suspended" and identity.has_same_key(member.identity)
             ):
