@@ -234,6 +234,7 @@ class CodeReader(ValueReader):
             value = str(int(value))
         elif kind is Decimal and self._converter.is_canonical and _is_exact_only_as_text(value):
             value = self._converter.canonicalize_code(f"{value:f}")
+            return None if self._converter.is_missing(value) else value
         elif kind is not str or self._converter.is_rounded(value):
             return None
         elif self._has_integers and not (self._is_verbatim[value] or _is_long_text(value)):

@@ -74,7 +74,7 @@ CASES = {
     "decimal": (
         "decimal",
         "12.5",
-        [12.5, Decimal("12.50"), Decimal(f"12.5{LONG_ZEROS}"), "12.500"],
+        [12.5, Decimal("12.50"), Decimal(f"12.5{LONG_ZEROS}"), "12.5000"],
         [
             (Decimal("12.5"), item)
             for item in (pyarrow.decimal128(9, 2), pyarrow.decimal256(76, 38))
@@ -139,6 +139,14 @@ def test_version_4_keeps_the_text_that_its_models_hashed(tmp_path, value, arrow_
     frame, _ = RowEncoder(schema, OPTIONS).convert_frame(parquet.read_table(path))
 
     assert read_codes(path, schema) == frame["shop"].to_list() == [expected]
+
+
+def test_decimal_code_has_a_decimal_separator(tmp_path):
+    schema = create_schema("decimal")
+    assert read_codes(write_csv(tmp_path, ["0,25", "1.250,50"]), schema) == ["0.25", "1250.5"]
+    assert convert_value("0,250", schema) == "0.25"
+    with pytest.raises(CellError, match="ambiguous"):
+        read_codes(write_csv(tmp_path, ["1,250"]), schema)
 
 
 def test_text_codes_keep_their_leading_and_trailing_zeros(tmp_path):

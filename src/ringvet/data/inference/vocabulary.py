@@ -107,9 +107,9 @@ def choose_code_type(name: str, samples: Sequence[FileSample]) -> CodeType:
 
 def _is_decimal_column(text: pl.Series) -> bool:
     """Return whether text has floats, or decimals of one scale, unlike 1.2 and 1.10."""
-    scales = text.str.extract(r"\.([0-9]+)$").str.len_bytes().fill_null(0)
-    has_padding = text.str.contains(r"\.[0-9]+0$").any()
-    is_number = text.str.contains(r"^-?[0-9]+(?:\.[0-9]+)?$")
+    scales = text.str.extract(r"[.,]([0-9]+)$").str.len_bytes().fill_null(0)
+    has_padding = text.str.contains(r"[.,][0-9]+0$").any()
+    is_number = text.str.contains(r"^-?[0-9]+(?:[.,][0-9]+)?$")
     return is_number.all() and (not has_padding or scales.n_unique() == 1)
 
 

@@ -31,11 +31,15 @@ _INTEGER_PATTERNS = {
     decimal: rf"^\s*[+-]?{digits}(?:[{decimal}]0+)?\s*$"
     for decimal, digits in DIGIT_PATTERNS.items()
 }
+_DECIMAL_PATTERNS = {
+    decimal: rf"^\s*[+-]?{digits}(?:[{decimal}][0-9]+)?\s*$"
+    for decimal, digits in DIGIT_PATTERNS.items()
+}
 _FORMATTED_NUMBER = re.compile(r"[\s+-]*[0-9]+[^0-9a-df-zA-DF-Z]+[0-9][^a-df-zA-DF-Z]*")
 
 
 class CodeConverter(Converter):
-    """Returns text for CategoricalColumn.encode_values. Only an integer code has a format."""
+    """Returns text for CategoricalColumn.encode_values. Only a numeric code has a format."""
 
     def __init__(
         self, column: CategoricalColumn, options: InputOptions, schema_version: int
@@ -43,12 +47,13 @@ class CodeConverter(Converter):
         super().__init__(column.name, options)
         self.column, self._schema_version = column, schema_version
         self.is_canonical = schema_version >= CANONICAL_SCHEMA_VERSION
+        self._is_numeric = column.code_type in ("integer", "decimal")
         self._strips_zeros = column.code_type == "decimal"
         # Earlier schemas read 1.2E+17 as any other text, unless the codes are integers.
         self._rejects_rounded_text = self.is_canonical or column.code_type == "integer"
 
     def list_formats(self) -> list[ColumnFormat]:
-        if self.column.code_type != "integer":
+        if not self._is_numeric:
             return [OPEN_FORMAT]
         separator = self.options.decimal_separator
         return [item for item in DECIMAL_FORMATS if separator in (None, item.decimal_separator)]
@@ -83,18 +88,20 @@ class CodeConverter(Converter):
                 values = normalize_punctuation(values, self.options, self.column.levels)
             return [Reading(self._canonicalize_codes(values.cast(pl.String)), is_invalid)]
         text = values.cast(pl.String)
-        if self.column.code_type != "integer" or not text.str.contains(r"[0-9][^0-9]+[0-9]").any():
+        if not self._is_numeric or not text.str.contains(r"[0-9][^0-9]+[0-9]").any():
             return [self._create_reading(text, is_invalid)] * len(formats)
         text = expand_exponents(text)
         if values.dtype.is_numeric():
             return [self._create_reading(text.str.replace(r"\.0+$", ""), is_invalid)] * len(formats)
-        matches = {key: text.str.contains(item) for key, item in _INTEGER_PATTERNS.items()}
-        is_integer = (matches["."] | matches[","]).fill_null(False)
+        patterns = _DECIMAL_PATTERNS if self._strips_zeros else _INTEGER_PATTERNS
+        matches = {key: text.str.contains(item) for key, item in patterns.items()}
+        is_number = (matches["."] | matches[","]).fill_null(False)
         readings = []
         for separator in (item.decimal_separator or "." for item in formats):
             digits = text.str.replace(rf"[{separator}]0+\s*$", "")
-            digits = digits.str.replace_all(GROUP_CLASSES[separator], "").zip_with(is_integer, text)
-            readings.append(self._create_reading(digits, is_integer & ~matches[separator]))
+            digits = digits.str.replace_all(GROUP_CLASSES[separator], "")
+            digits = digits.str.replace(",", ".").zip_with(is_number, text)
+            readings.append(self._create_reading(digits, is_number & ~matches[separator]))
         return readings
 
     def is_verbatim(self, text: str) -> bool:
@@ -102,10 +109,14 @@ class CodeConverter(Converter):
         code_type = self.column.code_type
         if not (text.isascii() or (code_type and text.isprintable())):
             return False
-        if code_type in (None, "integer") and _FORMATTED_NUMBER.fullmatch(text):
+        if code_type != "text" and _FORMATTED_NUMBER.fullmatch(text):
             return False
+        return not self.is_missing(text)
+
+    def is_missing(self, text: str) -> bool:
+        """Return whether text is one of missing_values."""
         keys = self._missing_keys
-        return not keys or self.column.normalize_value(self.canonicalize_code(text)) not in keys
+        return bool(keys) and self.column.normalize_value(self.canonicalize_code(text)) in keys
 
     @cached_property
     def _missing_keys(self) -> set[str]:
@@ -130,8 +141,9 @@ class CodeConverter(Converter):
     def explain_invalid_value(self, value: pl.Series, column_format: ColumnFormat) -> str:
         if self._match_rounded_codes(value).any():
             return "may be a rounded code. Pass the column as text or as integers."
+        kind = "a number" if self._strips_zeros else "an integer"
         return (
-            f"is not an integer with the decimal separator {column_format.decimal_separator!r}. "
+            f"is not {kind} with the decimal separator {column_format.decimal_separator!r}. "
             "Write the codes as digits only, or set "
             f"{describe_column_option(self.name, 'decimal_separator')}."
         )
