@@ -18,7 +18,7 @@ The last 70 days have a noise column. The table gives the test rows' false posit
 There were two causes, and the report had named only the first.
 
 - **The filter** removed every legitimate recent row that resembled fraud, even when all fraud was reported. A row is now left out with its probability of being unreported fraud. Expectation-maximisation estimates
-  the share of such fraud, so nothing is left out when chargebacks are prompt.
+  the share of such fraud, so nothing is left out when chargebacks are prompt. A row above 90% is always left out, since one in a hundred clear cases otherwise stayed. The table predates that rule.
 - **The share by day** was capped at 1, and a day without fraud gave no rows. Fraud comes in bursts, so the recent fraud rate was several times the settled one. The share is now the isotonic regression of the days'
   ratios on their age, which keeps their sum.
 

@@ -10,6 +10,7 @@ from pydantic import ValidationError
 
 from ringvet.bank.doctor import check_settled_rows
 from ringvet.bank.local_model_store import load_or_train_local_model
+from ringvet.bank.rows import store
 from ringvet.data.encoding import encode_features
 from ringvet.model.ensemble.local_model import LocalModel, train_local_model
 from tests.support.bank_rows import SCHEMA, StoredBank, generate_days
@@ -97,7 +98,10 @@ def generate_noisy_days(first_day, day_count, burst_period):
 
 @pytest.mark.parametrize("burst_period", [1, 5], ids=["steady_fraud", "bursts_of_fraud"])
 @pytest.mark.parametrize("create_feature", NEW_FEATURES.values(), ids=NEW_FEATURES)
-def test_new_feature_keeps_the_false_positive_rate(tmp_path, create_feature, burst_period):
+def test_new_feature_keeps_the_false_positive_rate(
+    tmp_path, monkeypatch, create_feature, burst_period
+):
+    monkeypatch.setattr(store, "load_id_key", lambda _: bytes(32))  # It selects the control rows.
     bank, day = StoredBank(tmp_path, label_delay_days=40), pl.col("day")
     rows = generate_noisy_days(0, 100, burst_period)
     rows = rows.with_columns(age=create_feature(day >= 60, day))

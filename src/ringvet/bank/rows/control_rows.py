@@ -10,6 +10,8 @@ from scipy.special import expit, logit
 from ringvet.data.dataset import Dataset
 from ringvet.model.ensemble.local_model import MIN_CLASS_ROW_COUNT
 
+CERTAIN_PROBABILITY = 0.9
+"""A row above it is always drawn, so that no clear case of a known pattern is contradicted."""
 _ESTIMATION_STEP_COUNT = 30
 _CLASS_ROW_COUNT = 20_000
 _TREE_COUNT = 40
@@ -48,4 +50,5 @@ def mask_suspect_rows(
     for _ in range(_ESTIMATION_STEP_COUNT):
         probabilities = expit(log_ratios + logit(share))
         share = min(max_share, probabilities.mean())
-    return np.asarray(np.random.default_rng(0).random(len(rows)) < probabilities)
+    draws = np.random.default_rng(0).random(len(rows))
+    return np.asarray(probabilities > draws.clip(max=CERTAIN_PROBABILITY))
