@@ -8,11 +8,13 @@ import polars as pl
 import pytest
 
 from ringvet.bank.rows import data_watcher
+from ringvet.data.options import InputOptions
 from ringvet.protocol import records
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.simulation.run import RunError, run_simulation
 from tests.support import live_cluster
+from tests.support.commands import wait_until
 
 LONG_TIMEOUTS = Timeouts(verdict_timeout_seconds=3600, startup_timeout_seconds=3600)
 """A run that waits for a bank without rows does not end."""
@@ -60,6 +62,29 @@ def test_bank_without_the_rows_for_a_check_casts_no_vote_and_is_not_awaited(tmp_
     assert [item.reason for item in refusals].count("no_data") == len(row_filters)
     for seating in load_records(tmp_path, records.VerifiersSelected):
         assert "bank-000" in seating.unavailable
+
+
+def test_banks_with_only_unsettled_rows_check_experts_and_start_no_lap(tmp_path):
+    spec, young_banks = create_spec(tmp_path, 4, {}), ("bank-000", "bank-001")
+    for bank, path in spec.bank_files.items():
+        rows = pl.read_csv(path, infer_schema=False).with_row_index("id")
+        label = pl.col("is_fraud").replace("0", None) if bank in young_banks else "is_fraud"
+        rows.with_columns(label).write_csv(path)
+    spec = replace(
+        spec,
+        rules=spec.rules.model_copy(update={"is_continuous": True, "lap_interval_seconds": 0.1}),
+        input_options=dict.fromkeys(spec.bank_files, InputOptions(id_columns=("id",))),
+        row_options={bank: {"label_delay_days": 10_000} for bank in young_banks},
+    )
+
+    with live_cluster.LocalCluster(tmp_path, spec) as cluster:
+        live_cluster.wait_for(cluster, "complete")
+        wait_until(lambda: len(live_cluster.get_state(cluster).list_experts()) == 2)
+        state, ledger = live_cluster.get_state(cluster), live_cluster.list_records(cluster)
+
+    assert not any(state.list_lineage_turns(bank) for bank in young_banks)
+    laps = [record for record in ledger if isinstance(record, records.LapStarted)]
+    assert not {bank for lap in laps for bank in lap.claimants} & {*young_banks}
 
 
 def test_simulation_names_the_banks_that_block_a_quorum(tmp_path):

@@ -23,6 +23,7 @@ from ringvet.bank.pruned_end_layers import EndLayerBackups
 from ringvet.bank.pruning import prune_continuously
 from ringvet.bank.rows.bank_rows import BankRows
 from ringvet.bank.rows.data_watcher import POLL_INTERVAL_SECONDS, DataWatcher
+from ringvet.bank.rows.labels import IS_PENDING
 from ringvet.bank.rows.profile_store import ProfileStore
 from ringvet.bank.view import RingView
 from ringvet.bank.workspace import Workspace
@@ -113,6 +114,9 @@ async def _serve_ring(
         dataset = rows.create_dataset()
         participant = create_participant(name, settings, dataset, private_seed)
         participant.batch_row_counts = rows.manifest.get_newest_batch_sizes()
+        if not participant.dataset.legitimate_count:
+            # Their unreported fraud is far below the false-positive rate that fails an expert.
+            participant.expert_check_dataset = rows.select_dataset(IS_PENDING)
         if settings.training.batch_row_count >= MIN_LARGE_BATCH_ROW_COUNT:
             participant.noisy_dataset = participant.noisy_dataset.cache_rows()
         profiles.prepare_profile(rows.summary)
@@ -134,7 +138,7 @@ async def _serve_ring(
             view.announce_readiness(
                 dataset.row_count,
                 is_file_rejected,
-                has_only_fraud_rows,
+                has_only_fraud_rows and not participant.expert_check_dataset.legitimate_count,
                 # Such a bank declines its turns, so its new rows must start no lap.
                 None if has_only_fraud_rows else participant.batch_row_counts,
             )
@@ -150,7 +154,9 @@ async def _serve_ring(
             watcher.run(),
             prune_continuously(config, backups, view, credentials.identity.name),
             view.watch_announced_epoch(trainer.request_update),
-            check_experts(client, credentials, view, settings, lambda: watcher.latest.dataset),
+            check_experts(
+                client, credentials, view, settings, lambda: watcher.latest.expert_check_dataset
+            ),
             run_epochs(client, view, watcher, store),
         )
 

@@ -120,6 +120,8 @@ class Participant:
         """The source of every row that crosses the cut. seed must be secret and stable."""
         self.batch_row_counts: Mapping[int, int] = {}
         """By number, the sizes of the newest batches in dataset. The owner sets it."""
+        self.expert_check_dataset = self.dataset
+        """Its legitimate rows measure the false positives of other banks' experts."""
         self.seed = seed
         self.device = device
         self._training_secret = repr((seed, name, "training rows")).encode()
