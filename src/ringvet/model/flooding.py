@@ -7,6 +7,8 @@ from collections import Counter
 import numpy as np
 
 from ringvet.model.arrays import AnyArray, Rows, convert_to_numpy
+from ringvet.model.ensemble.curves import count_fitted_rows
+from ringvet.model.inference.thresholds import MIN_ALERT_ROW_COUNT
 from ringvet.model.parallel import list_batch_slices
 from ringvet.model.scoring import ScoringModel, convert_to_scores
 
@@ -15,6 +17,8 @@ CONSENSUS_SUPPORT_RANK, LOCAL_SUPPORT_RANK = -math.log(0.3), -math.log(0.02)
 """Ranks on the scale of combination.py. At most 2% of legitimate rows reach either support."""
 MAX_BACKBONE_SHARE, MAX_EXPERT_SHARE = 0.001, 0.015
 """Shares of all rows that may be unsupported alerts: about 3 and 2 times the calibrated ones."""
+MIN_CALIBRATED_ALERT_COUNT = 3 * MIN_ALERT_ROW_COUNT
+"""Neither share is under that of so many calibration rows, since those measure no lower rate."""
 UNSUPPORTED_FRAUD_RATIO = 0.2
 """Unsupported alerts expected for each supported one, since a file can hold any share of fraud."""
 MIN_ALERT_COUNT = 10
@@ -83,11 +87,13 @@ class FloodDetector:
             ("the backbone", self._backbone_count, MAX_BACKBONE_SHARE),
             (f"a few experts ({authors})", self._expert_counts.total(), MAX_EXPERT_SHARE),
         )
+        curve = self._model.ensemble and self._model.ensemble.calibration.alert_curve
+        min_share = MIN_CALIBRATED_ALERT_COUNT / count_fitted_rows(curve) if curve else 0.0
         expected_count = MIN_ALERT_COUNT + UNSUPPORTED_FRAUD_RATIO * self._supported_count
         return [
             f"{count:,} of {self._row_count:,} rows score high through {part} alone, far more "
             "than in the bank's own rows. They are a new fraud pattern or false alerts. Label the "
             "rows that `ringvet bank sample-alerts` lists, so that the next export can tell."
             for part, count, max_share in parts
-            if count > expected_count + max_share * self._row_count
+            if count > expected_count + max(min_share, max_share) * self._row_count
         ]

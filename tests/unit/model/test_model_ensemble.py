@@ -140,6 +140,33 @@ def test_part_that_floods_later_traffic_is_named(last_expert, backbone_rise, fra
     assert all(text in warning for text, warning in zip(expected, warnings, strict=True))
 
 
+@pytest.mark.parametrize(
+    ("calibration_row_count", "later_count", "warning_count"),
+    [(3000, 140, 0), (3000, 400, 1), (30_000, 140, 1)],
+)
+def test_flood_must_exceed_the_rates_that_the_calibration_rows_measure(
+    calibration_row_count, later_count, warning_count
+):
+    """At a bank of 3,000 rows, other banks' fraud that only the backbone knows is about 0.7%."""
+    model = ScoringModel(
+        config=None,
+        schema=SCHEMA,
+        release={},
+        backbone=lambda rows: 100 * (rows[:, 3] == LATER_LEVEL),
+        end_layers=lambda backbone, rows: compute_true_logits(rows) + backbone(rows),
+        ensemble=fit_experts([HONEST_EXPERT] * 10, None, calibration_row_count, 60),
+        expert_digests={f"bank-{index}": "" for index in range(10)},
+    )
+    rows, _ = generate_rows(20_000, 200, seed=1)
+    rows[:, :3].clamp_(-4, 4)
+    rows[-later_count:, 3] = LATER_LEVEL
+    detector = FloodDetector(model)
+
+    detector.count_alerts(rows, model.compute_scores(rows))
+
+    assert len(detector.list_warnings()) == warning_count
+
+
 @pytest.mark.parametrize("flooding_count", [0, 4])
 def test_one_expert_catches_a_pattern_that_no_other_part_knows(flooding_count):
     experts = [HONEST_EXPERT] * 35 + [create_linear_expert(1, 4.0, bias=-8.0)]
