@@ -194,8 +194,6 @@ def test_restored_end_layers_give_the_same_scores(cluster, tmp_path):
         path = tmp_path / "scores.csv"
         arguments = ("predict", cluster.directory / "test.csv", "--output", path)
         lines = run_as_bank(cluster, "bank-003", *arguments).splitlines()
-        # test.csv has other banks' patterns, which a good backbone may catch alone.
-        lines = [line for line in lines if "score high through the backbone alone" not in line]
         return any("warning" in line for line in lines), path.read_bytes()
 
     wait_for(cluster, "experts")  # One that is accepted between two calls changes the scores.
