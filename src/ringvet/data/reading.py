@@ -139,7 +139,7 @@ def iterate_label_batches(
     path: Path,
     label: str,
     options: InputOptions,
-    schema_version: int = CANONICAL_SCHEMA_VERSION - 1,
+    schema_version: int = CANONICAL_SCHEMA_VERSION,
 ) -> Iterator[RowBatch]:
     """Yield the ids and the labels of a file, which needs no feature column."""
     names = [*options.id_columns, label]

@@ -86,9 +86,10 @@ def _has_new_files(config: BankConfig, schema: Schema) -> bool:
     files = (
         item for item in list_configured_files(config, schema) if not item.find_state(manifest)
     )
+    names = [*schema.source_names, schema.label, *config.input.id_columns]
     # A bank of an earlier release has no store until it runs.
     return bool(digests) and any(
-        compute_input_digest(item.request.path) not in digests for item in files
+        compute_input_digest(item.request.path, names) not in digests for item in files
     )
 
 

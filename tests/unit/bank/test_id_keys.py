@@ -12,9 +12,11 @@ from pyarrow import parquet
 
 from ringvet.bank.rows.hashing import hash_ids
 from ringvet.bank.rows.id_keys import IdResolver
+from ringvet.data.errors import DataError
 from ringvet.data.options import InputOptions
 from ringvet.data.parsing.ids import parse_ids
 from ringvet.data.tables import open_table
+from tests.support.bank_rows import SCHEMA, StoredBank, generate_days
 
 ID_KEY = bytes(32)
 NO_KEYS = pl.Series(dtype=pl.UInt64)
@@ -161,3 +163,44 @@ def test_ids_that_are_both_stored_hold_no_file(version):
 def test_rare_spelling_in_a_sample_is_tried_on_all_ids():
     resolver, keys = create_resolver(4, create_ids(*(f"{item}.00" for item in range(5000))))
     assert resolver.resolve_keys(create_ids(*map(str, range(6000))))[:5000].tolist() == keys
+
+
+@pytest.mark.parametrize("version", [4, 5])
+def test_store_finds_rows_labels_and_deletions_in_another_spelling(tmp_path, version):
+    bank, rows = StoredBank(tmp_path), generate_days(0, 2)
+    bank.schema = SCHEMA.model_copy(update={"version": version})
+    ids = [uuid5(NAMESPACE_OID, item) for item in rows["id"]]
+    typed_ids = pyarrow.array([item.bytes for item in ids], pyarrow.uuid())
+    table = rows.drop("id").to_arrow().append_column("id", typed_ids)
+    parquet.write_table(table[:200], tmp_path / "first.parquet")
+    bank.import_rows(tmp_path / "first.parquet")
+    keys = bank.load_rows().index["key"].to_list()
+    rows = rows.with_columns(id=pl.Series([str(item) for item in ids]))
+
+    bank.delete_rows(rows[:10])
+    bank.import_rows(rows.with_columns(pl.col("id").str.to_uppercase()))
+    bank.import_labels(rows[10:15].with_columns(pl.col("id").str.replace_all("-", "")), 1)
+
+    index = bank.load_rows().index
+    assert (index.height, index["key"][:190].to_list()) == (390, keys[10:])
+    assert index["label"][:5].to_list() == [1] * 5
+
+
+def test_store_holds_a_file_whose_ids_lost_their_leading_zeros(tmp_path):
+    bank, rows = StoredBank(tmp_path), generate_days(0, 2).drop("id").with_row_index("id")
+    bank.import_rows(rows[:200].with_columns(pl.col("id").cast(pl.String).str.zfill(8)))
+
+    with pytest.raises(DataError, match='"190" for "00000190"'):
+        bank.import_rows(rows[190:])
+    bank.import_rows(rows[190:], is_confirmed=True)
+
+    assert bank.load_rows().index.height == 410
+
+
+def test_label_that_moves_to_another_partition_of_labels_path_applies(tmp_path):
+    bank, rows = StoredBank(tmp_path, labels_path=tmp_path / "labels"), generate_days(0)
+    bank.import_rows(rows.drop("fraud"))
+    for label in (1, 0):
+        rows[:5].select("id").write_parquet(tmp_path / f"labels/fraud={label}/0.pq", mkdir=True)
+        bank.import_configured_files()
+        assert bank.load_rows().index["label"].drop_nulls().to_list() == [label] * 5

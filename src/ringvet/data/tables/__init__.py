@@ -16,7 +16,7 @@ def open_table(
     path: Path,
     options: InputOptions,
     expected_names: Collection[str] = (),
-    schema_version: int = CANONICAL_SCHEMA_VERSION - 1,
+    schema_version: int = CANONICAL_SCHEMA_VERSION,
     optional_names: Collection[str] = (),
 ) -> Table:
     """Read the header of the data at path; expected_names tell a header from title rows.
