@@ -228,7 +228,10 @@ def test_reversed_labels_retract_a_pattern(tmp_path, reversed_count, pattern_cou
 @pytest.mark.parametrize("removal", ["withdrawal", "deletion", "replaced_file"])
 def test_erased_rows_retract_a_pattern(tmp_path, removal, retention_days):
     id_columns = () if removal == "replaced_file" else ("id",)
-    bank, wave = Bank(tmp_path, id_columns, retention_days=retention_days), create_wave(20)
+    bank, wave = (
+        Bank(tmp_path, id_columns, retention_days=retention_days, label_delay_days=10),
+        create_wave(20),
+    )
     bank.deliver_rows(wave)
     assert bank.count_patterns() == 1
 
@@ -259,7 +262,7 @@ def test_erased_rows_retract_a_pattern_whose_record_has_no_days(tmp_path, monkey
 
 
 def test_expired_rows_retract_no_pattern_even_once_retention_days_is_unset(tmp_path):
-    bank = Bank(tmp_path, retention_days=30)
+    bank = Bank(tmp_path, retention_days=30, label_delay_days=10)
     bank.deliver_rows(create_wave(20))
 
     bank.import_rows(generate_days(21, 35, 20), is_confirmed=True)
