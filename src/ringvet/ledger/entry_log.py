@@ -22,6 +22,7 @@ from ringvet.ledger.ledger import (
     add_checksum,
     strip_checksum,
 )
+from ringvet.ledger.length_file import load_length, store_length
 from ringvet.ledger.segments import ArchivedPrefix, SegmentReader, SegmentStore
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import (
@@ -326,8 +327,11 @@ class EntryLog:
     A read of the archived prefix raises LedgerUnavailableError while no archive answers.
     """
 
-    def __init__(self, path: Path, archives: SegmentStore | None = None) -> None:
-        self.path = path
+    def __init__(
+        self, path: Path, archives: SegmentStore | None = None, is_only_copy: bool = False
+    ) -> None:
+        """With is_only_copy, no peer would replace lost entries, so a length file exposes them."""
+        self.path, self._is_only_copy = path, is_only_copy
         self.length = 0
         self.prefix = ArchivedPrefix()
         self.archives = archives
@@ -440,6 +444,8 @@ class EntryLog:
             except sqlite3.Error as error:
                 self.write_error = f"{self.path}: {error}"
                 raise
+            if self._is_only_copy:
+                store_length(self.path, start + len(entries))
             self.write_error = None
             self.length += len(entries)
             loop.call_soon_threadsafe(self._changes.notify)
@@ -524,6 +530,16 @@ class EntryLog:
         self._connection = connect_database(self.path)
         self.prefix = select_prefix(self._connection)
         self._inodes = _read_inodes(self.path)
+        if self._is_only_copy:
+            self._check_length()
+
+    def _check_length(self) -> None:
+        if self.length < (committed_length := load_length(self.path)):
+            cause = f"{self.path} has {self.length} of its {committed_length} committed entries"
+            logger.error("ledger_file_corrupt", error=cause)
+            if not (marker_path := get_incomplete_marker_path(self.path)).exists():
+                write_atomically(marker_path, b"truncated\n")
+        store_length(self.path, self.length)
 
     def _disconnect(self) -> None:
         if hasattr(self, "_connection"):
@@ -537,9 +553,9 @@ class EntryLog:
 
 @asynccontextmanager
 async def open_entry_log(
-    path: Path, archives: SegmentStore | None = None
+    path: Path, archives: SegmentStore | None = None, is_only_copy: bool = False
 ) -> AsyncIterator[EntryLog]:
-    log = EntryLog(path, archives)
+    log = EntryLog(path, archives, is_only_copy)
     try:
         await log._run(log._connect)
         yield log

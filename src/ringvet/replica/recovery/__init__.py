@@ -158,7 +158,9 @@ async def open_ledger(
         enter_cluster(layout, replica_set)
         try:
             async with AsyncExitStack() as stack:
-                log = await stack.enter_async_context(open_entry_log(layout.ledger_path, archives))
+                log = await stack.enter_async_context(
+                    open_entry_log(layout.ledger_path, archives, is_only_copy=len(names) == 1)
+                )
                 witnesses = Witnesses(charter, get_state, timeout_seconds)
                 ledger: ReplicaLedger
                 channels = await _connect_peers(stack, addresses, credentials)

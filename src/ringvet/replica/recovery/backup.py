@@ -27,6 +27,7 @@ from ringvet.ledger.entry_log import (
     load_prefix,
 )
 from ringvet.ledger.ledger import LedgerUnavailableError
+from ringvet.ledger.length_file import load_length
 from ringvet.ledger.segments import ArchivedPrefix
 from ringvet.protocol.document import compute_digest
 from ringvet.protocol.ledger import LedgerEntry, validate_entry
@@ -117,8 +118,10 @@ def _find_stale_reason(config: ReplicaConfig, warn: MessageHandler) -> str | Non
     layout = StateLayout(config.state_directory)
     is_running = _is_running(layout)
     incomplete_reason = None
-    if get_incomplete_marker_path(layout.ledger_path).exists():
-        incomplete_reason = f"{layout.ledger_path} was restored or found corrupt"
+    path, committed_length = layout.ledger_path, load_length(layout.ledger_path)
+    is_truncated = committed_length > 0 and not read_ledger_page(config, committed_length - 1, 1)
+    if is_truncated or get_incomplete_marker_path(path).exists():
+        incomplete_reason = f"{path} was restored or found corrupt"
     if len(config.replicas) == 1 and not is_running:
         return incomplete_reason
     timeout_seconds = CATCH_UP_TIMEOUT_SECONDS if is_running else 0.0
