@@ -339,7 +339,7 @@ class RingClient(ExpertClient):
         if download.offset and download.has_digest(digest):
             return _finish_download(download, digest)
         errors, loop = {}, asyncio.get_running_loop()
-        replicas = self.order_sources(first_replica)
+        replicas = [*self._order_replicas(first_replica or self.preferred_replica)]
         if self.credentials.identity.role is Role.REPLICA:
             # After a forced recovery, only a joining replica may hold the object.
             replicas += [name for name in self.addresses if name not in replicas]
