@@ -10,4 +10,4 @@ helped.
 
 **Tests.** `test_file_with_a_mistyped_year_ages_no_row`, `test_only_current_rows_age_the_others`.
 
-**Cost.** One more pass over the index at each commit. A store of 0.5.0 keeps its clock until its next import or other command.
+**Cost.** One more pass over the index at each commit. A store of 0.5.0 gets its new clock when the bank starts.

@@ -50,6 +50,15 @@ STEP_WEIGHTS = {
     "restore_backup": 3,
     "lose_disk": 1,
 }
+STEP_GROUPS = [
+    "create_backup lose_disk redeliver_file import_rows withdraw_batch restore_all_backups",
+    "create_backup add_column redeliver_file create_backup lose_disk restore_all_backups",
+    "import_inverted_file create_backup correct_options restore_backup",
+    "delete_rows withdraw_batch create_backup lose_disk restore_backup import_rows",
+    "import_labels force_file damage_batch import_labels repair_batches",
+    "deliver_held_file import_rows deliver_held_file confirm_data",
+]
+"""Orders that independent choices would rarely produce. Half of the sequences include one."""
 FIELD_NAMES = "day", "amount", "risk", "label", "is_mature", "is_spent"
 
 
@@ -83,7 +92,7 @@ class SequenceRunner:
         self.bank = CommandBank(directory, has_times, retention_days)
         self.transcript = [f"{has_times=} {retention_days=}; a record is id:label:day:amount:risk"]
         self.counter, self.ids = itertools.count(1), itertools.count()
-        self.history, self.backups, self.paths, self.damaged_stems = [], [], {}, set()
+        self.history, self.backups, self.files, self.damaged_stems = [], [], {}, set()
         self.reads_risk = self.has_confirmed = self.may_have_damage = False
         self.held_operation = self.held_path = None
 
@@ -136,7 +145,9 @@ class SequenceRunner:
         require_state(records)
         number = next(self.counter)
         notes = [f"n{number}", number + 0.5, datetime(2025, 1, 1) + timedelta(number, 3601)]
-        return Table(kind, tuple(records), self.random.choice([None, None, *notes]))
+        table = Table(kind, tuple(records), self.random.choice([None, None, *notes]))
+        require_state(not any(item.is_inverted for item in self.history if item.table == table))
+        return table
 
     def create_operation(self, table, **fields):
         position = next(self.counter)
@@ -147,13 +158,17 @@ class SequenceRunner:
         directory = directory or self.bank.directory / f"files-{next(self.counter)}"
         suffix = self.random.choice([".csv", ".parquet"])
         path = directory / f"{stem or get_file_stem(operation)}{suffix}"
-        earlier_path = self.paths.get(operation.table)
-        if earlier_path and earlier_path.exists() and self.random.random() < 0.5:
+        # Only the same bytes count as a file with corrected options.
+        is_copied = self.random.random() < 0.5 or any(
+            item.is_inverted for item in self.history if item.table == operation.table
+        )
+        if is_copied and operation.table in self.files:
+            suffix, content = self.files[operation.table]
             directory.mkdir(exist_ok=True)
-            path = Path(shutil.copy(earlier_path, path.with_suffix(earlier_path.suffix)))
+            (path := path.with_suffix(suffix)).write_bytes(content)
         else:
             self.bank.write_table(operation.table, path, self.random)
-        self.paths[operation.table] = path
+        self.files[operation.table] = path.suffix, path.read_bytes()
         self.transcript.append(f"  {path.name}: {format_table(operation.table)}")
         return path
 
@@ -355,7 +370,7 @@ class SequenceRunner:
         records += self.create_records(2) if kind == "rows" else []
         require_state(any(item.label is not None for item in records))
         table = self.create_table(kind, records)
-        require_state(not self.model.list_readings(table))
+        require_state(table not in self.files)
         self.import_file(self.create_operation(table, is_inverted=True))
 
     def correct_options(self):
@@ -523,6 +538,9 @@ def generate_steps(seed):
         names += ["create_backup", "restore_backup"]
     weights = [STEP_WEIGHTS[name] for name in names or STEP_WEIGHTS]
     names = generator.choices(names or list(STEP_WEIGHTS), weights, k=generator.randint(6, 18))
+    if generator.random() < 0.5:
+        index = generator.randrange(len(names) // 2)
+        names[index : index + 3] = generator.choice(STEP_GROUPS).split()
     names = ["import_history", *names, "repair_batches", "confirm_data"]
     if generator.random() < 0.4:
         names += ["create_backup", "lose_disk", "restore_all_backups"]

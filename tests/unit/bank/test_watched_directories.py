@@ -94,3 +94,18 @@ def test_log_has_what_an_import_ignored(bank):
 
     (detail,) = (item["detail"] for item in logs if item["event"] == "file_unusual")
     assert "is that of a stored row" in detail
+
+
+def test_redelivery_is_reported_unless_the_file_is_only_examined_again(bank):
+    bank.update_config(labels_path=bank.write_file(labels := DAY.head(1).select("id", fraud=1)))
+    bank.import_configured_files()
+    bank.import_labels(labels, 0)
+    bank.update_config(input=bank.config.input.model_copy(update={"missing_values": ("-9",)}))
+    assert [item.notices for item in bank.import_configured_files()] == [()]
+
+    # The file system's clock may be a few milliseconds behind.
+    read_time = bank.load_rows().manifest.batches[1].read_unix_nanoseconds
+    while bank.write_file(labels).replace(bank.config.labels_path).stat().st_ctime_ns <= read_time:
+        pass
+
+    assert [item.ignored_count for item in bank.import_configured_files()] == [1]

@@ -8,6 +8,7 @@ from typing import Any
 
 from ringvet.bank.rows.accepted_copy import remove_accepted_copy
 from ringvet.bank.rows.batch_files import is_file_intact
+from ringvet.bank.rows.clock import has_time_column
 from ringvet.bank.rows.importing import import_file
 from ringvet.bank.rows.manifest import Manifest, SourceState, get_row_directory, load_manifest
 from ringvet.bank.rows.migration import migrate_accepted_copy
@@ -88,8 +89,8 @@ def import_configured_files(
     Each error of a file goes to on_error. Without that, the first is raised at the end.
     With settled_statuses, a file waits unless its status_key is there, under its path_key.
 
-    With verifies_batches, the files of damaged batches are imported again, and the batch files
-    that a crash has left behind are deleted.
+    With verifies_batches, the files of damaged batches are imported again, the batch files
+    that a crash has left behind are deleted, and a clock that 0.5.0 stored is computed again.
     """
     manifest = load_manifest(config.state_directory)
     if manifest and not has_expired_rows(config, manifest) and are_files_imported(config, schema):
@@ -98,6 +99,7 @@ def import_configured_files(
         if not verifies_batches or (
             all(is_file_intact(directory, digest) for digest in digests)
             and not list_unused_files(directory, manifest)
+            and (manifest.newest_row_unix_seconds or not has_time_column(schema))
         ):
             return
     with open_store(config, schema, timeout_seconds) as store:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from ringvet.bank.rows.edited_rows import mask_edited_rows
 from ringvet.bank.rows.hashing import are_values_identifying
-from ringvet.bank.rows.history import History, is_in
+from ringvet.bank.rows.history import IS_ROW, History, is_in
 from ringvet.bank.rows.manifest import DataSummary, Manifest
 from ringvet.data.checks import check_batch
 from ringvet.data.checks.empty_columns import is_newly_empty
@@ -110,7 +110,7 @@ def compare_replacement(
         if summary.profile.legitimate_missing_shares and not expected.legitimate_missing_shares:
             expected = expected.assign_missing_shares(summary.profile)
         result.add_findings(_list_findings(statistics, expected))
-    if (old_rows := history.events).height:
+    if (old_rows := history.events.filter(IS_ROW)).height:
         if _is_truncated_copy(staged.index["value_hash"], old_rows["value_hash"], has_cut_line):
             result.reasons.append("it is a truncated copy of the previous file")
         if previous.profile.columns:
@@ -169,7 +169,7 @@ def _check_added_rows(
     staged: StagedRows, history: History, profile: TrainingProfile
 ) -> list[InputFinding]:
     """Check the added rows alone, since unchanged rows hide a defect in the whole file."""
-    old_rows, rows = history.events, staged.index
+    old_rows, rows = history.events.filter(IS_ROW), staged.index
     is_added = rows.select(~is_in(_VALUE_HASH, old_rows["value_hash"])).to_series().to_numpy()
     removed = old_rows.filter(~is_in(_VALUE_HASH, rows["value_hash"]))
     if not is_added.any():

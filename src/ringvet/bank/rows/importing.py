@@ -34,7 +34,7 @@ def import_file(store: RowStore, request: ImportRequest) -> ImportResult:
             item for item in _list_batches(store, request) if item.source_digest == source_digest
         ]
         if matches and not any(_may_differ(store, request, item) for item in matches):
-            result = _report_redelivery(store, request, matches, source_digest)
+            result = _report_redelivery(store, request, matches)
         else:
             parsed = _parse_file(store, request)
             batch = describe_batch(
@@ -90,9 +90,7 @@ def _import_parsed_file(
         for item in matches
         if not item.is_withdrawn
     ]
-    return next(filter(None, results), None) or _report_redelivery(
-        store, request, matches, batch.source_digest
-    )
+    return next(filter(None, results), None) or _report_redelivery(store, request, matches)
 
 
 def _reserve_position(store: RowStore, request: ImportRequest, batch: Batch) -> ImportRequest:
@@ -152,14 +150,12 @@ def _read_again(
 
 
 def _report_redelivery(
-    store: RowStore, request: ImportRequest, matches: list[Batch], source_digest: str
+    store: RowStore, request: ImportRequest, matches: list[Batch]
 ) -> ImportResult:
     stored = [item for item in matches if not item.is_withdrawn]
     batch = store.manifest.batches[store.find_offset((stored or matches)[-1])]
-    name = get_source_name(request.path)
-    namesakes = [item for item in store.manifest.batches if item.source_name == name]
     # A restore, an amendment or new options make the bank examine its imported files again.
-    is_examined_again = namesakes[-1:] == [batch] and batch.source_digest == source_digest
+    is_examined_again = request.path.stat().st_ctime_ns <= batch.read_unix_nanoseconds
     if not batch.has_ids or (request.is_configured and is_examined_again):
         return ImportResult(batch, is_redelivery=True)
     return describe_redelivery(store, batch)

@@ -45,7 +45,7 @@ def digest_other_columns(path: Path, options: InputOptions, read_names: Sequence
 def _sum_hashes(column: pl.Series) -> int:
     """The hash is stored, so it cannot be that of polars, which may change with its version."""
     texts = canonicalize_column(column, strips_zeros=True).drop_nulls()
-    texts = texts.filter(texts != "")
+    texts = texts.filter(texts != "").str.to_lowercase()  # Programs write true, True or TRUE.
     if texts.is_empty():
         return 0
     lengths = texts.str.len_bytes().to_numpy().astype(np.int64)
