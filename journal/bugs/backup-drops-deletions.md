@@ -5,7 +5,8 @@ chargebacks was left.
 
 **Cause.** Backup and restore asked whether a batch of rows with ids was in force.
 
-**Fix.** Every batch with ids is copied and merged. See [row-history.md](../row-history.md).
+**Fix.** Every batch with ids is copied and merged. The model of the manual found that `delete-rows` was refused in the same state, and it no longer is.
+See [row-history.md](../row-history.md).
 
 **Tests.** `test_backup_without_rows_keeps_labels_deletions_and_withdrawals`.
 

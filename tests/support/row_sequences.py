@@ -504,6 +504,11 @@ class SequenceRunner:
         require_state(self.backups)
         path, backup_model, damaged_stems = backup or self.random.choice(self.backups)
         model = self.model.restore_backup(backup_model)
+        for source, stems in ((self.model, self.damaged_stems), (backup_model, damaged_stems)):
+            other = backup_model if source is self.model else self.model
+            for key, item in source.operations.items():
+                if get_file_stem(item) in stems and other.operations.get(key, item) != item:
+                    raise UnspecifiedError("only another reading of a damaged batch is intact")
         model, _ = self.expire_rows(model, is_specified=not damaged_stems)
         is_successful, output = self.run_command("restore", path)
         assert is_successful or damaged_stems or "[input]" in output, "command: restore failed"

@@ -76,6 +76,11 @@ def describe_result(result: "ImportResult") -> str:
     return f"batch {batch.number}: {counts}{reasons}"
 
 
+def print_details(name: str, result: "ImportResult") -> None:
+    for text in (*result.warnings, *result.notices):
+        (print if text in result.erasure_notices else print_warning)(f"{name}: {text}")
+
+
 def import_files(
     config_path: Path | None,
     paths: Sequence[Path],
@@ -96,8 +101,7 @@ def import_files(
             result = import_file(store, ImportRequest(path, kind, options, is_confirmed, is_forced))
             store.commit()
             print(f"{path}: {describe_result(result)}", flush=True)
-            for warning in (*result.warnings, *result.notices):
-                print_warning(f"{path}: {warning}")
+            print_details(str(path), result)
 
 
 @app.command("import")
@@ -189,8 +193,7 @@ def confirm_data(config: ConfigOption = None) -> None:
         if result.waived_reasons:
             results.append(result)
             print(f"{result.source_name}: {describe_result(result)}")
-        for notice in result.notices:
-            print_warning(f"{result.source_name}: {notice}")
+        print_details(result.source_name, result)
 
     schema = load_bank_settings(bank).data_schema
     import_configured_files(bank, schema, print_result, is_confirmed=True)

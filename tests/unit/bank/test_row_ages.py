@@ -79,7 +79,7 @@ def test_cumulative_export_brings_back_no_expired_row_unless_it_is_forced(tmp_pa
         200,
         400,
     )
-    assert "200 ids are ignored, since their rows have expired" in result.notices[0]
+    assert "200 ids are ignored, since their rows have expired" in result.erasure_notices[0]
     assert bank.import_rows(DAY, is_forced=True).new_count == 200
 
 

@@ -116,8 +116,8 @@ def test_newer_file_decides_an_added_value_when_files_are_read_again(bank):
 def test_backup_without_rows_keeps_labels_deletions_and_withdrawals(bank):
     bank.import_rows(wrong := DAY.with_columns(AMOUNT + 1))
     bank.import_labels(DAY[:5], 1)
-    bank.delete_rows(DAY[5:10])
     bank.withdraw_batch(1)
+    bank.delete_rows(DAY[5:10])
     create_backup(bank)
     lose_disk(bank)
 

@@ -1,8 +1,9 @@
 """Compares what a file states with the rows before and after its import."""
 
+import operator
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, reduce
 from typing import Self
 
 import polars as pl
@@ -80,11 +81,12 @@ class Changes:
 
     def create_result(self, is_redelivery: bool = False) -> ImportResult:
         has_row = self.before.rows["value_hash"].is_not_null()
-        is_ignored, notices = self.is_deleted | self.is_expired, []
-        for mask, message in self._list_ignored():
-            if count := mask.sum():
-                is_ignored |= mask
-                notices.append(f"{count:,} {message}")
+        erased, replaced = list(self._list_erased()), list(self._list_replaced())
+        erasure_notices, notices = (
+            [f"{mask.sum():,} {message}" for mask, message in items if mask.any()]
+            for items in (erased, erased + replaced)
+        )
+        is_ignored = reduce(operator.or_, (mask for mask, _ in erased + replaced))
         is_ignored &= ~self.is_changed
         is_known = has_row | self.is_deleted | self.is_expired
         if self.batch.kind == "labels" and len(is_known) and not is_known.any():
@@ -101,12 +103,16 @@ class Changes:
             unchanged_count=int((~self.is_changed & ~is_ignored).sum()),
             ignored_count=int(is_ignored.sum()),
             notices=notices,
+            erasure_notices=erasure_notices,
         )
 
-    def _list_ignored(self) -> Iterator[tuple[pl.Series, str]]:
-        stated, after, is_usable = self.stated, self.after.rows, ~self.is_deleted & ~self.is_expired
-        is_rows = self.batch.kind == "rows"
-        command = f"`ringvet bank {'import' if is_rows else 'import-labels'} --force FILE`"
+    @property
+    def _force_command(self) -> str:
+        name = "import" if self.batch.kind == "rows" else "import-labels"
+        return f"`ringvet bank {name} --force FILE`"
+
+    def _list_erased(self) -> Iterator[tuple[pl.Series, str]]:
+        command = self._force_command
         yield (
             self.is_deleted,
             "ids are ignored, since they were deleted. To store them, withdraw the deletion and "
@@ -117,8 +123,12 @@ class Changes:
             "ids are ignored, since their rows have expired. To store them, raise retention_days "
             f"and run {command}.",
         )
+
+    def _list_replaced(self) -> Iterator[tuple[pl.Series, str]]:
+        stated, after, command = self.stated, self.after.rows, self._force_command
+        is_usable = ~self.is_deleted & ~self.is_expired
         has_other_label = (stated["label"] != after["label"]).fill_null(False) & is_usable
-        if is_rows:
+        if self.batch.kind == "rows":
             yield (
                 self._mask_replaced_values() & is_usable,
                 f"rows have values that another file replaced, which are ignored. {command} "

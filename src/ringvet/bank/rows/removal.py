@@ -28,7 +28,8 @@ def delete_rows(store: RowStore, path: Path) -> ImportResult:
     """
     options = store.config.input
     require_id_columns(options, str(path))
-    if not store.manifest.has_only_ids:
+    manifest = store.manifest
+    if not manifest.batches or not all(item.has_ids for item in manifest.list_batches("rows")):
         raise StoreError(
             "the bank has no rows, or rows without ids, which cannot be found. Import them with "
             "id_columns first."

@@ -68,6 +68,8 @@ class ImportResult:
     """The findings of the input checks that do not hold the file."""
     notices: Sequence[str] = ()
     """What the import has ignored, why, and how to apply it."""
+    erasure_notices: Sequence[str] = ()
+    """Those of notices that count deleted or expired ids. Ignoring them was requested."""
 
 
 def require_id_columns(options: InputOptions, subject: str) -> None:
