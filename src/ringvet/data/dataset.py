@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from ringvet.data.cache import MAX_MAPPED_BYTES, open_cache
+from ringvet.data.canonical_text import CANONICAL_SCHEMA_VERSION, canonicalize_column
 from ringvet.data.encoding import encode_features
 from ringvet.data.options import DEFAULT_INPUT_OPTIONS, InputOptions
 from ringvet.data.parsing.text import normalize_punctuation
@@ -246,6 +247,12 @@ def encode_frame(frame: pl.DataFrame, schema: Schema) -> tuple[Tensor, Tensor]:
         normalize_punctuation(frame[column.source], DEFAULT_INPUT_OPTIONS, column.levels)
         for column in schema.columns
         if column.kind == "categorical" and schema.version >= 3 and not column.code_type
+        if not column.extends and column.source in frame
+    )
+    frame = frame.with_columns(
+        canonicalize_column(frame[column.source], column.code_type == "decimal")
+        for column in schema.columns
+        if column.kind == "categorical" and schema.version >= CANONICAL_SCHEMA_VERSION
         if not column.extends and column.source in frame
     )
     return torch.from_numpy(encode_features(frame, schema)), torch.from_numpy(labels)

@@ -11,6 +11,7 @@ import pyarrow
 import pytest
 from pyarrow import parquet
 
+from ringvet.data.dataset import encode_frame
 from ringvet.data.errors import CellError
 from ringvet.data.inference import infer_schema
 from ringvet.data.options import InputOptions
@@ -147,6 +148,11 @@ def test_decimal_code_has_a_decimal_separator(tmp_path):
     assert convert_value("0,250", schema) == "0.25"
     with pytest.raises(CellError, match="ambiguous"):
         read_codes(write_csv(tmp_path, ["1,250"]), schema)
+
+
+def test_parsed_frame_is_encoded_like_its_file():
+    frame, schema = pl.DataFrame({"shop": [742.0], "y": 0}), create_schema("text", levels=("742",))
+    assert encode_frame(frame, schema)[0].tolist() == [[schema.columns[0].encode_value("742")]]
 
 
 def test_text_codes_keep_their_leading_and_trailing_zeros(tmp_path):
