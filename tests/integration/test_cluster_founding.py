@@ -7,6 +7,7 @@ import pytest
 from ringvet.ledger.etcd_ledger import EtcdLedger
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.operations import request_recovery
+from ringvet.replica.recovery.replicated import ReplicatedLedger
 from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
 
 MISSING_ENTRIES_REASON = "has seen 10 ledger entries, but the replicas present hold 5"
@@ -14,8 +15,18 @@ MISSING_ENTRIES_REASON = "has seen 10 ledger entries, but the replicas present h
 
 @pytest.fixture
 def blocked_names(monkeypatch):
-    """The replicas whose local log does not reach etcd, as if they had stopped just before."""
+    """The replicas whose local log does not reach etcd, as if they had stopped just before.
+
+    Their members start after that of c, which could not join a cluster that reports no quorum.
+    """
     names, publish_entries = set(), EtcdLedger._publish_entries
+    run_member, ledgers = ReplicatedLedger._run_member, {}
+
+    async def run_member_after_c(ledger, start):
+        ledgers[name := ledger._identity.name] = ledger
+        while name in names and not ledgers["c"]._member.is_running:
+            await asyncio.sleep(0.02)
+        await run_member(ledger, start)
 
     async def publish_unless_blocked(ledger, *arguments):
         while ledger._replica_name in names:
@@ -23,6 +34,7 @@ def blocked_names(monkeypatch):
         await publish_entries(ledger, *arguments)
 
     monkeypatch.setattr(EtcdLedger, "_publish_entries", publish_unless_blocked)
+    monkeypatch.setattr(ReplicatedLedger, "_run_member", run_member_after_c)
     return names
 
 
