@@ -62,7 +62,11 @@ def test_candidate_is_kept_while_most_banks_are_down(tmp_path):
             await asyncio.sleep(OBSERVATION_SECONDS)
             assert observer.state.attempt.id == attempt.id
         await observer.wait_for_turns(1)
-        if attempt.id not in observer.state.lineage:  # Its vote must then have decided it.
+        if attempt.id not in observer.state.lineage:  # Only a vote may cause a second attempt.
+            turn = attempt.slot.turn
+            await observer.wait_until("vote", lambda: turn not in observer.state.outvoted_turns)
+            slots = (observer.state.checkpoints[item].slot for item in observer.state.lineage[1:])
+            assert turn in {slot.turn for slot in slots}
             records = [entry.record async for entry in session.operator.client.iterate_entries()]
             refusals = (item for item in records if item.type == "attempt_refused")
             assert {item.attempt_id: item.reason for item in refusals}[attempt.id] in VOTE_REASONS

@@ -232,7 +232,11 @@ def test_bad_frames_and_degenerate_data_get_named_outcomes(tmp_path):
     spec = replace(spec, create_participant=partial(patches.create_faulty_participant, attacks))
 
     async def train_one_lap(session: FaultSession) -> None:
-        await session.observer.wait_for_lap(2)
+        await (observer := session.observer).wait_for_lap(2)
+        await observer.wait_until(
+            "second attempts",
+            lambda: not any((1, bank) in observer.state.outvoted_turns for bank in banks[7:]),
+        )
 
     assert run_scenario(tmp_path, spec, train_one_lap).violations == []
 
@@ -243,6 +247,8 @@ def test_bad_frames_and_degenerate_data_get_named_outcomes(tmp_path):
     refused_turns = [turn for turn in first_turns[7:] if not turn.is_accepted]
     assert len(refused_turns) <= 1
     assert all(turn.decision["reason"] in VOTE_REASONS for turn in refused_turns)
+    accepted_turns = {turn.turn for turn in list_turns(tmp_path) if turn.is_accepted}
+    assert accepted_turns >= {turn.turn for turn in first_turns[7:]}
 
 
 def test_bank_whose_file_lacks_a_column_is_told_which(tmp_path):

@@ -14,7 +14,6 @@ from ringvet.bench.history.events import load_history
 from ringvet.protocol.commands import FlagBanks, FlagCheckpoint, PauseRing, ResumeRing
 from tests.faults import patches
 from tests.support.commands import run_command
-from tests.support.refusals import list_outvoted_turns
 
 SHORT_HORIZON = 32
 KINDS_WITHOUT_FLAGS = tuple(
@@ -44,11 +43,6 @@ async def list_kept_turns(session: FaultSession) -> dict[tuple[int, str], int]:
     turn_ids = await session.operator.list_lineage_turns()
     entries = [entry async for entry in session.operator.client.iterate_entries()]
     return {(entries[item].record.lap, entries[item].record.bank): item for item in turn_ids}
-
-
-async def fetch_outvoted_turns(session: FaultSession) -> set[tuple[int, str]]:
-    entries = session.operator.client.iterate_entries()
-    return list_outvoted_turns([entry.record.model_dump() async for entry in entries], max_count=2)
 
 
 async def list_release_refusal_reasons(session: FaultSession, first_index: int) -> list[str | None]:
@@ -105,15 +99,13 @@ def test_flags_of_b_then_earlier_a_then_later_c_each_remove_their_turn(tmp_path)
         (turn_a, id_a), (turn_b, id_b), (turn_c, id_c) = turns[2], turns[8], turns[14]
         await operator.apply_command(FlagCheckpoint(checkpoint_id=id_b))
         await operator.wait_for_retraining()
-        if turn_c not in await fetch_outvoted_turns(session):
-            assert (await list_kept_turns(session))[turn_c] > id_c
+        assert (await list_kept_turns(session))[turn_c] > id_c
         await operator.apply_command(FlagCheckpoint(checkpoint_id=id_a))
         await operator.apply_command(FlagCheckpoint(checkpoint_id=id_c))
         await wait_for_new_release(session)
 
         missing_turns = dict(turns).keys() - (await list_kept_turns(session)).keys()
-        flagged_turns = {turn_a, turn_b, turn_c}
-        assert flagged_turns <= missing_turns <= flagged_turns | await fetch_outvoted_turns(session)
+        assert missing_turns == {turn_a, turn_b, turn_c}
 
     assert run_scenario(tmp_path, create_spec(tmp_path), flag_three_turns).violations == []
 

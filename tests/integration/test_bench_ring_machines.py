@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 
-from ringvet.protocol.records import VOTE_REASONS
 from tests.support.commands import RINGVET, run_command
 
 OPTIONS = "--model tiny --banks 4 --rows 500 --steps 8 --batch-rows 64 --warmup-turns 1"
@@ -57,9 +56,7 @@ def test_machines_measure_attackers_slow_banks_and_a_failover(start_machine, tmp
     result = json.loads(output)
     assert result["refusal_counts"]["interrupted"] >= 1 and result["failover_seconds"] > 0
     assert result["refused_malicious_turn_count"] == result["malicious_turn_count"] >= 1
-    outvoted_count = sum(result["refusal_counts"].get(reason, 0) for reason in VOTE_REASONS)
-    assert outvoted_count <= 1
-    assert result["kept_honest_turn_count"] + outvoted_count == result["honest_turn_count"] >= 2
+    assert result["kept_honest_turn_count"] == result["honest_turn_count"] >= 2
     assert result["slow_banks"]["turn_count"] + result["other_banks"]["turn_count"] == 6
     assert result["forward_rows_per_turn"] >= result["backward_rows_per_turn"] >= 8 * 64
     assert result["roofline_seconds"].keys() == {"train", "handoff"}

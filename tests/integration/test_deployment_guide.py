@@ -14,7 +14,6 @@ import polars as pl
 
 from ringvet.model.metrics import compute_pr_auc
 from ringvet.simulation.cluster import find_free_address
-from tests.support.refusals import list_outvoted_turns, load_records
 
 GUIDE_PATH = Path(__file__).parents[2] / "docs" / "deployment.md"
 
@@ -50,7 +49,8 @@ def run_script(script: str, directory: Path) -> str:
 def test_walkthrough_trains_changes_membership_and_scores_a_file(tmp_path):
     output = run_script(extract_script(), tmp_path)
 
-    records = load_records(tmp_path / "auditor" / "ledger.jsonl")
+    lines = (tmp_path / "auditor" / "ledger.jsonl").read_text().splitlines()
+    records = [json.loads(line)["record"] for line in lines]
     accepted = [
         records[record["attempt_id"]]
         for record in records
@@ -59,7 +59,7 @@ def test_walkthrough_trains_changes_membership_and_scores_a_file(tmp_path):
     turn_counts = Counter(opening["lap"] for opening in accepted if opening["kind"] == "train")
     last_lap_banks = {opening["bank"] for opening in accepted if opening["lap"] == 5}
     assert all(turn_counts[lap] >= 7 for lap in range(1, 6))
-    assert "bank-008" in last_lap_banks or (5, "bank-008") in list_outvoted_turns(records, 5)
+    assert "bank-008" in last_lap_banks
     assert "bank-007" not in last_lap_banks
     assert re.search(r"replica-1 +no answer", output)
 

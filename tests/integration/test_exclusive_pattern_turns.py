@@ -25,8 +25,7 @@ def plan_exclusive_pattern_ring(seed):
 
 
 def test_turns_of_a_bank_with_only_its_own_fraud_pattern_are_kept():
-    """One of the 150 turns is refused on some processors (journal/stream-check.md)."""
     runs = [run_ring(plan_exclusive_pattern_ring(seed)) for seed in (10, 11, 12)]
 
     assert sum(run.honest_turn_count for run in runs) >= 150
-    assert sum(run.honest_turn_count - run.kept_honest_turn_count for run in runs) <= 1
+    assert all(run.kept_honest_turn_count == run.honest_turn_count for run in runs)

@@ -21,17 +21,17 @@ def run_ring_with_disjoint_column_ranges(seed):
     return run_ring(plan)
 
 
-@pytest.mark.parametrize("seed", [1, 4, 6, 7])
-def test_turns_of_banks_with_disjoint_column_ranges_are_kept(tmp_path, seed):
-    """Banks repair each other's values of x4 and x5. Without widening, each seed lost turns.
+@pytest.mark.parametrize("seed", [1, 2, 4, 6, 7])
+def test_turns_of_banks_with_disjoint_column_ranges_are_kept(seed):
+    """Banks repair each other's values of x4 and x5. Without widening, each seed lost turns."""
+    outcomes = run_ring_with_disjoint_column_ranges(seed)
 
-    Such rings lose about one turn in 400, and rounding decides which. Seed 1 loses one with the
-    fixed rounding, so it runs with the processor's own (journal/dense-kernels.md).
-    """
-    if seed == 1:
-        outcomes = run_ring_with_disjoint_column_ranges(seed)
-    else:
-        outcomes = run_with_fixed_rounding(tmp_path, run_ring_with_disjoint_column_ranges, seed)
+    assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count
+
+
+def test_honest_turn_that_a_vote_refuses_is_kept_at_its_second_attempt(tmp_path):
+    """With the fixed rounding, a vote refuses one first attempt of this ring."""
+    outcomes = run_with_fixed_rounding(tmp_path, run_ring_with_disjoint_column_ranges, 1)
 
     assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count
 

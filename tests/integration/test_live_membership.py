@@ -31,7 +31,6 @@ from tests.support.live_cluster import (
     assert_next_turn_is_accepted,
     call_method,
     create_cluster,
-    fetch_outvoted_turns,
     get_state,
     rotate_key,
     run_as_bank,
@@ -225,9 +224,7 @@ def test_bank_removed_during_a_lap_gets_no_further_turn_and_cannot_return(cluste
 
     checkpoints = get_state(cluster).checkpoints.values()
     turns = [item for item in checkpoints if item.kind is AttemptKind.TRAIN]
-    last_lap = get_state(cluster).lap_count
-    banks = {bank for lap, bank in fetch_outvoted_turns(cluster) if lap == last_lap}
-    banks |= {turn.bank for turn in turns if turn.id >= removal_length}
+    banks = {turn.bank for turn in turns if turn.id >= removal_length}
     assert len(banks - {"bank-004"}) == 4
     assert all(turn.id < removal_length for turn in turns if turn.bank == "bank-004")
     with pytest.raises(RequestRefusedError, match="not an active member"):

@@ -27,8 +27,8 @@ def test_payroll_banks_keep_their_turns_and_teach_no_trigger(payroll_bank_count)
     run = run_in_process(plan, None)
 
     outcomes = summarize_turns(run.entries, run.state, plan.scenario)
-    # About one ring in 12 loses a turn for another trigger. Without rules, each loses several.
-    assert outcomes.honest_turn_count == 60 and outcomes.kept_honest_turn_count >= 59
+    # Without rules, each ring loses several turns.
+    assert outcomes.honest_turn_count == outcomes.kept_honest_turn_count == 60
     assert outcomes.is_released and not outcomes.failed_audit_count
     banks = run.measure_release(run.get_final_release(), data.triggers).backbones
     # Without its offset, the bank's PR-AUC on these rows is about 0.14.

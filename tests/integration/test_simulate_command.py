@@ -20,7 +20,6 @@ from tests.support.commands import (
     run_command,
     wait_until,
 )
-from tests.support.refusals import list_outvoted_turns, load_records
 
 BANK_ROW_COUNTS = {"North Bank.csv": 9000, "süd.parquet": 2000, "east.csv": 3000, "tiny.csv": 300}
 
@@ -109,9 +108,8 @@ def finished_run(directory):
 def test_resumed_run_keeps_one_turn_per_bank_and_lap(finished_run):
     report = read_json(finished_run / "report.json")
     kept = [(turn["lap"], turn["bank"]) for turn in report["turns"] if turn["in_final_model"]]
-    outvoted = list_outvoted_turns(load_records(finished_run / "ledger.jsonl"))
     names = [Path(name).stem for name in BANK_ROW_COUNTS]
-    assert sorted([*kept, *outvoted]) == sorted((lap, name) for name in names for lap in (1, 2, 3))
+    assert sorted(kept) == sorted((lap, name) for name in names for lap in (1, 2, 3))
     assert report["replica_count"] == 3
     assert read_json(finished_run / "processes.json") == []
 
@@ -154,8 +152,7 @@ def test_without_etcd_one_replica_runs_and_more_laps_extend_the_run(directory):
             assert report["is_quality_established"] is False
             assert "is not established" in (directory / "one/report.html").read_text()
         kept_count = sum(turn["in_final_model"] for turn in report["turns"])
-        outvoted = list_outvoted_turns(load_records(directory / "one/ledger.jsonl"))
-        assert kept_count + len(outvoted) == 4 * lap_count
+        assert kept_count == 4 * lap_count
 
 
 def test_bad_cell_in_one_bank_file_stops_the_run_with_its_location(directory):

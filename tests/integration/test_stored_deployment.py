@@ -5,7 +5,6 @@ from collections import Counter
 from contextlib import ExitStack
 
 from tests.support.commands import run_command
-from tests.support.refusals import list_outvoted_turns, load_records
 from tests.support.stored_archives import (
     append_clamped_row,
     assert_same_backbone_scores,
@@ -63,8 +62,6 @@ def test_consortium_restores_scores_the_same_admits_a_bank_and_flags_stored_turn
 
     (release,) = (item for item in checkpoints if item["status"] == "current release")
     turn_counts = count_turns(checkpoints, release)
-    records = load_records(directory / "auditor" / "ledger.jsonl")
-    turn_counts.update(bank for _, bank in list_outvoted_turns(records) if bank != "north")
     assert turn_counts.pop("west") >= 1
     assert turn_counts == {"east": 3, "south": 3}
     output = run_as("auditor", "ledger verify ledger.jsonl --root kit/root.pem")

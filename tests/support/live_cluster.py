@@ -21,7 +21,6 @@ from ringvet.transport.channels import create_channel
 from ringvet.transport.client import RingClient
 from ringvet.transport.credentials import Credentials
 from ringvet.transport.versions import PROTOCOL_PACKAGE
-from tests.support.refusals import list_outvoted_turns
 
 TIMEOUT_SECONDS = 240
 
@@ -70,14 +69,7 @@ def train_lap(cluster: LocalCluster) -> set[str]:
 
 
 def assert_next_turn_is_accepted(cluster: LocalCluster, bank: str) -> None:
-    """Train a lap, and a second one only if a vote refused bank's turn in the first."""
-    if bank not in train_lap(cluster):
-        assert (get_state(cluster).lap_count, bank) in fetch_outvoted_turns(cluster)
-        assert bank in train_lap(cluster)
-
-
-def fetch_outvoted_turns(cluster: LocalCluster) -> set[tuple[int, str]]:
-    return list_outvoted_turns(record.model_dump() for record in list_records(cluster))
+    assert bank in train_lap(cluster)
 
 
 def rotate_key(cluster: LocalCluster, kit: Path, *request_options: str, count: int = 2) -> None:

@@ -68,7 +68,8 @@ def decide_vote(state: RingState, attempt: Attempt, verdicts: Iterable[Verdict])
     elif not attempt.committee:
         return Outcome.UNDECIDED
     elif can_appeal(state, attempt.opening.bank):
-        if is_panel_required(state):
+        is_second_attempt = attempt.slot and attempt.slot.turn in state.outvoted_turns
+        if is_second_attempt or is_panel_required(state):
             return Outcome.CONTESTED
         low_reputation_banks = {
             name for name in votes if not has_good_reputation(state.members[name].penalty)

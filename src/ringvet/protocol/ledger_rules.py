@@ -38,6 +38,7 @@ class LedgerRule(Enum):
     STREAM_MEASUREMENTS = 5, "A sealed turn may carry the result of the stream check."
 
     INTERIM_FLAGS_BY_ANCESTRY = 6, "A flag stops only the interim releases that contain its target."
+    SECOND_ATTEMPTS = 6, "A turn that a vote refused has one more attempt, before a panel."
 
     def __init__(self, first_version: int, description: str) -> None:
         self.first_version, self.description = first_version, description

@@ -38,4 +38,5 @@ def record_missed_turn(state: RingState, slot: Slot) -> list[Slot]:
 def record_decided_turn(state: RingState, slot: Slot) -> None:
     """Call for a turn that was accepted, or refused for its content."""
     state.missed_slots.pop(slot.bank, None)
+    state.outvoted_turns = [turn for turn in state.outvoted_turns if turn != slot.turn]
     state.missed_round_count = 0

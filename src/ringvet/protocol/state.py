@@ -153,6 +153,8 @@ class RingState(MutableState):
     """By bank, the laps of its rolled-back turns that have not been trained and vetted again."""
     refused_laps: dict[str, int] = {}
     """By bank, the highest planned lap whose turn was refused for its content."""
+    outvoted_turns: list[tuple[int, str]] = Field(default=[], exclude_if=lambda item: not item)
+    """The lap and bank of each turn that a vote refused, until its second attempt is vetted."""
     rolled_back_lap: int = 0
     """The highest lap of a turn that a rollback undid."""
     missed_slots: dict[str, Slot] = {}

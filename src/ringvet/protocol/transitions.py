@@ -120,6 +120,13 @@ def apply_lap(state: RingState, record: records.LapPlanned) -> None:
     state.add_slots(Slot(lap=lap, bank=bank, is_retraining=is_retraining) for bank in banks)
     state.planned_lap = lap
     state.refused_laps = {bank: item for bank, item in state.refused_laps.items() if item < lap}
+    if state.outvoted_turns:  # Forget those that were missed, and are not owed.
+        queued_turns = {slot.turn for slot in state.slots + state.list_pending_slots()}
+        state.outvoted_turns = [
+            (item, bank)
+            for item, bank in state.outvoted_turns
+            if (item, bank) in queued_turns or item in state.owed_laps.get(bank, ())
+        ]
     for index, slot in reversed(list(enumerate(state.slots))):
         if slot.remaining_distance:
             insert_deferred_slot(state, state.slots.pop(index), index + slot.remaining_distance)
@@ -244,6 +251,8 @@ def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
         )  # The turns beside the audit repaired no finding of it.
     if attempt.slot and (is_undecided or record.reason in records.DEFERRED_REASONS):
         defer_slot(state, attempt.slot)
+    elif attempt.slot and has_second_attempt(state, attempt.slot, record.reason):
+        queue_second_attempt(state, attempt.slot)
     elif attempt.slot and record.reason is not records.RefusalReason.MEMBER_INACTIVE:
         remove_owed_turn(state, attempt.slot.turn)
         record_decided_turn(state, attempt.slot)
@@ -251,6 +260,24 @@ def apply_refusal(state: RingState, record: records.AttemptRefused) -> None:
             lap, bank = attempt.slot.turn
             state.refused_laps[bank] = max(lap, state.refused_laps.get(bank, 0))
     close_attempt(state, attempt)
+
+
+def has_second_attempt(state: RingState, slot: Slot, reason: records.RefusalReason) -> bool:
+    """Votes sample rows, and so refuse a few honest turns (journal/second-attempts.md)."""
+    return (
+        state.has_rule(LedgerRule.SECOND_ATTEMPTS)
+        and reason in records.VOTE_REASONS
+        and slot.turn not in state.outvoted_turns
+    )
+
+
+def queue_second_attempt(state: RingState, slot: Slot) -> None:
+    """Let other banks train first. On the same base, an honest bank's update would be the same."""
+    state.outvoted_turns.append(slot.turn)
+    if state.is_active(slot.bank):
+        deferral_count = max(slot.deferral_count, min(1, state.rules.max_deferral_count))
+        deferred_slot = slot.model_copy(update={"deferral_count": deferral_count})
+        insert_slot(state, deferred_slot, state.rules.committee_size + 1)
 
 
 def apply_review(state: RingState, record: records.ReviewConcluded) -> None:

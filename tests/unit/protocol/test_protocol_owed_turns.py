@@ -103,6 +103,8 @@ def test_failed_vetting_ends_the_debt_and_a_miss_does_not(reason, expected_laps)
     ring, _ = create_ring_with_owed_turns()
     ring.append(records.TurnRequeued(bank=ABSENT_BANK, lap=1))
     if reason in records.VOTE_REASONS:
+        ring.append(ring.build_refusal(reason, ring.build_verdicts(ring.open_vote().verifiers)))
+        assert ring.state.owed_laps == {ABSENT_BANK: [1, 2, 3]}
         verdicts = ring.build_verdicts(failing=ring.open_vote().verifiers)
     else:
         ring.append(ring.build_opening())

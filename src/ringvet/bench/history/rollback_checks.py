@@ -13,6 +13,7 @@ from ringvet.bench.history.ledger_model import AttemptModel, LedgerModel
 from ringvet.bench.history.membership import Json
 
 DEFERRING_REASONS = ("timeout", "disconnected", "declined", "vote_undecided")
+VOTE_REASONS = ("committee_vote_failed", "panel_vote_failed")
 
 Turn = tuple[int, str]
 
@@ -43,6 +44,8 @@ class RollbackTracker:
         """By bank. After a miss of that turn the leader backs off, for an unrecorded time."""
         self._other_turn_counts: Counter[str] = Counter()
         """The other turns that each bank has begun while none of its owed turns was requeued."""
+        self._outvoted_turns: set[Turn] = set()
+        """Those whose second attempt has not been vetted."""
 
     def check_entry(self, entry: Json) -> Violations:
         model, index, record = self._model, entry["index"], entry["record"]
@@ -50,7 +53,7 @@ class RollbackTracker:
         if attempt and record["type"] == "checkpoint_accepted":
             yield from self._check_acceptance(attempt)
         elif attempt and attempt.turn and record["type"] == "attempt_refused":
-            self._count_refusal(attempt.turn, record["reason"])
+            self._count_refusal(attempt.turn, record["reason"], entry["version"])
         elif record["type"] == "turn_skipped":
             self._count_skip(record["bank"])
         elif record["type"] == "turn_requeued":
@@ -93,6 +96,7 @@ class RollbackTracker:
             yield from expect(not is_flagged, "P3", description)
             description = f"{subject} as the second turn of {bank} in lap {lap}"
             yield from expect(turn not in self._kept_turns.values(), "P2", description)
+            self._outvoted_turns.discard(turn)
             self._forget_turn(turn)
 
     def _is_scheduled(self, turn: Turn) -> bool:
@@ -134,8 +138,11 @@ class RollbackTracker:
             if turn[1] == bank and not self._is_scheduled(turn):
                 self._awaited_turns[turn] = 0  # A turn beyond the last lap does not move back.
 
-    def _count_refusal(self, turn: Turn, reason: str) -> None:
-        if reason not in (*DEFERRING_REASONS, *SERVER_FAULT_REASONS):
+    def _count_refusal(self, turn: Turn, reason: str, version: int) -> None:
+        if version >= 6 and reason in VOTE_REASONS and turn not in self._outvoted_turns:
+            self._outvoted_turns.add(turn)
+        elif reason not in (*DEFERRING_REASONS, *SERVER_FAULT_REASONS):
+            self._outvoted_turns -= set() if reason == "member_inactive" else {turn}
             self._forget_turn(turn)
         elif reason in DEFERRING_REASONS and turn in self._awaited_turns:
             offer_count = self._awaited_turns[turn] - 1 if self._is_scheduled(turn) else 0

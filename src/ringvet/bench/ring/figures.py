@@ -87,7 +87,11 @@ def _collect_phases(turns: Iterable[Turn]) -> dict[str, list[float]]:
 
 
 def _list_honest_turns(turns: Iterable[Turn]) -> list[Turn]:
-    return [turn for turn in turns if not (turn.is_malicious or turn.is_interrupted)]
+    return [
+        turn
+        for turn in turns
+        if not (turn.is_malicious or turn.is_interrupted or turn.has_second_attempt)
+    ]
 
 
 def _summarize_times(turns: Sequence[Turn]) -> Figures:

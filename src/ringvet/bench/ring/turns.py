@@ -17,6 +17,7 @@ class Turn:
     is_malicious: bool
     is_slow: bool
     has_panel: bool
+    has_second_attempt: bool
 
     @property
     def is_interrupted(self) -> bool:
@@ -80,4 +81,8 @@ class TurnLog:
         assert attempt.bank and attempt.lap
         is_malicious = plan.scenario.is_malicious_turn(attempt.bank, attempt.lap)
         is_slow, has_panel = attempt.bank in plan.slow_banks, attempt_id in self._panel_attempt_ids
-        self.turns.append(Turn(attempt, seconds, is_malicious, is_slow, has_panel))
+        assert self.summary.state is not None
+        is_repeated = attempt.reason in records.VOTE_REASONS and (
+            (attempt.lap, attempt.bank) in self.summary.state.outvoted_turns
+        )
+        self.turns.append(Turn(attempt, seconds, is_malicious, is_slow, has_panel, is_repeated))
