@@ -80,17 +80,18 @@ class ModelStatus(Document):
 
     def find_flagged_parts(self, parts: SharedParts) -> dict[str, str]:
         """Return, by key, why each flagged part must not score. Its release must be queried."""
-        reasons = {}
+        reasons, release_index = {}, parts.release_id or 0
         if parts.release_id is not None and parts.release_key:
             release = self.releases.get(parts.release_id)
             if release is None or release.digest != parts.release_digest:
                 reasons[parts.release_key] = f"release {parts.release_id} is not in the ledger"
+                release_index = 0  # After a forced recovery, a later flag can have a lower index.
             elif release.is_flagged:
                 reasons[parts.release_key] = f"release {parts.release_id} is flagged"
         for author in sorted(self.ring.withdrawals.keys() & parts.expert_digests.keys()):
             withdrawal = self.ring.withdrawals[author]
             # A release from after the flag never lists an expert from before it.
-            may_predate_flag = withdrawal.index > (parts.release_id or 0)
+            may_predate_flag = withdrawal.index > release_index
             if may_predate_flag and parts.expert_digests[author] not in withdrawal.later_digests:
                 reasons[parts.get_expert_key(author)] = f"the expert of {author!r} is flagged"
         return reasons

@@ -51,3 +51,14 @@ def test_replaced_expert_is_usable_and_a_withdrawn_one_stays_flagged_after_its_b
     assert list_reasons(ring, parts) == [f"the expert of {AUTHOR!r} is flagged"]
     assert AUTHOR in get_current_parts(ring).expert_digests
     assert list_reasons(ring, get_current_parts(ring)) == []
+
+
+def test_flag_stops_an_expert_beside_a_release_that_a_recovery_abandoned():
+    ring = ExpertDriver(8)
+    ring.accept_experts([AUTHOR])
+    abandoned = {"release_id": ring.state.length + 100, "release_digest": "0" * 64}
+    parts = get_current_parts(ring).model_copy(update=abandoned)
+
+    ring.append(ring.build_command(FlagBanks(names=(AUTHOR,))))
+
+    assert f"the expert of {AUTHOR!r} is flagged" in list_reasons(ring, parts)
