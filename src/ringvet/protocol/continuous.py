@@ -10,6 +10,7 @@ from math import ceil
 from ringvet.protocol.commands import SetLapCount
 from ringvet.protocol.decisions import find_required_attempt, is_release_due
 from ringvet.protocol.identity import Role
+from ringvet.protocol.ledger_rules import LedgerRule
 from ringvet.protocol.order import shuffle_banks
 from ringvet.protocol.records import LapStarted
 from ringvet.protocol.state import Attempt, RingState, Slot
@@ -56,10 +57,13 @@ def apply_continuous_rollback(state: RingState) -> None:
 
 def apply_lap_count(state: RingState, action: SetLapCount) -> None:
     """A ring that becomes continuous finishes its laps, or without a lap count the current one."""
-    state.rules = state.rules.model_copy(update={"is_continuous": action.is_continuous})
-    lap_count = action.lap_count
+    lap_count, changes = action.lap_count, dict[str, object](is_continuous=action.is_continuous)
     if action.is_continuous and lap_count is None:
         lap_count = state.lap_count or max(1, state.planned_lap - 1)
+    is_new_count = action.is_continuous and (action.lap_count or not state.rules.is_continuous)
+    if is_new_count and state.has_rule(LedgerRule.KEPT_LAP_COUNTS):
+        changes["lap_count"] = lap_count  # The first model's, which no rollback shortens.
+    state.rules = state.rules.model_copy(update=changes)
     state.lap_count, state.extra_turn_count = lap_count, 0
     state.move_unscheduled_slots_last()
 
@@ -87,7 +91,11 @@ def find_next_lap(state: RingState) -> int:
     """Return the first lap beyond lap_count in which no extra turn has been decided."""
     slots = filter(None, (state.checkpoints[item].slot for item in state.lineage))
     used_laps = [*(slot.lap for slot in slots), *state.refused_laps.values()]
-    return 1 + max([state.lap_count or 0, *used_laps])
+    lap = 1 + max([state.lap_count or 0, *used_laps])
+    flagged_laps = {item for item, _ in state.removed_turns}
+    while state.has_rule(LedgerRule.UNIQUE_STARTED_LAPS) and lap in flagged_laps:
+        lap += 1  # Its flagged bank would have no turn.
+    return lap
 
 
 def count_lap_turns(state: RingState, claimant_count: int) -> int:

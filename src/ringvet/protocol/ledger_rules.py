@@ -39,6 +39,8 @@ class LedgerRule(Enum):
 
     INTERIM_FLAGS_BY_ANCESTRY = 6, "A flag stops only the interim releases that contain its target."
     SECOND_ATTEMPTS = 6, "A turn that a vote refused has one more attempt, before a panel."
+    KEPT_LAP_COUNTS = 6, "A rollback in a continuous ring keeps the laps that an operator added."
+    UNIQUE_STARTED_LAPS = 6, "A started lap never has the number of a flagged turn's lap."
 
     def __init__(self, first_version: int, description: str) -> None:
         self.first_version, self.description = first_version, description

@@ -145,6 +145,33 @@ def test_rollback_of_many_laps_retrains_a_bounded_number_and_the_ring_goes_on():
     assert find_violations(ring.parse_entries()) == []
 
 
+def test_lap_after_a_deep_rollback_includes_a_bank_whose_later_turn_was_flagged():
+    ring, attempts = create_idle_ring(4, has_full_laps=True, max_retraining_laps=1), []
+    for _ in range(5):
+        import_rows(ring, ring.banks[:1])
+        attempts += finish_laps(ring)
+    for attempt in (attempts[-1], attempts[-5], attempts[0]):
+        flag_turn(ring, attempt)
+    finish_laps(ring)
+
+    for _ in range(3):
+        import_rows(ring, ring.banks[:1])
+        assert sorted(attempt.slot.bank for attempt in finish_laps(ring)) == ring.banks
+    assert find_violations(ring.parse_entries()) == []
+
+
+def test_flag_keeps_the_laps_that_an_operator_added_before_continuous_training():
+    ring = RingDriver(4, lap_count=1)
+    for action in (SetLapCount(lap_count=8), CONTINUOUS):
+        ring.append(ring.build_command(action))
+    turn_id = ring.accept_attempts(6)[-1]
+
+    ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=turn_id)))
+    finish_laps(ring)
+
+    assert ring.state.tip.height == 8 * 4 - 1
+
+
 def test_retrained_partial_laps_keep_committees_from_all_banks():
     ring = create_idle_ring(60)
     import_rows(ring, ring.banks[:1])
