@@ -29,3 +29,18 @@ score like all recent ones together.
 
 **What remains.** The worst case is b00 in every variant. If a bank's recent fraud rate really exceeds its settled one, no unlabelled rows are left to balance it. The backbone trains on the same rows, but was not measured
 alone. A bank that labels every row at once has no recent range, so its trees can still tie a counter to its last burst.
+
+## The whole score on daily Sparkov files
+
+One run of `simulate --model tiny --label-delay-days 30`, repeated as the days arrived. Banks b01, b06, b12 and b16 start on day 0, and b10 on day 90. Rows are unlabelled, and chargebacks come 2 to 20 days late.
+An amendment adds a noise column from day 110. Each cell is the range over the banks that claim the rate: their false positives on all their later rows (16,000 to 106,000), as a multiple of the rate.
+
+| Day | Banks that read the column | 1% | 0.1% | The young bank claims |
+|---:|---:|---|---|---|
+| 110 | 0 | 1.08 to 1.26 | 0.98 to **1.56** | Neither rate |
+| 150 | 0 | 1.07 to 1.23 | 0.85 to 1.16 | 1% |
+| 200 | 1 | 0.95 to 1.15 | 0.97 to 1.08 | Both |
+| 255 | 5 | 0.90 to 1.16 | 0.72 to 1.26 | Both |
+
+The goal of a factor of 1.5 holds in 36 of 37 cases. The miss precedes the amendment, with about 30 calibration rows above the threshold. On only the next 45 days the ranges are 0.64 to 1.25 and 0.19 to 1.80,
+since 0.1% of those is 5 to 26 rows.
