@@ -97,6 +97,16 @@ def test_profile_reaches_no_replica(cluster):
     assert replica_files and not any(b"histograms" in item.read_bytes() for item in replica_files)
 
 
+@pytest.fixture
+def stopped_bank(cluster):
+    """A running bank would write its profile and its local model again while they are moved."""
+    cluster.kill("bank-002", restart=False)
+    yield
+    cluster.start("bank-002")
+    wait_for(cluster, "connected")
+
+
+@pytest.mark.usefixtures("stopped_bank")
 @pytest.mark.parametrize("version", [1, 2, 3])
 def test_backup_restores_the_profile(cluster, tmp_path, version):
     def export_profile():
