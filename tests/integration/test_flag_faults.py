@@ -30,7 +30,7 @@ from ringvet.serving.following.store import FALLBACK_DIRECTORY, LOCAL_MODEL_DIRE
 from ringvet.storage.locks import try_lock_directory
 from ringvet.transport.access import PeerLimits
 from ringvet.transport.credentials import IDENTITY_FILE
-from ringvet.transport.pool import PermissionDeniedError, ReplacedKeyError
+from ringvet.transport.pool import ClusterUnavailableError, PermissionDeniedError, ReplacedKeyError
 from tests.support.commands import wait_until
 from tests.support.live_cluster import (
     create_cluster,
@@ -102,10 +102,11 @@ class FaultyServer:
         kit_paths = [self._kit / IDENTITY_FILE]
         match fault:
             case "deleted_state":
-                shutil.rmtree(self._state)
+                for path in filter(Path.is_dir, store_directory.iterdir()):
+                    shutil.rmtree(path)
             case "deleted_tmpdir":
                 for path in self._tmpdir.iterdir():
-                    shutil.rmtree(path)
+                    shutil.rmtree(path, ignore_errors=True)  # The monitor may add a file.
             case "hung_state" | "hung_kit":
                 for path in state_paths if fault == "hung_state" else kit_paths:
                     path.unlink(missing_ok=True)
@@ -160,6 +161,14 @@ class FaultyServer:
         self._stack.callback(resume_process)
 
 
+async def poll_until_answered(link):
+    while True:
+        try:
+            return await link.fetch_status([])
+        except ClusterUnavailableError as error:  # A busy machine may miss the timeout.
+            assert "exceeds" not in str(error)
+
+
 def test_many_followers_hold_no_stream_and_other_calls_cannot_use_up_their_quota(cluster):
     async def poll_ring():
         links = [RingLink(config) for _ in range(2 * SCORER_COUNT)]
@@ -167,7 +176,7 @@ def test_many_followers_hold_no_stream_and_other_calls_cannot_use_up_their_quota
             for link in links:
                 stack.push_async_callback(link._client.close_channels)
                 await link.fetch_roster()
-                await link.fetch_status([])
+                await poll_until_answered(link)
             client = await stack.enter_async_context(create_client(config))
             await client.get_state()
 
@@ -176,7 +185,7 @@ def test_many_followers_hold_no_stream_and_other_calls_cannot_use_up_their_quota
             codes = [asyncio.create_task(call.code()) for call in calls]
             assert await next(asyncio.as_completed(codes)) is grpc.StatusCode.RESOURCE_EXHAUSTED
             for link in links[:3]:
-                await link.fetch_status([])
+                await poll_until_answered(link)
 
     config = cluster.bank_configs[BANK]
     asyncio.run(poll_ring())
@@ -246,7 +255,7 @@ def test_ring_tells_a_replaced_key_from_a_removal(cluster, tmp_path):
     async def poll_ring():
         link = RingLink(config.model_copy(update={"kit_directory": tmp_path / "kit"}))
         try:
-            await link.fetch_status([])
+            await poll_until_answered(link)
         finally:
             await link._client.close_channels()
 

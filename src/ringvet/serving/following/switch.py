@@ -149,8 +149,9 @@ class ModelSwitch:
         selection = self._selection  # A delayed thread may overwrite it with an expired one.
         if (now := read_clock()) > selection.expiry_time:
             # In this order, so that the plan is at least as new as the heartbeat.
-            silent_seconds = now - self._plan_file.read_heartbeat_time()
+            heartbeat_time = self._plan_file.read_heartbeat_time()
             plan, previous = self._plan_file.read_plan() or selection.plan, selection
+            silent_seconds = now - max(heartbeat_time, plan.confirmation_time or -math.inf)
             is_silent = plan.requires_heartbeat and silent_seconds > SILENCE_TIMEOUT_SECONDS
             model = self._choose_model(plan, now, is_silent)
             self._selection = selection = Selection(
