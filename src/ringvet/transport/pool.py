@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import AsyncExitStack, suppress
 from typing import TYPE_CHECKING, Self, TypeVar
 
@@ -55,6 +55,8 @@ class ReplicaPool:
         """addresses may change with credentials.roster, but must still resolve removed names."""
         self.addresses, self.credentials = addresses, credentials
         self.preferred_replica = next(iter(addresses), "")
+        self.channel_options: Sequence[tuple[str, int | str]] = ()
+        """For the channels that are opened later."""
         self._exit_stack = AsyncExitStack()
         self._channels: dict[tuple[str, bool], grpc.aio.Channel] = {}
         self._stubs: dict[tuple[str, bool], RingAsyncStub] = {}
@@ -83,6 +85,10 @@ class ReplicaPool:
         channels, self._channels, self._stubs = self._channels, {}, {}
         await asyncio.gather(*(channel.close() for channel in channels.values()))
 
+    def has_failed_connection(self) -> bool:
+        failure = grpc.ChannelConnectivity.TRANSIENT_FAILURE
+        return any(channel.get_state() is failure for channel in self._channels.values())
+
     def get_stub(self, replica: str, bulk: bool = False) -> "RingAsyncStub":
         """Return a stub. Bulk transfers use their own connection, so heartbeats never queue."""
         if (replica, bulk) not in self._stubs:
@@ -92,7 +98,7 @@ class ReplicaPool:
     def _get_channel(self, replica: str, bulk: bool = False) -> grpc.aio.Channel:
         if (replica, bulk) not in self._channels:
             self._channels[replica, bulk] = create_channel(
-                self.addresses, self.credentials, replica
+                self.addresses, self.credentials, replica, self.channel_options
             )
         return self._channels[replica, bulk]
 

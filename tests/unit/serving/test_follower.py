@@ -25,6 +25,7 @@ from ringvet.serving.following import follower as follower_module
 from ringvet.serving.following.builds import BuildScheduler
 from ringvet.serving.following.follower import (
     STANDBY_AGE_SECONDS,
+    STANDBY_SILENCE_SECONDS,
     BankFollower,
     ExportFollower,
 )
@@ -122,7 +123,7 @@ def test_poll_interval_and_grace_period_fit_within_the_flag_deadline(config_path
     poll_seconds = asyncio.run(follower._poll_if_due(create_link(10)))
 
     hedge_seconds = 2 * HEDGE_DELAY_SECONDS  # Two of five replicas may hang.
-    assert poll_seconds + hedge_seconds < STANDBY_AGE_SECONDS
+    assert poll_seconds + max(hedge_seconds, STANDBY_SILENCE_SECONDS) < STANDBY_AGE_SECONDS
     assert STANDBY_AGE_SECONDS + hedge_seconds < FLAG_GRACE_SECONDS
     delay_seconds = max(
         STANDBY_AGE_SECONDS + hedge_seconds,
@@ -153,6 +154,18 @@ def test_standby_reports_a_flag_while_the_follower_hangs_and_its_late_plan_is_ig
         assert plan.model is None and plan.flag_times == {PARTS.release_key: 100}
     asyncio.run(follower._poll_if_due(create_link()))
     assert plan_files[0]._plans[0].read_content().flag_times == {PARTS.release_key: 100}
+
+
+def test_standby_leaves_a_silent_ring_to_a_follower_that_is_alive(
+    config_path, plan_files, monkeypatch
+):
+    standby, link = BankFollower(config_path, PlanFile(plan_files[0].descriptor, 1)), create_link()
+    plan_files[0].write_heartbeat(100)
+
+    for seconds, expected_count in ((100, 0), (100 + STANDBY_SILENCE_SECONDS, 1)):
+        monkeypatch.setattr(follower_module, "read_clock", lambda now=seconds: now)
+        asyncio.run(standby._poll_if_due(link))
+        assert link.fetch_status.await_count == expected_count
 
 
 @pytest.mark.parametrize("length", [None, 10], ids=["ring is down", "ledger is old"])

@@ -1,7 +1,7 @@
 """A program that polls the ring and publishes a ServingPlan, until its standard input ends.
 
 It is a process of its own, so that neither gRPC nor calibration shares an interpreter with scoring.
-A second one is the standby, which polls only while the plan is out of date.
+A second one is the standby, which polls only while the first is silent.
 The task that polls uses only memory and the network. Other tasks read and write files, on threads,
 and their errors and delays never reach it.
 """
@@ -54,11 +54,13 @@ from ringvet.storage.files import DiskFullError, create_directory, write_atomica
 logger = structlog.get_logger()
 
 POLL_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS = 1.5, 0.5
+RETRY_PERIOD_SECONDS = 5.0
+"""The age of confirmation_time up to which a failed poll is repeated early, as for an election."""
 HEARTBEAT_INTERVAL_SECONDS = 0.25
 STALL_TIMEOUT_SECONDS = 30.0
 """Without the end of a poll, after which the heartbeats stop. A silent ring ends one in 5 s."""
-STANDBY_AGE_SECONDS = 2.5
-"""The age of the plan's confirmation_time at which the standby polls."""
+STANDBY_AGE_SECONDS, STANDBY_SILENCE_SECONDS = 2.5, 0.75
+"""The standby polls once confirmation_time and the follower's heartbeat both have these ages."""
 CONFIRMATION_FILE, CONFIRMATION_WRITE_INTERVAL_SECONDS = "confirmation.json", 5.0
 REMEMBERED_MODEL_COUNT = 16
 
@@ -137,6 +139,10 @@ class Follower:
         self._merge_plan()
         if self._plan_file.slot_index and self._get_age_seconds() < STANDBY_AGE_SECONDS:
             return STANDBY_AGE_SECONDS - self._get_age_seconds()
+        heartbeat_time = self._plan_file.read_heartbeat_time(0)
+        if self._plan_file.slot_index and read_clock() - heartbeat_time < STANDBY_SILENCE_SECONDS:
+            self._attempt_time = heartbeat_time  # More polls would only burden a slow ring.
+            return HEARTBEAT_INTERVAL_SECONDS
         start_time, models = read_clock(), self._prepare_poll()
         try:
             status = await link.fetch_status(models)
@@ -149,7 +155,8 @@ class Follower:
         self._attempt_time, self._has_unstored_poll = start_time, True
         self._has_polled.set()
         self._is_file_access_due.set()
-        return RETRY_INTERVAL_SECONDS if self._knowledge.failure else POLL_INTERVAL_SECONDS
+        is_retried = self._knowledge.failure and self._get_age_seconds() < RETRY_PERIOD_SECONDS
+        return RETRY_INTERVAL_SECONDS if is_retried else POLL_INTERVAL_SECONDS
 
     def _get_age_seconds(self) -> float:
         confirmation_time = self._knowledge.confirmation_time

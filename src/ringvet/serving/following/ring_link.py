@@ -12,24 +12,27 @@ from dataclasses import replace
 
 import structlog
 
+from ringvet.backoff import iterate_backoff_delays
 from ringvet.concurrency import run_in_daemon_thread
 from ringvet.consortium.config import ClientConfig, NodeConfig
 from ringvet.consortium.connection import create_client
 from ringvet.errors import RingvetError
 from ringvet.protocol.model_status import ModelStatus, SharedParts
 from ringvet.serving.flags import list_release_ids
-from ringvet.serving.following.plan import read_clock
 from ringvet.serving.following.store import get_file_version
 from ringvet.transport.client import RingClient
 from ringvet.transport.credentials import IDENTITY_FILE, ROSTER_FILE, Credentials
-from ringvet.transport.pool import CALL_TIMEOUT_SECONDS, ClusterUnavailableError
+from ringvet.transport.pool import ClusterUnavailableError
 from ringvet.transport.roster_exchange import follow_roster
 
 logger = structlog.get_logger()
 
 KIT_INTERVAL_SECONDS = 1.5
-MIN_ROSTER_INTERVAL_SECONDS, ROSTER_INTERVAL_SECONDS = 2.0, 60.0
-"""Between two reads of the replicas' rosters: while polls fail, and otherwise on average."""
+ROSTER_INTERVAL_SECONDS, FIRST_ROSTER_RETRY_SECONDS, MAX_ROSTER_RETRY_SECONDS = 60.0, 1.0, 15.0
+"""Between two reads of the replicas' rosters: on average, and while connections fail."""
+CHANNEL_OPTIONS = (("grpc.keepalive_timeout_ms", 2000),)
+"""gRPC also makes this the TCP_USER_TIMEOUT, so a partition closes the connection, and a slow
+replica does not. TCP's backoff would keep it silent for seconds after the partition."""
 
 
 class RingLink:
@@ -45,14 +48,11 @@ class RingLink:
         if self._client.credentials is not self._credentials:
             await self._client.close_channels()
             self._client = self._create_client()
-        start_time = read_clock()
         try:
             return await self._client.get_model_status(list_release_ids(models))
         except ClusterUnavailableError:
-            self._has_failed.set()
-            if read_clock() - start_time >= CALL_TIMEOUT_SECONDS:
-                # After a partition, TCP's backoff keeps the old connections silent for seconds.
-                await self._client.close_channels()
+            if self._client.has_failed_connection():  # A replica may have a new key or address.
+                self._has_failed.set()
             raise
 
     async def fetch_roster(self) -> None:
@@ -62,12 +62,16 @@ class RingLink:
     async def refresh_roster(self) -> None:
         """Run for ever. A change that `bank run` stores arrives sooner, through follow_kit."""
         while True:
-            await asyncio.sleep(MIN_ROSTER_INTERVAL_SECONDS)
             with suppress(TimeoutError):
                 async with asyncio.timeout(random.uniform(0.5, 1.5) * ROSTER_INTERVAL_SECONDS):
                     await self._has_failed.wait()
-            self._has_failed.clear()
-            await self.fetch_roster()
+            delays = iterate_backoff_delays(FIRST_ROSTER_RETRY_SECONDS, MAX_ROSTER_RETRY_SECONDS)
+            for seconds in delays:
+                self._has_failed.clear()
+                await self.fetch_roster()
+                await asyncio.sleep(seconds)
+                if not self._has_failed.is_set():
+                    break
 
     async def follow_kit(self) -> None:
         """Run for ever: adopt a rotated or renewed key, and merge the stored roster."""
@@ -91,6 +95,7 @@ class RingLink:
 
     def _create_client(self) -> RingClient:
         client = create_client(self._config, self._credentials)
+        client.channel_options = CHANNEL_OPTIONS
         client.prefer_replica(random.choice(client.replica_names))  # Spreads the banks' polls.
         return client
 
