@@ -5,7 +5,7 @@ and so did `bank export`. The flagged release scored for the 40 s observed.
 
 **Cause.** Each follower and standby held an idle roster stream to every replica, and those counted against the same 32 calls as the polls.
 
-**Fix.** A follower reads the rosters once at its start, about once a minute, and after a failed poll. It also merges the roster that `bank run` stores in the kit.
+**Fix.** A follower reads the rosters once at its start, about once a minute, and while its connections fail. It also merges the roster that `bank run` stores in the kit.
 That needs no change of a replica. A replica also gives `GetModelStatus` stream and request limits of its own, so no other call can block a poll, including the idle streams of 0.5.0's scorers.
 
 **Test.** `test_many_followers_hold_no_stream_and_other_calls_cannot_use_up_their_quota`.
