@@ -23,6 +23,7 @@ An integer or an instant has 60 to 80 other spellings, and each is one keyed has
 A spelling that matches one sampled id is tried on all. A deletion tries 50 times as many.
 
 The same lookup finds ids that only may be equal (`007` and `7`, `7.1` and `7.10`, another case, a time with and without a zone). Those keep their own key, and hold the file.
+A first version took trailing zeros for padding from four decimals on. An independent test then lost 201 of 3,000 rows with the ids `DAY.1` to `DAY.3000`, so that now needs nine.
 Holding only if the values were equal too was rejected: an erased row has no values, and a correction has others.
 
 **Limits.** A rare spelling that few ids of a large file share with the store can be missed. Before schema version 5, an instant is found only in its own offset and in UTC.

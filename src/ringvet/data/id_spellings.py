@@ -17,8 +17,9 @@ WRITTEN, CANONICAL = pl.col("written"), pl.col("canonical")
 """The columns that a Spelling reads: the text of parse_ids, and that of canonicalize_ids."""
 
 _MAX_SCALE, _MAX_PADDED_WIDTH = 38, 20
-# 7.1 and 7.10 may be two lines of one order, but 7.1000 is a number.
-_MIN_DECIMAL_SCALE = 4
+# 7.1 and 7.1000 may be two values of a counter, but 7.100000000 is a number.
+_MIN_DECIMAL_SCALE = 9
+_MAX_COMMON_SCALE = 4
 _KIND_PATTERNS = {
     "uuid": UUID_PATTERN,
     "integer": "-?[0-9]+",
@@ -96,7 +97,7 @@ def _iterate_similar_texts(kind: str) -> Iterator[Spelling]:
         for scale in range(1, _MAX_SCALE + 1):
             text = whole + "." + fraction.str.strip_chars_end("0").str.pad_end(scale, "0")
             is_ambiguous = kind == "short_decimal" and scale < _MIN_DECIMAL_SCALE
-            yield Spelling(text, scale <= _MIN_DECIMAL_SCALE, is_ambiguous)
+            yield Spelling(text, scale <= _MAX_COMMON_SCALE, is_ambiguous)
     elif kind in ("timestamp", "instant"):
         zone = pl.lit("+00:00" if kind == "timestamp" else "")
         yield from (create(item.expression) for item in _iterate_times(CANONICAL, zone))

@@ -41,7 +41,7 @@ SPELLINGS = {
         [f"'{item}.000" for item in NUMBERS],
     ],
     "decimal": [
-        pyarrow.array(DECIMALS, pyarrow.decimal128(20, 4)),
+        pyarrow.array(DECIMALS, pyarrow.decimal128(38, 9)),
         pyarrow.array(DECIMALS, pyarrow.decimal256(76, 38)),
         [str(item) for item in DECIMALS],
     ],
@@ -137,6 +137,8 @@ def test_new_id_in_two_spellings_has_one_key(version):
         ("007", "7"),
         ("7", "007"),
         ("7.1", "7.10"),
+        ("7.1", "7.1000"),
+        ("7.1000", "7.1"),
         ("TX-A", "tx-a"),
         ("tx-a", "Tx-A"),
         ("1234567", "1,234,567"),
@@ -157,6 +159,13 @@ def test_ids_that_are_both_stored_hold_no_file(version):
     resolver, keys = create_resolver(version, ids := create_ids("007", "7"))
     assert resolver.resolve_keys(ids).tolist() == keys
     resolver.resolve_keys(create_ids("8", "new"))
+    assert resolver.list_hold_reasons() == []
+
+
+@pytest.mark.parametrize("version", [4, 5])
+def test_deletion_of_a_counter_value_spares_its_multiples_of_ten(version):
+    resolver, keys = create_resolver(version, create_ids("7.1", "7.10", "7.1000", "7.100000"))
+    assert resolver.find_all_keys(create_ids("7.1")).tolist() == keys[:1]
     assert resolver.list_hold_reasons() == []
 
 
