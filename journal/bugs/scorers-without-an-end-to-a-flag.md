@@ -10,5 +10,7 @@
 
 A first version also dropped the backbone between `member rotate` and `enrol install`, so each renewal would have given 503. A replica now marks the denial of a replaced key
 (`test_ring_tells_a_replaced_key_from_a_removal`). Replicas of 0.5.0 do not, so with them a renewal does have that effect.
+An independent test still saw it in one of four rotations. The likely cause is an unmarked denial of a poll that was open during the rotation, so a marked one now ends the refusal
+(`test_unmarked_denial_at_a_key_rotation_lasts_only_until_the_next_poll`).
 
 **Not changed.** A removed bank keeps its experts, as after the age limit.

@@ -271,6 +271,15 @@ def test_only_a_removal_counts_as_a_refusal_and_it_lasts_until_an_answer(
     assert not poll_once(follower, 10).is_refused
 
 
+def test_unmarked_denial_at_a_key_rotation_lasts_only_until_the_next_poll(config_path, plan_files):
+    """A replica gives that denial to a poll that is open while it folds the rotation."""
+    follower = BankFollower(config_path, plan_files[0])
+    assert poll_once(follower, error_type=PermissionDeniedError).is_refused
+
+    for _ in range(2):
+        assert not poll_once(follower, error_type=ReplacedKeyError).is_refused
+
+
 @pytest.mark.parametrize(("run_id", "expected_age_seconds"), [("run", 3600), ("other", None)])
 def test_export_has_the_age_limit_unless_it_is_from_another_ring(
     config_path, plan_files, run_id, expected_age_seconds

@@ -42,13 +42,12 @@ class RingKnowledge:
         self.flag_times = dict.fromkeys(reasons, unflagged_time) | self.flag_times
 
     def record_failure(self, error: Exception) -> None:
-        # Between `member rotate` and `enrol install`, the ring only counts as silent.
-        is_refused = isinstance(error, PermissionDeniedError) and not isinstance(
-            error, ReplacedKeyError
-        )
-        if is_refused and not self.is_refused:
+        was_refused = self.is_refused
+        if isinstance(error, PermissionDeniedError):
+            # Between `member rotate` and `enrol install`, the ring only counts as silent.
+            self.is_refused = not isinstance(error, ReplacedKeyError)
+        if self.is_refused and not was_refused:
             logger.error("ring_refused_member", error=str(error))
-            self.is_refused = True
         elif self.failure is None:
             logger.warning("ring_unavailable", error=str(error))
         self.failure = f"the ring gives no status: {error}"
