@@ -29,6 +29,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [The protocol version](protocol-version.md)
 - [Upgrading members one at a time](rolling-upgrades.md)
 - [Dashboard pages, and a refresh in place](dashboard-pages.md)
+- [A second attempt for an outvoted turn](second-attempts.md)
 
 ## Storage and recovery
 
@@ -47,6 +48,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [Restarting a replica with a long ledger](replica-restart.md)
 - [A repeated backup appends, and survives a forced recovery](repeated-backups.md)
 - [A backup without some of the ledger's segments](backup-without-segments.md)
+- [How a new etcd cluster learns the ledger's length](required-head.md)
 
 ## Vetting
 
@@ -88,6 +90,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [Publishing experts beside the turns](expert-publication.md)
 - [A new pattern in minutes](fast-patterns.md)
 - [Late labels: does recent come to mean fraud?](late-labels.md)
+- [Control rows that do not teach that new means fraud](new-values-and-late-labels.md)
 
 ## Privacy
 
@@ -112,6 +115,8 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [Checking scoring input](scoring-checks.md)
 - [Naming any large shift of a column](distribution-shifts.md)
 - [Inputs that cannot be told from others (open)](undetectable-inputs.md)
+- [One text for a value, beside hashes of the earlier texts](one-text-for-a-value.md)
+- [A bank's rows are resolved from what each file stated](row-history.md)
 
 ## Scoring
 
@@ -120,6 +125,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [Following the ring](following-the-ring.md)
 - [The speed of `predict` and `bank export`](scoring-speed.md)
 - [The model card, and metrics at banks](model-card-and-bank-metrics.md)
+- [Flags that fail closed](failing-closed.md)
 
 ## Training speed
 
