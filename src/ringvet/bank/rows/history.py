@@ -173,10 +173,22 @@ def _annotate_index(index: pl.DataFrame, offset: int, batch: Batch | None) -> pl
 def resolve_versions(events: pl.DataFrame) -> pl.DataFrame:
     """Return the event with the current values of each row. Only force brings back old values."""
     rows = events.filter(IS_ROW)
-    if rows["key"].n_unique() == rows.height:
+    if (keys := _find_repeated_keys(rows)).is_empty():
         return rows
-    rows = rows.filter(pl.col("is_forced") | VERSION_HASH.is_first_distinct())
-    return rows.filter(KEY.is_last_distinct())
+    repeated = (
+        rows.select("key", "value_hash", "is_forced").with_row_index().filter(is_in(KEY, keys))
+    )
+    current = repeated.filter(pl.col("is_forced") | VERSION_HASH.is_first_distinct())
+    is_current = np.ones(rows.height, np.bool_)
+    is_current[repeated["index"].to_numpy()] = False
+    is_current[current.filter(KEY.is_last_distinct())["index"].to_numpy()] = True
+    return rows.filter(is_current)
+
+
+def _find_repeated_keys(events: pl.DataFrame) -> pl.Series:
+    """Most ids have one event, which needs no resolution. A sort is faster than a hash table."""
+    keys = np.sort(events["key"].to_numpy())
+    return pl.Series(keys[1:][keys[1:] == keys[:-1]])
 
 
 def select_applied_labels(events: pl.DataFrame) -> pl.DataFrame:
@@ -197,9 +209,9 @@ def resolve_rows(events: pl.DataFrame) -> pl.DataFrame:
 
     The added column has_imported_label is true if a file of labels has stated the current label.
     """
-    if events["key"].n_unique() == events.height:
+    if (keys := _find_repeated_keys(events)).is_empty():
         return events.filter(IS_ROW).with_columns(has_imported_label=False)
-    labels = select_applied_labels(events)
+    labels = select_applied_labels(events.filter(is_in(KEY, keys)))
     imported_hashes = labels.filter(~IS_ROW).select(LABEL_HASH).to_series()
     labels = labels.filter(KEY.is_last_distinct()).select(
         KEY, LABEL, label_revision="revision", has_imported_label=is_in(LABEL_HASH, imported_hashes)
@@ -207,9 +219,11 @@ def resolve_rows(events: pl.DataFrame) -> pl.DataFrame:
     return (
         resolve_versions(events)
         .filter(~is_in(KEY, events.filter(IS_DELETION)["key"]))
-        .drop("label")
         .join(labels, on="key", how="left", maintain_order="left")
-        .with_columns(revision=pl.max_horizontal("revision", "label_revision"))
+        .with_columns(
+            label=pl.coalesce("label_right", "label"),
+            revision=pl.max_horizontal("revision", "label_revision"),
+        )
         .select(*events.columns, pl.col("has_imported_label").fill_null(False))
     )
 
