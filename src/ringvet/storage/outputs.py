@@ -22,6 +22,7 @@ _STATE_PATTERNS = (
     *("charter.json", "backup.json", "manifest.json", "*.grant.json"),
     *("kit/*", "profiles/*.json", "privacy-budget/*", "accepted-data/*.bin", "accepted-data/*/*"),
     *("accepted-data/*/*/*", "manifest.bin", "manifest-copy.bin", "[0-9a-f]" * 32 + ".parquet"),
+    "erased-keys.bin",
     f"[0-9]*.{'[0-9a-f]' * 8}*.json",  # A profile in a bank's backup.
     *("witness.txt", "expert-source.txt", "trained-data.json", "extension.json"),
     *("member/wal/*", "member/snap/*", "[0-9a-f]" * 64),
