@@ -24,6 +24,9 @@
 
 **A mistake that the model found.** The first version ordered added values by a helper column with an empty name, which polars renames. Values were then assigned to the wrong rows.
 
+**What a tester found in the first version.** Unread columns were hashed as written, so `12,5` and 12.5 made a Parquet copy a second chargeback. They are now normalized.
+A restore trusted decisions that the backup had made beside a damaged batch. Backfills that 0.5.0 had merged into a batch were applied again after a restore, so their digests are now kept.
+
 **0.5.0 and this release on one store.** This release wrote a store with repeats, ignored labels, a withdrawn deletion and expired rows. 0.5.0 read the same rows from it, and then
 withdrew, labelled, deleted and restored. This release read the same rows again. When 0.5.0 writes the manifest, it drops the new fields, and their defaults apply. It reads by its
 own rules, so it does not see a label that a file of rows brought back, or added values from a later file.

@@ -4,9 +4,10 @@
 
 **Cause.** The reserved time was found through the file's status, and a restore dropped it.
 
-**Fix.** It belongs to the path until that path is imported, is also found by the file's digest, and survives a restore. See
+**Fix.** It is also found by the digest of the file's bytes or, for a held file, of its content, and survives a restore. A first fix kept it for the path, and a tester showed
+that a wholly different file then took it. See
 [row-history.md](../row-history.md).
 
 **Tests.** `test_held_file_keeps_its_position`.
 
-**Cost.** Another file that replaces a failed one under the same name takes its position.
+**Cost.** None.

@@ -222,8 +222,9 @@ class SequenceRunner:
             assert is_successful, "command: the confirmed import failed"
         self.model = model
         self.history.append(operation)
+        had_damage = bool(self.damaged_stems)
         self.compare_rows()
-        if not self.damaged_stems and not stem:
+        if not had_damage:
             self.compare_output(operation, outcome, before, output, expired_ids)
 
     def compare_output(self, operation, outcome, before, output, expired_ids):
@@ -430,6 +431,8 @@ class SequenceRunner:
         self.finish_held_import(model)
 
     def delete_rows(self):
+        operations = [item for item in self.model.operations.values() if item.table.kind == "rows"]
+        require_state(not all(item.withdrawal_position for item in operations))
         records = self.choose_changed_records()
         records += self.choose_overlap(["labels"]) if self.random.random() < 0.3 else []
         operation = self.create_operation(self.create_table("deletion", records))

@@ -1,5 +1,7 @@
 """Which labels and values of a file apply, and how the others are reported."""
 
+from datetime import date
+
 import polars as pl
 import pytest
 
@@ -73,6 +75,29 @@ def test_equal_columns_in_another_format_and_order_are_a_redelivery_and_are_repo
 
     assert (result.is_redelivery, result.ignored_count, list_fraud_letters(bank)) == (True, 2, "")
     assert "2 labels are ignored" in list_notices(bank)[0]
+
+
+@pytest.mark.parametrize(
+    ("text", "value"),
+    [
+        ("12,50", 12.5),
+        ("NULL", None),
+        ("", float("nan")),
+        ("1", True),
+        ("25/03/2026", date(2026, 3, 25)),
+        ("03/25/2026", date(2026, 3, 25)),
+        ("1e-05", 1e-5),
+        ("7", 7.0),
+        ("a  ", "a"),
+    ],
+)
+def test_unread_value_is_the_same_as_text_and_as_a_typed_value(bank, text, value):
+    labels = ROWS.head(1).select("id", fraud=1)
+    bank.import_rows(labels.with_columns(note=pl.lit(text)), "labels")
+
+    path = bank.write_file(labels.with_columns(note=pl.lit(value)), ".parquet")
+
+    assert bank.import_rows(path, "labels").is_redelivery
 
 
 def test_forced_import_clears_the_notice(bank):

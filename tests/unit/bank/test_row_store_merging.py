@@ -9,6 +9,7 @@ from ringvet.bank.rows.batch_files import get_file_path
 from ringvet.bank.rows.manifest import get_row_directory, load_manifest
 from ringvet.bank.rows.requests import DataHeldError
 from ringvet.bank.rows.store_backup import copy_stored_rows, restore_stored_rows
+from ringvet.data.errors import DataError
 from ringvet.data.schema import NumericColumn
 from ringvet.data.schema_growth import grow_schema
 from tests.support.bank_rows import SCHEMA, StoredBank, describe_rows, generate_days
@@ -163,6 +164,40 @@ def test_overlapping_list_is_decided_again_once_the_reversal_is_back(bank, remed
     assert bank.list_rows() == describe_rows(rows[:1], rows[1:6].with_columns(fraud=1), rows[6:])
 
 
+@ORDERS
+def test_list_that_arrived_during_damage_is_decided_again_in_any_order(bank, names):
+    bank.import_rows(DAY.with_columns(fraud=1))
+    bank.import_labels(DAY[:1], 0)
+    create_backup(bank, "older")
+    damage_batch(bank, 0)
+    bank.import_labels(DAY[:5], 1)
+    copy_stored_rows(bank.config.state_directory, bank.directory / "newer")
+    lose_disk(bank)
+
+    for name in names:
+        restore_stored_rows(bank.config, bank.schema, bank.directory / name)
+
+    assert bank.list_rows()[0][4] == 0
+
+
+@pytest.mark.parametrize("is_same_file", [False, True])
+def test_only_the_same_file_has_the_position_of_an_invalid_one(bank, is_same_file):
+    bank.import_rows(DAY.with_columns(fraud=None))
+    bank.update_config(labels_path=bank.write_file(DAY[:1].select("id", fraud=pl.lit("maybe"))))
+    with pytest.raises(DataError):
+        bank.import_configured_files()
+    bank.import_labels(DAY[:1], 1)
+
+    if is_same_file:
+        options = {"fraud_values": ("sure",), "legitimate_values": ("maybe",)}
+        bank.update_config(input=bank.config.input.model_copy(update=options))
+    else:
+        bank.write_file(DAY[:1].select("id", fraud=0)).replace(bank.config.labels_path)
+    bank.import_configured_files()
+
+    assert bank.list_rows()[0][4] == is_same_file
+
+
 def test_repaired_batch_stays_forced(bank):
     bank.import_rows(DAY)
     bank.import_rows(DAY[:5].with_columns(FRAUD ^ 1))
@@ -197,7 +232,7 @@ def test_held_file_keeps_its_position(bank, event):
         bank.import_configured_files()
 
     if event == "redelivery":
-        bank.write_file(held).replace(path)
+        bank.write_file(held.reverse()).replace(path)
     elif event == "restore":
         restore_backups(bank)
     else:

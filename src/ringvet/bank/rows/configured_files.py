@@ -9,7 +9,7 @@ from typing import Any
 from ringvet.bank.rows.accepted_copy import remove_accepted_copy
 from ringvet.bank.rows.batch_files import is_file_intact
 from ringvet.bank.rows.clock import has_time_column
-from ringvet.bank.rows.importing import import_file
+from ringvet.bank.rows.importing import compute_request_digest, import_file
 from ringvet.bank.rows.manifest import Manifest, SourceState, get_row_directory, load_manifest
 from ringvet.bank.rows.migration import migrate_accepted_copy
 from ringvet.bank.rows.requests import DataHeldError, ImportRequest, ImportResult
@@ -134,12 +134,33 @@ def _import_files(
         store.update_manifest(sources=states)
 
     def find_arrival_time(file: ConfiguredFile) -> int | None:
+        """If the file was replaced since, import_file finds the time by its content."""
         state = store.manifest.sources.get(file.path_key)
-        return state.arrival_unix_nanoseconds if state else None
+        is_current = state and state.status_key in (file.status_key, _UNSETTLED_STATUS_KEY)
+        return state.arrival_unix_nanoseconds if state and is_current else None
+
+    def record_error(file: ConfiguredFile, error: Exception) -> None:
+        states, digest, time = store.manifest.sources, None, find_arrival_time(file)
+        if isinstance(error, DataHeldError):
+            digest, time = error.batch.source_digest, error.request.arrival_unix_nanoseconds
+        else:
+            with suppress(DataError, OSError):
+                digest = compute_request_digest(store, file.request)
+            if (state := states.get(file.path_key)) and digest in (None, state.source_digest):
+                time = state.arrival_unix_nanoseconds
+        time = time or store.choose_import_time()
+        times = {item.arrival_unix_nanoseconds for item in states.values()}
+        held = {key: item for key, item in store.manifest.held_digests.items() if key in times}
+        if isinstance(error, DataHeldError):
+            held[time] = error.batch.content_digest
+        store.update_manifest(held_digests=held)
+        text = str(error).encode(errors="backslashreplace").decode()
+        set_state(file, error=text, source_digest=digest, arrival_unix_nanoseconds=time)
 
     def reserve_positions() -> None:
         for file in waiting_files:
-            if not find_arrival_time(file):
+            state = store.manifest.sources.get(file.path_key)
+            if not (state and state.arrival_unix_nanoseconds):
                 time = store.choose_import_time()
                 set_state(file, status_key=_UNSETTLED_STATUS_KEY, arrival_unix_nanoseconds=time)
 
@@ -163,12 +184,7 @@ def _import_files(
         except (RingvetError, OSError) as error:
             store.discard_changes()
             reserve_positions()
-            set_state(
-                file,
-                error=str(error).encode(errors="backslashreplace").decode(),
-                source_digest=error.source_digest if isinstance(error, DataHeldError) else None,
-                arrival_unix_nanoseconds=arrival_time or store.choose_import_time(),
-            )
+            record_error(file, error)
             with suppress(RingvetError, OSError):  # The disk may be full.
                 store.commit()
             on_error(error)

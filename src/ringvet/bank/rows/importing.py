@@ -28,8 +28,7 @@ def import_file(store: RowStore, request: ImportRequest) -> ImportResult:
     if not request.is_configured or request.kind == "labels" or store.manifest.has_ids:
         require_id_columns(request.options, str(path))
     with convert_unexpected_errors(path):
-        names = [*store.schema.source_names, store.schema.label, *request.options.id_columns]
-        status, source_digest = get_input_status(path), compute_input_digest(path, names)
+        status, source_digest = get_input_status(path), compute_request_digest(store, request)
         matches = [
             item for item in _list_batches(store, request) if item.source_digest == source_digest
         ]
@@ -46,6 +45,11 @@ def import_file(store: RowStore, request: ImportRequest) -> ImportResult:
     name = get_source_name(path)
     store.record_notice(name, source_digest, result.notices)
     return replace(result, source_name=name)
+
+
+def compute_request_digest(store: RowStore, request: ImportRequest) -> str:
+    names = [*store.schema.source_names, store.schema.label, *request.options.id_columns]
+    return compute_input_digest(request.path, names)
 
 
 def _list_batches(store: RowStore, request: ImportRequest) -> list[Batch]:
@@ -80,8 +84,12 @@ def _import_parsed_file(
         if earlier and is_same and earlier.added_digest == batch.added_digest:
             return ImportResult(earlier, is_redelivery=True)
         return replace_rows(store, request, batch, parsed, earlier)
+    is_merged = batch.source_digest in store.manifest.merged_digests
     matches = matches or [
-        item for item in _list_batches(store, request) if item.has_same_content(batch)
+        item
+        for item in _list_batches(store, request)
+        if item.has_same_content(batch)
+        or (is_merged and not item.table_digest and item.content_digest == batch.content_digest)
     ]
     if not matches:
         return append_batch(store, _reserve_position(store, request, batch), batch, parsed, None)
@@ -94,12 +102,14 @@ def _import_parsed_file(
 
 
 def _reserve_position(store: RowStore, request: ImportRequest, batch: Batch) -> ImportRequest:
-    """A held file keeps its position, even if it is renamed or a command imports it."""
+    """A held file keeps its position, even if it is written again or a command imports it."""
     states = store.manifest.sources.values()
     times = [
-        item.arrival_unix_nanoseconds
+        time
         for item in states
+        if (time := item.arrival_unix_nanoseconds)
         if item.source_digest == batch.source_digest
+        or store.manifest.held_digests.get(time) == batch.content_digest
     ]
     used_times = {item.import_unix_nanoseconds for item in store.manifest.batches}
     free_times = set(filter(None, [request.arrival_unix_nanoseconds, *times])) - used_times
@@ -155,7 +165,8 @@ def _report_redelivery(
     stored = [item for item in matches if not item.is_withdrawn]
     batch = store.manifest.batches[store.find_offset((stored or matches)[-1])]
     # A restore, an amendment or new options make the bank examine its imported files again.
-    is_examined_again = request.path.stat().st_ctime_ns <= batch.read_unix_nanoseconds
+    is_unchanged = request.path.stat().st_ctime_ns <= batch.read_unix_nanoseconds
+    is_examined_again = is_unchanged and get_source_name(request.path) == batch.source_name
     if not batch.has_ids or (request.is_configured and is_examined_again):
         return ImportResult(batch, is_redelivery=True)
     return describe_redelivery(store, batch)

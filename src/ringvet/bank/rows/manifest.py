@@ -122,7 +122,7 @@ class SourceState(Document):
     error: str | None = None
     source_digest: Digest | None = None
     arrival_unix_nanoseconds: int | None = None
-    """The import time that is reserved for the path until a file with that path is imported."""
+    """The import time that is reserved for the path until its file is imported or replaced."""
 
 
 class ImportNotice(Document):
@@ -140,6 +140,10 @@ class ManifestExtension(Document):
     erasure_unix_nanoseconds: int = 0
     """The latest time in the erased keys."""
     notices: tuple[ImportNotice, ...] = ()
+    held_digests: dict[int, Digest] = Field(default_factory=dict)
+    """The content_digest of each held file, by the import time that is reserved for it."""
+    merged_digests: tuple[Digest, ...] = ()
+    """The files that 0.5.0 imported without a batch, after it had merged their added values."""
 
 
 class Manifest(ManifestExtension):
@@ -240,6 +244,10 @@ def _extend_manifest(header: Manifest, content: bytes | None) -> Manifest:
         extension, batch_extensions = _EXTENSIONS.validate_json(content)
         fields, updates = dict(extension), list(map(dict, batch_extensions))
     else:
+        digests = {item.source_digest for item in header.sources.values()}
+        digests -= {item.source_digest for item in header.batches}
+        failed_digests = {item.source_digest for item in header.sources.values() if item.error}
+        fields = {"merged_digests": tuple(sorted(filter(None, digests - failed_digests)))}
         # This orders different batches by their import, and copies of one by their revision.
         updates = [
             {"read_unix_nanoseconds": item.import_unix_nanoseconds + item.revision - item.number}

@@ -29,7 +29,9 @@ def delete_rows(store: RowStore, path: Path) -> ImportResult:
     options = store.config.input
     require_id_columns(options, str(path))
     manifest = store.manifest
-    if not manifest.batches or not all(item.has_ids for item in manifest.list_batches("rows")):
+    # Without a record of rows, the store may be new, and lack the ids' spelling until a restore.
+    has_had_rows = any(item.kind == "rows" for item in manifest.batches)
+    if not has_had_rows or not all(item.has_ids for item in manifest.list_batches("rows")):
         raise StoreError(
             "the bank has no rows, or rows without ids, which cannot be found. Import them with "
             "id_columns first."

@@ -16,11 +16,11 @@ class DataHeldError(DataError):
     """A valid file differs from the stored rows in a way that requires confirmation."""
 
     def __init__(
-        self, path: Path, reasons: Sequence[str], command: str, source_digest: str
+        self, request: "ImportRequest", batch: Batch, reasons: Sequence[str], command: str
     ) -> None:
-        self.source_digest = source_digest
+        self.request, self.batch = request, batch
         super().__init__(
-            f"{path} is held, and does not change the bank's rows and models: "
+            f"{request.path} is held, and does not change the bank's rows and models: "
             f"{'; '.join(reasons)}. Correct the file, or run `ringvet bank {command}` if the "
             "change is intended."
         )
@@ -43,7 +43,7 @@ class ImportRequest:
         if reasons and not self.is_confirmed:
             command = "import" if self.kind == "rows" else "import-labels"
             command = "confirm-data" if self.is_configured else f"{command} --confirm FILE"
-            raise DataHeldError(self.path, reasons, command, batch.source_digest)
+            raise DataHeldError(self, batch, reasons, command)
 
 
 @dataclass(frozen=True)

@@ -78,7 +78,9 @@ def restore_stored_rows(
         own, copied = _select_batches(store.manifest, backup)
         damaged = store.history.damaged_batches
         own_files = [None if batch in damaged else _identify_files(batch) for batch in own]
-        for digest in dict.fromkeys(digest for batch in copied for digest in batch.file_digests):
+        digests = dict.fromkeys(digest for batch in copied for digest in batch.file_digests)
+        lost_digests = {digest for digest in digests if not is_file_intact(source, digest)}
+        for digest in digests:
             is_stored = is_file_intact(store.directory, digest)
             if not (is_stored or _copy_file(source, store.directory, digest)):
                 damaged_names.append(str(get_file_path(Path(ROW_DIRECTORY), digest)))
@@ -94,8 +96,13 @@ def restore_stored_rows(
         )
         if copied:
             store.replace_batches(batches, backup)
+            merged_digests = {*store.manifest.merged_digests, *backup.merged_digests}
+            store.update_manifest(merged_digests=tuple(sorted(merged_digests)))
             # One side has decided the batches with which it starts from the same earlier batches.
-            copied_files = list(map(_identify_files, copied))
+            copied_files = [
+                _identify_files(item) if lost_digests.isdisjoint(item.file_digests) else None
+                for item in copied
+            ]
             start = max(_count_equal_items(files, item) for item in (own_files, copied_files))
             removed = [item for item in (*own, *copied) if _identify_files(item) not in files]
             removed = [item for item in removed if item.has_ids and item.kind != "deletion"]
@@ -160,7 +167,10 @@ def _merge_readings(store: RowStore, own: Sequence[Batch], copied: Sequence[Batc
 
 def _is_repeated_import(earlier: Batch, batch: Batch) -> bool:
     is_comparable = batch.kind == earlier.kind != "deletion" and batch.has_ids and earlier.has_ids
-    is_same = batch.source_digest == earlier.source_digest or batch.has_same_content(earlier)
+    is_same = batch.has_same_content(earlier)
+    if batch.kind == "labels" and bool(batch.table_digest) != bool(earlier.table_digest):
+        is_same &= batch.is_withdrawn or earlier.is_withdrawn  # It may be a second chargeback.
+    is_same |= batch.source_digest == earlier.source_digest
     return is_comparable and is_same and not batch.is_forced
 
 
@@ -181,7 +191,9 @@ def _merge_batches(store: RowStore, first: Batch, second: Batch) -> Batch:
 
     # max keeps the first of equal items.
     chosen = latest = max(first, second, key=lambda batch: batch.read_unix_nanoseconds)
-    if first.content_digest == second.content_digest or first.has_same_content(second):
+    # With equal options, only the spelling in which a store has found the ids can differ.
+    is_same = first.input == second.input and not is_same_import
+    if is_same or first.content_digest == second.content_digest or first.has_same_content(second):
         chosen = max(first, second, key=rank_reading)
     names = ["number", "import_unix_nanoseconds", "is_forced"]
     if not has_time_column(store.schema):

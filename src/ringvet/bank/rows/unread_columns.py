@@ -10,7 +10,7 @@ import polars as pl
 from ringvet.data.canonical_text import CANONICAL_SCHEMA_VERSION, canonicalize_column
 from ringvet.data.errors import DataError
 from ringvet.data.file_lists import list_tables
-from ringvet.data.names import normalize_name
+from ringvet.data.names import BOOLEAN_SPELLINGS, MISSING_SPELLINGS, normalize_name
 from ringvet.data.options import InputOptions
 from ringvet.data.tables import open_table
 from ringvet.protocol.document import compute_digest, encode_json
@@ -42,10 +42,24 @@ def digest_other_columns(path: Path, options: InputOptions, read_names: Sequence
     return compute_digest(encode_json({key: value for key, value in sums.items() if value}))
 
 
+def _normalize_texts(column: pl.Series) -> pl.Series:
+    """Return the values that are not missing, in a text that the usual formats have in common."""
+    texts = column.cast(pl.String).drop_nulls().str.strip_chars().str.to_lowercase()
+    texts = texts.filter(~texts.is_in(list(MISSING_SPELLINGS)))
+    texts = texts.replace({text: f"{value:.0f}" for text, value in BOOLEAN_SPELLINGS.items()})
+    texts = texts.str.replace(r"^(-?\d+),(\d+)$", "${1}.${2}")
+    is_month_first = texts.str.contains(r"^\d\d[/.-](?:1[3-9]|[23]\d)[/.-]\d{4}").any()
+    date = "${3}-${1}-${2}" if is_month_first else "${3}-${2}-${1}"
+    texts = texts.str.replace(r"^(\d\d)[/.-](\d\d)[/.-](\d{4})\b", date).str.to_uppercase()
+    is_float = texts.str.contains(r"^-?\d+(?:\.\d+(?:E[+-]?\d+)?|E[+-]\d+)$")
+    numbers = texts.filter(is_float).cast(pl.Float64).cast(pl.String).str.strip_suffix(".0")
+    others = canonicalize_column(texts.filter(~is_float))
+    return pl.concat([numbers, others])
+
+
 def _sum_hashes(column: pl.Series) -> int:
     """The hash is stored, so it cannot be that of polars, which may change with its version."""
-    texts = canonicalize_column(column, strips_zeros=True).drop_nulls()
-    texts = texts.filter(texts != "").str.to_lowercase()  # Programs write true, True or TRUE.
+    texts = _normalize_texts(column)
     if texts.is_empty():
         return 0
     lengths = texts.str.len_bytes().to_numpy().astype(np.int64)
