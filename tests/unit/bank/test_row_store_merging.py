@@ -209,6 +209,17 @@ def test_repaired_batch_stays_forced(bank):
     assert bank.list_rows() == describe_rows(DAY)
 
 
+def test_forced_file_repairs_the_batch_of_its_content_in_another_format(bank):
+    bank.import_rows(bank.write_file(DAY, ".parquet"))
+    bank.import_rows(NEXT_DAY)
+    bank.import_rows(path := bank.write_file(DAY.reverse()), is_forced=True)
+    damage_batch(bank, 0)
+
+    bank.import_rows(path)
+
+    assert not bank.load_rows().history.damaged_batches
+
+
 def test_repair_is_held_while_a_deletion_is_damaged(bank):
     bank.import_rows(DAY)
     bank.delete_rows(DAY[:5])

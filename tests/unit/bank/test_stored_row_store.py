@@ -78,6 +78,15 @@ def test_withdrawal_keeps_the_rows_that_a_stored_batch_repeats(bank):
     assert_rows_are_unchanged(bank)
 
 
+def test_restore_keeps_a_second_chargeback_that_was_imported_before_it(bank):
+    shutil.rmtree(bank.config.state_directory)
+    bank.import_rows(ROWS[6:12].select("id", fraud=1, day=2), "labels")
+
+    restore_stored_rows(bank.config, bank.schema, bank.directory / "stored/newer")
+
+    assert bank.load_rows().manifest.batches[-1].table_digest is not None
+
+
 def test_changes_keep_the_fields_and_columns_that_the_release_accepts(bank):
     directory = get_row_directory(bank.config.state_directory)
     expected = describe_format(directory)

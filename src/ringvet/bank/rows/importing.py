@@ -29,9 +29,7 @@ def import_file(store: RowStore, request: ImportRequest) -> ImportResult:
         require_id_columns(request.options, str(path))
     with convert_unexpected_errors(path):
         status, source_digest = get_input_status(path), compute_request_digest(store, request)
-        matches = [
-            item for item in _list_batches(store, request) if item.source_digest == source_digest
-        ]
+        matches = _list_source_matches(store, request, source_digest)
         if matches and not any(_may_differ(store, request, item) for item in matches):
             result = _report_redelivery(store, request, matches)
         else:
@@ -57,6 +55,13 @@ def _list_batches(store: RowStore, request: ImportRequest) -> list[Batch]:
     key = (request.kind, bool(request.options.id_columns))
     batches = () if request.is_forced else store.manifest.batches
     return [batch for batch in batches if (batch.kind, batch.has_ids) == key]
+
+
+def _list_source_matches(store: RowStore, request: ImportRequest, digest: str) -> list[Batch]:
+    """Return the batches of the file with digest, and the others that have their content."""
+    batches = _list_batches(store, request)
+    tables = {item.table_digest for item in batches if item.source_digest == digest} - {None}
+    return [item for item in batches if item.source_digest == digest or item.table_digest in tables]
 
 
 def _may_differ(store: RowStore, request: ImportRequest, earlier: Batch) -> bool:
@@ -127,6 +132,8 @@ def _read_again(
         batch.source_digest == earlier.source_digest,
         store.is_batch_intact(earlier),
     )
+    if not is_same_file and earlier.table_digest not in (None, batch.table_digest):
+        return None
     has_other_options = is_same_file and batch.input != earlier.input
     has_other_values = batch.added_digest not in (None, earlier.added_digest)
     is_fill = is_intact and has_other_values and _lacks_columns(store, earlier)
