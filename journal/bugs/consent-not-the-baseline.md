@@ -14,7 +14,8 @@ The result depended on which amendments the process had seen. Without the file i
 
 **Fix.** `bank/consent.py` derives the settings in one function. The newest consent is the baseline. Its amendment's own terms count only if the chain of enacted amendments has it.
 Each later amendment can only lower a term. The file is a cache with a position, so only newer entries are read. `bank backup` copies it, for a lost key or a forced recovery.
-A bank with neither file nor consent declines split turns, until it consents, if the ring has ever had local ones. Its other values are the charter's, which it accepted by enrolling.
+A bank declines split turns, until it consents, if the ring has had local ones since its file or its consent. At first that applied only without a file,
+and an independent test showed the leak with an older backup after a key rotation (`ledger-old-backup-resumes-split-turns`). With a lost key, its other values are the backup's or the charter's, both of which it had accepted.
 
 The first version gave such a bank each shared key's value before its last change, so that it would decline. An independent test of the core (`core-joined-bank-inherits-split-consent`)
 showed that a bank which joined a ring with a local charter thus held "split", and took split turns once the ring returned to them.

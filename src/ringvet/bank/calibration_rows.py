@@ -19,7 +19,8 @@ period in which it has values."""
 TRAFFIC_ROW_COUNT = 2048
 """The newest rows, which show how often the rows to be scored have a value."""
 MIN_LEVEL_ROW_COUNT = 10
-"""An added level that is in fewer of those rows does not delay the others of its column."""
+"""An added level that is in fewer of those rows does not delay the others of its column. An added
+column that is in fewer is not read, since its values may be only those of investigated cases."""
 _CHUNK_ROW_COUNT = 65_536
 
 
@@ -74,10 +75,15 @@ def _iterate_value_masks(
     column: Column, values: NDArray[np.float32], traffic: NDArray[np.float32]
 ) -> Iterator[tuple[NDArray[np.bool_], NDArray[np.bool_]]]:
     """Yield which of values and of traffic are not missing, and which are each added level."""
+    has_value, traffic_has_value = (
+        item != MISSING_INDEX if column.kind == "categorical" else ~np.isnan(item)
+        for item in (values, traffic)
+    )
+    is_added_level = column.kind == "categorical" and bool(column.extends)
+    is_in_traffic = is_added_level or traffic_has_value.sum() >= MIN_LEVEL_ROW_COUNT
+    yield has_value & is_in_traffic, traffic_has_value
     if column.kind != "categorical":
-        yield ~np.isnan(values), ~np.isnan(traffic)
         return
-    yield values != MISSING_INDEX, traffic != MISSING_INDEX
     for level in range(FIRST_LEVEL_INDEX, column.index_count) if column.extends else ():
         if (traffic == level).sum() >= MIN_LEVEL_ROW_COUNT:
             yield values == level, traffic == level

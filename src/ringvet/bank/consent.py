@@ -118,8 +118,7 @@ def adopt_settings(
         if key in terms and not KEY_RULES[key].is_revealing(*map(json.loads, (terms[key], value))):
             terms[key] = value
     ring = LearningSettings.model_validate_json(state.settings)
-    has_only_charter = not (history.terms or adopted.enacted_id)
-    if has_only_charter and ring.turn_kind == "split" and _LOCAL_TURNS in changes:
+    if ring.turn_kind == "split" and _LOCAL_TURNS in changes:
         # The bank may have consented to local turns with a key that it has lost.
         terms |= [_LOCAL_TURNS]
     return AdoptedSettings.create(

@@ -155,6 +155,19 @@ def test_lost_disk_does_not_resume_the_split_turns_that_the_bank_refused(bank, i
     assert bank.start().turn_kind == "local"
 
 
+def test_older_backup_does_not_resume_split_turns_after_a_key_rotation(bank, tmp_path):
+    bank.enact({"training.damping": 0.5})
+    bank.start()
+    create_bank_backup(bank.stored_config, tmp_path / "backup")
+    refuse_return_to_split_turns(bank)
+    bank.lose_disk()
+    drop_consent(bank.ring.state, BANK)
+
+    restore_end_layers(bank.stored_config, tmp_path / "backup")
+
+    assert bank.start().turn_kind == "local"
+
+
 @pytest.mark.parametrize("key", ["turn_kind", "training.batch_row_count"])
 def test_bank_that_joins_late_takes_no_value_from_the_history(bank, key):
     charter = SETTINGS.model_copy(update={"turn_kind": "local"})
