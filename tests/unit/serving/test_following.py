@@ -63,6 +63,7 @@ def driver(plan_file, monkeypatch):
     def load_source(source, *_):
         name = source.directory.name
         scorer = SimpleNamespace(model_id=name, model=SimpleNamespace(describe_parts=str))
+        scorer.is_threshold_calibrated = name != "newer"
         return LoadedModel(source, scorer, None, bool(RELEASE_KEYS[name]), RELEASE_KEYS[name])
 
     def publish(model="whole", fallback="fallback", **fields):
@@ -75,10 +76,11 @@ def driver(plan_file, monkeypatch):
         return switch.select_model().get_scorer().model_id
 
     monkeypatch.setattr(switch_module, "load_source", load_source)
-    switch = ModelSwitch(plan_file, 0.01, lambda *_: None)
+    events = []
+    switch = ModelSwitch(plan_file, 0.01, lambda *event: events.append(event))
     publish()
     switch.load_planned_models()
-    return SimpleNamespace(switch=switch, publish=publish, get_model_id=get_model_id)
+    return SimpleNamespace(switch=switch, publish=publish, get_model_id=get_model_id, events=events)
 
 
 def test_flagged_release_is_replaced_by_the_fallback_without_the_loader(driver):
@@ -162,6 +164,15 @@ def test_age_counts_from_the_start_of_an_export_that_was_never_confirmed(driver)
     assert driver.get_model_id(69) == "whole"
     with pytest.raises(NoModelError):
         driver.get_model_id(71)
+
+
+def test_uncalibrated_threshold_is_reported_once_for_each_model(driver):
+    driver.publish("newer")
+    for _ in range(2):
+        driver.switch.load_planned_models()
+
+    reports = [fields for event, fields in driver.events if event == "threshold_uncalibrated"]
+    assert [fields["model_id"] for fields in reports] == ["newer"]
 
 
 def test_plan_without_any_model_leaves_the_fallback_loaded(driver):

@@ -24,6 +24,7 @@ from ringvet.serving.following.switch import (
     ModelSwitch,
     NoModelError,
     Selection,
+    get_event_level,
 )
 from ringvet.serving.scorer import Row, Scorer, ScoreResult
 
@@ -145,8 +146,7 @@ def _stop_following(switch: ModelSwitch, follower: FollowerProcesses) -> None:
 
 
 def _log_event(event: str, fields: dict[str, str]) -> None:
-    level = logging.ERROR if "error" in fields else logging.INFO
-    level = logging.WARNING if event == "experts_excluded" else level
+    level = get_event_level(event, fields)
     log, arguments = logging.getLogger("ringvet").log, (level, "%s %s", event, fields)
     with suppress(RuntimeError):  # The application's handler may block, as on a hung disk.
         threading.Thread(target=log, args=arguments, daemon=True).start()

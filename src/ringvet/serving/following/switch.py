@@ -1,5 +1,6 @@
 """Holds the scorers that a ServingPlan names, and picks the one that may score now."""
 
+import logging
 import math
 import operator
 import threading
@@ -9,6 +10,7 @@ from typing import NamedTuple
 
 from ringvet.errors import RingvetError
 from ringvet.model.export import load_model
+from ringvet.model.inference.alerts import UNCALIBRATED_WARNING
 from ringvet.serving.flags import get_shared_parts
 from ringvet.serving.following.images import ImageStore
 from ringvet.serving.following.plan import (
@@ -31,6 +33,12 @@ SILENCE_PROBLEM = (
 )
 
 EventReporter = Callable[[str, dict[str, str]], None]
+
+
+def get_event_level(event: str, fields: dict[str, str]) -> int:
+    if "error" in fields:
+        return logging.ERROR
+    return logging.WARNING if "warning" in fields or event == "experts_excluded" else logging.INFO
 
 
 class NoModelError(RingvetError):
@@ -219,6 +227,9 @@ class ModelSwitch:
         scorer = loaded.scorer
         fields = {"model_id": scorer.model_id, "parts": scorer.model.describe_parts()}
         self._report_event("model_loaded", fields)
+        if not scorer.is_threshold_calibrated:
+            fields = {"model_id": scorer.model_id, "warning": UNCALIBRATED_WARNING}
+            self._report_event("threshold_uncalibrated", fields)
         return loaded
 
     def _load_continuously(self) -> None:

@@ -21,7 +21,7 @@ import uvicorn
 from ringvet.logs import log_in_background
 from ringvet.serving.following.images import ImageStore
 from ringvet.serving.following.plan import PlanFile, read_clock
-from ringvet.serving.following.switch import REFRESH_INTERVAL_SECONDS, ModelSwitch
+from ringvet.serving.following.switch import REFRESH_INTERVAL_SECONDS, ModelSwitch, get_event_level
 from ringvet.serving.server.accepting import BalancedServer
 from ringvet.serving.server.app import ScoringApp
 from ringvet.serving.server.http_protocol import BoundedHttpProtocol
@@ -83,7 +83,7 @@ def _run_role(setup: ChildSetup) -> None:
 
 
 def _log_event(event: str, fields: dict[str, str]) -> None:
-    (logger.error if "error" in fields else logger.info)(event, **fields)
+    logger.log(get_event_level(event, fields), event, **fields)
 
 
 def _serve_requests(
