@@ -13,7 +13,7 @@ from ringvet.consortium.connection import create_client
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.protocol.commands import FlagCheckpoint, PauseRing, ResumeRing
-from ringvet.protocol.records import AttemptKind, RefusalReason
+from ringvet.protocol.records import LEDGER_VERSION, AttemptKind, RefusalReason
 from ringvet.protocol.statements import Assessment
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.transport import ring_pb2 as messages
@@ -224,7 +224,9 @@ def test_forged_and_huge_witnesses_neither_pause_the_ring_nor_exhaust_memory(clu
         async with create_client(cluster.bank_configs[SCRIPTED_BANK]) as client:
 
             async def send_hello(data):
-                request = messages.FollowRequest(hello=messages.Hello(witnessed_entry=data))
+                request = messages.FollowRequest(
+                    hello=messages.Hello(ledger_version=LEDGER_VERSION, witnessed_entry=data)
+                )
                 return await client.get_stub(REPLICA).Follow([request]).code()
 
             for forgery in forgeries:
@@ -341,7 +343,7 @@ def test_floods_of_reconnections_heartbeats_objections_and_downloads_are_limited
         tip = bank.view.state.tip
         objection = bank.create_verdict(tip, Assessment(passed=False, score=9)).to_bytes()
         hello = [
-            messages.FollowRequest(hello=messages.Hello()),
+            messages.FollowRequest(hello=messages.Hello(ledger_version=LEDGER_VERSION)),
             messages.FollowRequest(ready_row_count=1),
         ]
         floods = [

@@ -9,6 +9,7 @@ import grpc
 import pytest
 
 from ringvet.protocol.commands import SetMemberStatus
+from ringvet.protocol.records import LEDGER_VERSION
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.access import PeerLimits
@@ -32,7 +33,7 @@ M_ARENA_MAX = -8
 LARGE_REQUEST = messages.Json(data=bytes(16_000_000)).SerializeToString()
 EMPTY_DIGESTS = b"\x0a\x00" * 8_000_000
 HELLO = [
-    messages.FollowRequest(hello=messages.Hello()).SerializeToString(),
+    messages.FollowRequest(hello=messages.Hello(ledger_version=LEDGER_VERSION)).SerializeToString(),
     messages.FollowRequest(ready_row_count=1).SerializeToString(),
 ]
 

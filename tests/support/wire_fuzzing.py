@@ -11,6 +11,7 @@ from ringvet.protocol.command_effects import ActionRequest
 from ringvet.protocol.commands import Command, FlagCheckpoint, ResumeRing
 from ringvet.protocol.experts.documents import ExpertReceipt, ExpertSubmission, ExpertVerdict
 from ringvet.protocol.flag_targets import FlagTargetQuery
+from ringvet.protocol.records import LEDGER_VERSION
 from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.channels import create_channel
 from ringvet.transport.credentials import Credentials
@@ -70,7 +71,9 @@ async def create_request_samples(bank, operator):
     entry = (await operator.read_entries(state.tip.id))[0]
     verdict = messages.Json(data=bank.create_verdict(state.tip, PASSING).to_bytes())
     command = Command.create(bank.credentials, state.run_id, command_id="1", action=ResumeRing())
-    hello = messages.FollowRequest(hello=messages.Hello(witnessed_entry=entry.to_bytes()))
+    hello = messages.FollowRequest(
+        hello=messages.Hello(ledger_version=LEDGER_VERSION, witnessed_entry=entry.to_bytes())
+    )
     digest, signer = state.tip.digest, bank.credentials
     submission = ExpertSubmission.create(
         signer, state.run_id, generation=1, digest=digest, byte_count=1
