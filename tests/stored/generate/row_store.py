@@ -33,7 +33,10 @@ def write_archive(directory: Path, output_directory: Path) -> None:
     bank.withdraw_batch(bank.import_rows(generate_days(5, rows_per_day=10)).batch.number)
     columns = (*SCHEMA.columns, NumericColumn(name="risk"))
     bank.schema = grow_schema(SCHEMA, SCHEMA.model_copy(update={"columns": columns}))
-    bank.import_rows(rows.with_columns(risk=amount * 2))
+    bank.config.data_path.mkdir()
+    for factor in (1, 2, 3):  # The later files only replace the added values, and get no batch.
+        rows.with_columns(risk=amount * factor).write_csv(bank.config.data_path / f"{factor}.csv")
+    bank.import_configured_files()
     copy_stored_rows(bank.config.state_directory, directory / "newer")
     stored = bank.load_rows()
     index = stored.index.select("key", "label", "value_hash", "split_hash", "unix_seconds")
@@ -42,7 +45,7 @@ def write_archive(directory: Path, output_directory: Path) -> None:
     (directory / "data-key.txt").write_text(stored.data_key)
     with tarfile.open(output_directory / "row-store.tar.xz", "w:xz") as tar:
         tar.add(bank.config.kit_directory / SEED_FILE, SEED_FILE)
-        names = ("state/rows", "older", "newer", "expected.parquet", "data-key.txt")
+        names = ("state/rows", "older", "newer", "data", "expected.parquet", "data-key.txt")
         for path in (*(directory / name for name in names), *directory.glob("file-*")):
             tar.add(path, path.relative_to(directory))
 

@@ -107,3 +107,13 @@ def test_new_rows_with_wrong_dates_can_be_corrected_and_keep_their_labels(tmp_pa
     bank.import_rows(rows.with_columns(fraud=None))
 
     assert bank.list_rows() == describe_rows(DAY, rows)
+
+
+def test_few_cleared_alerts_of_a_young_bank_are_no_legitimate_class(tmp_path):
+    bank, rows = StoredBank(tmp_path), generate_days(0, 10)
+    bank.import_rows(rows.with_columns(fraud=None))
+    bank.import_labels(pl.concat([rows.filter(fraud=1), rows.filter(fraud=0)[:5]]), pl.col("fraud"))
+
+    dataset = bank.load_rows().create_dataset()
+
+    assert (dataset.fraud_count, dataset.legitimate_count) == (rows["fraud"].sum(), 0)

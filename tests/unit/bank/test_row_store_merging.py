@@ -1,6 +1,7 @@
 """A restore is the union of two histories, and a repair gives the history back."""
 
 import shutil
+import uuid
 
 import polars as pl
 import pytest
@@ -83,6 +84,21 @@ def test_restore_keeps_the_later_reading_of_a_file(bank, is_disk_lost):
     restore_backups(bank)
 
     assert bank.list_rows() == describe_rows(rows.head(5).with_columns(fraud=1), rows[5:])
+
+
+def test_restore_keeps_the_reading_that_found_its_ids_in_another_spelling(bank):
+    bank.schema = SCHEMA.model_copy(update={"version": 4})
+    ids = [str(uuid.uuid5(uuid.NAMESPACE_OID, item)) for item in DAY["id"]]
+    bank.import_rows(rows := DAY.with_columns(id=pl.Series(ids), fraud=0))
+    path = bank.write_file(rows[:5].select(pl.col("id").str.to_uppercase(), fraud=1))
+    bank.import_rows(path, "labels")
+    create_backup(bank)
+    lose_disk(bank)
+    bank.import_rows(path, "labels")
+
+    restore_backups(bank)
+
+    assert bank.list_rows() == describe_rows(rows[:5].with_columns(fraud=1), rows[5:])
 
 
 @ORDERS

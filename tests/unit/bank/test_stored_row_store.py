@@ -27,7 +27,7 @@ def bank(tmp_path):
     with tarfile.open(ARCHIVE_PATH) as tar:
         tar.extractall(directory, filter="tar")
     (bank.config.kit_directory / SEED_FILE).write_bytes((directory / SEED_FILE).read_bytes())
-    bank.update_config(state_directory=directory / "state")
+    bank.update_config(state_directory=directory / "state", data_path=directory / "data")
     columns = (*SCHEMA.columns, NumericColumn(name="risk"))
     bank.schema = grow_schema(SCHEMA, SCHEMA.model_copy(update={"columns": columns}))
     return bank
@@ -68,6 +68,7 @@ def test_backups_restore_in_any_order(bank, names, is_disk_lost):
 
     for name in names:
         restore_stored_rows(bank.config, bank.schema, bank.directory / "stored" / name)
+    assert all(result.is_redelivery for result in bank.import_configured_files())
 
     assert_rows_are_unchanged(bank)
 

@@ -98,7 +98,11 @@ class BankRows:
             settled = self.select_dataset(pl.col("is_settled"))
             is_suspect = mask_suspect_rows(self.encoded[indexes], settled, self.schema.level_counts)
             is_control[indexes[is_suspect]] = False
-        return self.select_dataset(~IS_PENDING | pl.Series(is_control))
+        dataset = self.select_dataset(~IS_PENDING | pl.Series(is_control))
+        has_pending_rows = self.index.select(IS_PENDING.any()).item()
+        if has_pending_rows and dataset.legitimate_count < dataset.fraud_count:
+            return self.select_dataset(IS_FRAUD)  # A few cleared alerts are no legitimate class.
+        return dataset
 
     def create_settled_dataset(self) -> Dataset:
         """Return the fraud rows, and the legitimate rows whose label is final."""
