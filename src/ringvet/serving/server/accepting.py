@@ -14,6 +14,8 @@ from ringvet.serving.server.http_protocol import REQUEST_TIMEOUT_SECONDS, Bounde
 
 DEFERRAL_SECONDS, ERROR_PAUSE_SECONDS, TLS_SHUTDOWN_TIMEOUT_SECONDS = 0.002, 0.1, 1.0
 HEARTBEAT_INTERVAL_SECONDS = 1.0
+SEND_TIMEOUT_SECONDS = 10.0
+"""The kernel aborts a connection whose client accepts no pending byte for this long."""
 TOLERATED_RATIO, FORCED_ACCEPT_COUNT = 1.1, 4
 
 
@@ -92,6 +94,8 @@ class BalancedServer(uvicorn.Server):
         tls_context = self.config.ssl
         with suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            milliseconds = round(SEND_TIMEOUT_SECONDS * 1000)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
             await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: BoundedHttpProtocol(self.config, self.server_state, self._count_refusal),
                 connection,

@@ -14,7 +14,7 @@ from uvicorn.server import ServerState
 from ringvet.serving.server.messages import OVERLOAD_MESSAGE
 
 MAX_HEADER_BYTES = 64 << 10
-"""For all of a request but its body. It is checked after each read from the socket."""
+"""For the head, each chunk's framing and the trailers. It is checked after each read."""
 REQUEST_TIMEOUT_SECONDS = 10.0
 """From a request's first byte to its last."""
 MAX_OPEN_REQUEST_COUNT = 256
@@ -41,6 +41,9 @@ class BoundedHttpProtocol(HttpToolsProtocol):
     _header_byte_count: int | None = None
     """None between two requests."""
     _timer: asyncio.TimerHandle | None = None
+    _running_cycle: RequestResponseCycle | None = None
+    _is_close_deferred = False
+    """Closing a socket with unread data resets it, and the client would lose an early response."""
 
     def __init__(
         self, config: Config, state: ServerState, count_refusal: Callable[[], None]
@@ -54,6 +57,8 @@ class BoundedHttpProtocol(HttpToolsProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
+        if self._running_cycle is not None:  # uvicorn marks only the last pipelined request.
+            self._running_cycle.disconnected = True
         self._cancel_timer()
 
     def data_received(self, data: bytes | memoryview) -> None:
@@ -79,13 +84,15 @@ class BoundedHttpProtocol(HttpToolsProtocol):
 
     def on_body(self, body: bytes) -> None:
         super().on_body(body)
-        self._header_byte_count = max(0, (self._header_byte_count or 0) - len(body))
+        self._header_byte_count = 0
 
     def on_message_complete(self) -> None:
         if not self.parser.should_upgrade():
             super().on_message_complete()
             self._header_byte_count = None
             self._cancel_timer()
+            if self._is_close_deferred:
+                self.shutdown()  # Closes the connection now, or after the open response.
 
     def send_400_response(self, msg: str) -> None:
         response = _encode_error_response(HTTPStatus.BAD_REQUEST, msg, "connection: close")
@@ -117,6 +124,9 @@ class BoundedHttpProtocol(HttpToolsProtocol):
 
     def _start_asgi_task(self, cycle: RequestResponseCycle, app: Any) -> None:
         """A refusal by the application would cost over half as much as a score in a batch."""
+        self._running_cycle = cycle
+        if cycle.more_body and not cycle.keep_alive:
+            cycle.keep_alive = self._is_close_deferred = True
         is_overloaded = len(self.tasks) >= MAX_OPEN_REQUEST_COUNT
         is_pipelined = cycle is not self.cycle or not cycle.more_body
         if not is_overloaded or is_pipelined or cycle.scope["method"] != "POST":
@@ -125,7 +135,7 @@ class BoundedHttpProtocol(HttpToolsProtocol):
         self._count_refusal()
         self.transport.write(_OVERLOAD_RESPONSE)
         cycle.response_started = cycle.response_complete = True
-        if cycle.waiting_for_100_continue or not cycle.keep_alive:
+        if cycle.waiting_for_100_continue:
             self.transport.close()
 
     def _start_idle_timer(self) -> None:

@@ -50,6 +50,8 @@ class ServerOptions:
             ) from error
         if self.client_ca_path:
             context.verify_mode = ssl.CERT_REQUIRED
+            # OpenSSL otherwise trusts no intermediate authority without its root.
+            context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
             try:
                 context.load_verify_locations(self.client_ca_path)
             except OSError as error:
