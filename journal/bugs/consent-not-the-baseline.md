@@ -21,6 +21,9 @@ The first version gave such a bank each shared key's value before its last chang
 showed that a bank which joined a ring with a local charter thus held "split", and took split turns once the ring returned to them.
 Such a bank would still take local turns without a new consent if the ring returned to them while it is suspended. They show the leader less, and other banks the same.
 
+The same test found two more faults in the fix. Banks read an archived amendment of the rules, which they had never needed to adopt (`ledger-archived-amendment-stops-banks`): they now record it when they see it,
+and read nothing unless a later amendment needs consent. And the file let 0.5.0 apply a used consent again after a return to it (`ledger-downgrade-reuses-consent`).
+
 Keeping the consents in the ring state would have needed a new ledger version before any bank was safe, and about 2 kB a bank in each snapshot.
 
 **Cost.** A bank without the file and without a backup reads the amendments since its consent, and so waits if they are archived and no target answers. `bank consent` ends that wait.

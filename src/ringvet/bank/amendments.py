@@ -69,6 +69,16 @@ def replace_settings(config: BankConfig, expected: AdoptedSettings, new: Adopted
     return is_unchanged
 
 
+def advance_position(config: BankConfig, state: RingState) -> None:
+    """Record amendments that changed only the rules, whose entries may be archived later."""
+    with lock_adopted_settings(config):
+        stored, enacted_id = load_adopted_settings(config), state.amendments.enacted_id
+        is_behind = stored.enacted_id is not None and stored.enacted_id < enacted_id
+        if is_behind and not is_outdated(stored, state):
+            history = ConsentHistory(stored.consent_index)
+            store_adopted_settings(config, adopt_settings(stored, state, history))
+
+
 def accept_settings(config: BankConfig, state: RingState) -> AdoptedSettings:
     """Accept, on the disk, all that is in force. It supersedes the bank's earlier consents."""
     terms = list_terms(LearningSettings.model_validate_json(state.settings))
@@ -138,7 +148,7 @@ class SettingsFollower:
     def __init__(self, config: BankConfig, client: RingClient, view: RingView) -> None:
         self._config, self._client, self._view = config, client, view
         self.adopted = load_adopted_settings(config)
-        self._handled_report_count = 0
+        self._handled_report_count = self._observed_enacted_id = 0
         self._handled_position, self._is_adoption_due = (0, 0), False
         self._outdated_file: AdoptedSettings | None = None
         """The stored settings, if a failed write has left them behind adopted."""
@@ -176,6 +186,13 @@ class SettingsFollower:
                 self._observe_position(view.state)
             if self._is_adoption_due:
                 return
+            if view.state and view.state.amendments.enacted_id != self._observed_enacted_id:
+                self._observed_enacted_id = view.state.amendments.enacted_id
+                # The view's state changes on the event loop.
+                state = view.state.model_copy()
+                with suppress(RingvetError, OSError):
+                    await asyncio.to_thread(advance_position, self._config, state)
+                continue
             await view.changes.wait(POLL_INTERVAL_SECONDS)
             if loop.time() < poll_time or self._is_training():
                 continue

@@ -96,6 +96,8 @@ async def fetch_history(
     if consent and adopted.enacted_id is None and consent.amendment_id < adopted.amendment_id:
         consent = None  # A forced recovery has abandoned the bank's later one.
     first_id = consent.amendment_id if consent else adopted.enacted_id
+    if not consent and state.amendments.revealing_id <= (first_id or 0):
+        first_id = None  # Each value has only been lowered since, so the ring's is the lowest.
     amendment_id, amendments = state.amendments.enacted_id, list[AmendCharter]()
     while first_id is not None and amendment_id > first_id:
         amendments.insert(0, await _read_amendment(client, amendment_id))

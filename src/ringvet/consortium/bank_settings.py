@@ -38,7 +38,7 @@ class AdoptedSettings(Document):
     """Of the ring's settings from which these follow."""
     settings: LearningSettings
     amendment_id: int = 0
-    """In a file of 0.5.0, the newest amendment to which the bank had consented."""
+    """0.5.0 applies no consent to this amendment or an earlier one again."""
     terms: dict[str, str] = Field(default_factory=dict)
     """Holds enacted_id and consent_index. 0.5.0 reads no other field, and drops these two."""
 
@@ -47,7 +47,10 @@ class AdoptedSettings(Document):
         cls, ring_digest: str, settings: LearningSettings, enacted_id: int, consent_index: int
     ) -> Self:
         terms = {"enacted_id": str(enacted_id), "consent_index": str(consent_index)}
-        return cls(ring_digest=ring_digest, settings=settings, terms=terms)
+        amendment_id = max(0, consent_index - 1)
+        return cls(
+            ring_digest=ring_digest, settings=settings, amendment_id=amendment_id, terms=terms
+        )
 
     @property
     def enacted_id(self) -> int | None:

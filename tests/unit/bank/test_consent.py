@@ -20,7 +20,9 @@ from ringvet.consortium.amendable_keys import KEY_RULES, list_values
 from ringvet.consortium.amendments import plan_amendment
 from ringvet.consortium.bank_settings import (
     AdoptedSettings,
+    get_adopted_path,
     list_terms,
+    load_adopted_settings,
     load_bank_settings,
     store_adopted_settings,
 )
@@ -235,6 +237,41 @@ def test_amendments_and_scoring_do_not_read_an_archived_consent(bank):
 
     assert bank.describe_awaited_consent() == []
     assert bank.start() == bank.ring_settings
+
+
+@pytest.mark.parametrize("values", [{"training.damping": 0.5}, {"training.row_noise": 0.0}])
+def test_amendment_does_not_wait_for_an_archived_one_of_the_rules(bank, values):
+    async def follow_ring():
+        view = SimpleNamespace(
+            settings_report_count=0, state=bank.ring.state, changes=ChangeNotifier()
+        )
+        task = asyncio.create_task(SettingsFollower(bank.config, bank, view).wait_for_change())
+        while not get_adopted_path(bank.config).exists():
+            await asyncio.sleep(0.01)
+        task.cancel()
+
+    bank.enact({"rules.max_extra_turns": 50})
+    if "training.row_noise" in values:  # Only a running bank can skip the entry then.
+        asyncio.run(asyncio.wait_for(follow_ring(), 60))
+    bank.first_readable_index = bank.ring.state.length
+
+    bank.enact(values)
+
+    expected_damping = values.get("training.damping", SETTINGS.training.damping)
+    assert bank.start().training == SETTINGS.training.model_copy(
+        update={"damping": expected_damping}
+    )
+
+
+def test_file_keeps_0_5_0_from_applying_a_used_consent_again(bank):
+    bank.enact({"training.row_noise": 0.0})
+    bank.give_consent()
+    assert load_adopted_settings(bank.config).amendment_id >= bank.ring.state.amendments.latest_id
+
+    bank.propose({"turn_kind": "local"})
+    bank.give_consent()
+
+    assert load_adopted_settings(bank.config).amendment_id < bank.ring.state.amendments.latest_id
 
 
 def test_new_consent_replaces_lost_entries_on_a_lost_disk(bank):
