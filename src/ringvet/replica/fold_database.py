@@ -156,8 +156,10 @@ class FoldDatabase:
     def _write_page(self, connection: sqlite3.Connection, page: dict[bytes, bytes | None]) -> int:
         """Each statement waits for the GIL, so there are few."""
         marks = ",".join("?" * len(page))
-        query = f"DELETE FROM rows WHERE key IN ({marks}) RETURNING key, CAST(value AS BLOB)"
-        old_rows = connection.execute(query, [*page]).fetchall()
+        # DELETE ... RETURNING needs SQLite 3.35, which RHEL 9 and Debian 11 lack.
+        old_rows = connection.execute(f"{_SELECT_ROWS}IN ({marks})", [*page]).fetchall()
+        if old_rows:
+            connection.execute(f"DELETE FROM rows WHERE key IN ({marks})", [*page])
         change = -sum(int.from_bytes(self._verify_row(*row)) for row in old_rows)
         values: list[bytes] = []
         for key, payload in page.items():

@@ -7,6 +7,7 @@ import pickle
 import shutil
 import sqlite3
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import get_args
 
@@ -81,6 +82,21 @@ def test_snapshot_at_any_entry_leads_to_the_same_fold(tmp_path, entries):
 
         assert fold.length == length
         assert complete_fold(fold, entries) == expected
+
+
+def test_snapshot_advances_with_a_sqlite_that_lacks_returning(tmp_path, entries, monkeypatch):
+    class OldConnection(sqlite3.Connection):
+        def execute(self, statement, *arguments):
+            if "RETURNING" in statement.upper():
+                raise sqlite3.OperationalError('near "RETURNING": syntax error')
+            return super().execute(statement, *arguments)
+
+    monkeypatch.setattr(sqlite3, "connect", partial(sqlite3.connect, factory=OldConnection))
+    path = write_ledger(tmp_path, entries)
+
+    for length in (len(entries) - 20, len(entries)):
+        advance_snapshot(path, length)
+        assert load_fold(path, ROOT).length == length
 
 
 def test_evidence_from_the_ledger_omits_the_banks_that_had_no_standing_then(entries):
