@@ -1,6 +1,7 @@
 """The gRPC handlers of a replica, and the function that runs one."""
 
 import asyncio
+import resource
 from contextlib import AsyncExitStack, suppress
 from typing import Any
 
@@ -295,8 +296,18 @@ class RingService(ExpertService):
         return reply
 
 
+def raise_open_file_limit() -> None:
+    """Each bank holds several connections, so the usual soft limit of 1,024 is too low."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    try:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    except (OSError, ValueError) as error:  # The hard limit may exceed fs.nr_open.
+        logger.warning("open_file_limit_not_raised", hard_limit=hard_limit, error=str(error))
+
+
 async def run_replica(config: ReplicaConfig) -> None:
     """Serve until cancelled."""
+    raise_open_file_limit()
     while True:
         try:
             replica = Replica(config)
