@@ -39,7 +39,6 @@ def is_probe_useful(config: ReplicaConfig, settings: LearningSettings) -> bool:
         config.compares_speed
         and len(hosts) > 1
         and config.device == "cpu"
-        and settings.turn_kind == "split"
         and count_parameters(settings.model) >= MIN_THREADED_PARAMETER_COUNT
     )
 
@@ -80,6 +79,7 @@ class StepProbe:
 
         if not self._is_useful:
             await asyncio.Future()
+        # While turns are local, run_on_trainer does nothing. An amendment may change that.
         await self._builder.run_on_trainer(self._record_frames)
         while True:
             await log.changes.wait_until(is_idle)
@@ -95,6 +95,8 @@ class StepProbe:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
     def _time_step(self, base: Weights, trainer: BackboneTrainer) -> float:
+        if not self._frames:
+            self._record_frames(trainer)
         session, started_at = trainer.start_session(base, self._plan), monotonic()
         for frame in self._frames:
             session.handle_frame(frame)

@@ -1,6 +1,9 @@
 """Only a clearly slower leader is replaced, and no sequence of times makes leadership flap."""
 
+import asyncio
+from contextlib import suppress
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from torch import nn
@@ -11,9 +14,13 @@ from ringvet.model.factory import ModelFactory
 from ringvet.model.schedule import TrainingConfig
 from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.weights import create_initial_weights
+from ringvet.replica import step_probe
+from ringvet.replica.leader.candidates import CandidateBuilder
 from ringvet.replica.recovery.admission import PeerStatus, Severity
 from ringvet.replica.recovery.speed import SAMPLE_COUNT, SpeedComparison
 from ringvet.replica.step_probe import STEP_COUNT, StepProbe, is_probe_useful
+from ringvet.vetting.policies import create_policy
+from tests.support.vetting_policy import SETTINGS
 
 TERM = Term(replica="leader", nonce="0")
 
@@ -127,13 +134,45 @@ def test_probe_accepts_a_backbone_that_is_not_finite_at_zero_weights(monkeypatch
         ("small", {}, False),
         ("routed", {"hosts": "aaa"}, False),
         ("routed", {"device": "cuda"}, False),
-        ("routed", {"turn_kind": "local"}, False),
         ("routed", {"compares_speed": False}, False),
     ],
 )
 def test_only_a_large_model_on_separate_hosts_is_probed(preset, changes, expected):
-    values = {"hosts": "abc", "device": "cpu", "turn_kind": "split", "compares_speed": True}
+    values = {"hosts": "abc", "device": "cpu", "compares_speed": True}
     options = SimpleNamespace(**values | changes, model=MODEL_PRESETS[preset])
     options.replicas = [SimpleNamespace(address=f"{host}:1") for host in options.hosts]
 
     assert is_probe_useful(options, options) is expected
+
+
+@pytest.mark.parametrize("charter_turn_kind", ["local", "split"])
+def test_probes_follow_amendments_of_the_turn_kind(monkeypatch, charter_turn_kind):
+    """The replica starts during local turns."""
+    monkeypatch.setattr(step_probe, "MIN_THREADED_PARAMETER_COUNT", 0)
+    monkeypatch.setattr(step_probe, "PROBE_INTERVAL_SECONDS", 0)
+    charter, local, split = (
+        SETTINGS.model_copy(update={"turn_kind": kind})
+        for kind in (charter_turn_kind, "local", "split")
+    )
+    builder = CandidateBuilder(None, create_policy(local), SETTINGS.model, "cpu")
+    replicas = [SimpleNamespace(address=f"{host}:1") for host in "abc"]
+    config = SimpleNamespace(replicas=replicas, compares_speed=True, device="cpu")
+    probe, log, store, speed = StepProbe(config, charter, builder), Mock(), Mock(), Mock()
+    store.cache.weights.peek.return_value = create_initial_weights(SETTINGS.model, seed=1)
+    amended_settings, step_counts = [local, split, local], []
+
+    async def wait_for_next_turn(_is_idle):
+        step_counts.append(await builder.run_on_trainer(get_step_count))
+        if not amended_settings:
+            raise InterruptedError
+        builder.apply_settings(amended_settings.pop(0))
+
+    def get_step_count(trainer):
+        return trainer.session.completed_step_count
+
+    log.changes.wait_until = wait_for_next_turn
+    with suppress(InterruptedError):
+        asyncio.run(asyncio.wait_for(probe.probe_continuously(log, store, Mock(), speed), 60))
+
+    assert step_counts == [None, None, STEP_COUNT, None]
+    assert speed.add_sample.call_count == 1
