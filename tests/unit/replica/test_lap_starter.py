@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from ringvet.model.schedule import TrainingConfig, TurnPlan, is_plan_permitted
+from ringvet.protocol.commands import FlagCheckpoint, SetMemberStatus
 from ringvet.protocol.decisions import AUDIT_RETRY_TURNS, is_release_due
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.leader import lap_starter
@@ -143,16 +144,42 @@ def test_turn_length_follows_the_new_rows_within_the_charters_range(
 
 
 def test_end_layers_train_in_the_first_laps_and_in_a_new_banks_first_turn():
-    first_ring, later_ring = RingDriver(4, lap_count=2, is_continuous=True), create_idle_ring(4)
+    first_ring, later_ring = (RingDriver(4, lap_count=n, is_continuous=True) for n in (2, 1))
     first_ring.data_revisions = dict.fromkeys(first_ring.banks, 1)
     first_ring.accept_attempts(4)
+    later_ring.data_revisions = dict.fromkeys(later_ring.banks, 1)
+    new_bank = later_ring.banks[0]
+    later_ring.append(later_ring.build_command(SetMemberStatus(name=new_bank, status="suspended")))
+    finish_laps(later_ring)
+    later_ring.append(later_ring.build_command(SetMemberStatus(name=new_bank, status="active")))
     import_rows(later_ring, later_ring.banks)
-    del later_ring.state.trained_revisions[later_ring.state.slots[0].bank]
+    assert later_ring.state.slots[0].bank == new_bank
     advice, training = Advice(History((), b"", 4, None, 4), b"", (), None), TrainingConfig()
 
     for ring in (first_ring, later_ring):
         opening = choose_next_record(ring.state, advice, training, Timeouts(), RowClaim(9, {1: 9}))
         assert TurnPlan.model_validate_json(opening.plan).end_layer_learning_rate > 0
+
+
+@pytest.mark.parametrize("lap_count", [1, 3, 5])
+def test_end_layers_stay_frozen_in_the_laps_that_a_rollback_repeats(lap_count):
+    """A rollback of 3 laps or more also removes every kept revision of a bank's rows."""
+    ring, attempts = create_idle_ring(4, order="fixed"), []
+    for _ in range(lap_count):
+        import_rows(ring, ring.banks)
+        attempts += finish_laps(ring)
+    ring.append(ring.build_command(FlagCheckpoint(checkpoint_id=attempts[1].id)))
+    advice, rates = Advice(History((), b"", 4, None, 4), b"", (), None), []
+
+    while ring.state.list_pending_slots():
+        claim = RowClaim(9, {1: 9})
+        opening = choose_next_record(ring.state, advice, TrainingConfig(), Timeouts(), claim)
+        if opening.kind == "train":
+            rates.append(TurnPlan.model_validate_json(opening.plan).end_layer_learning_rate)
+        ring.accept_attempts()
+
+    assert len(rates) >= 2 * min(lap_count, 3)
+    assert set(rates) == {0}
 
 
 def test_elapsed_release_interval_makes_a_release_due_once_some_turns_are_new():

@@ -10,7 +10,7 @@ from ringvet.protocol import records
 from ringvet.protocol.continuous import get_trained_revision
 from ringvet.protocol.decisions import find_base_id, find_release_failure, find_required_attempt
 from ringvet.protocol.records import AttemptKind
-from ringvet.protocol.state import RingState
+from ringvet.protocol.state import RingState, Slot
 from ringvet.protocol.timeouts import Timeouts
 from ringvet.replica.row_claims import RowClaim
 from ringvet.vetting.evidence import History
@@ -87,7 +87,7 @@ def choose_next_record(
     if slot.is_incremental:
         row_count = min(row_count, math.ceil(claim.count_new_rows(revision) / MAX_NEW_ROW_SHARE))
     plan = plan_turn(training, history.turn_index, history.planned_turn_count, row_count)
-    if slot.is_incremental and revision is not None:
+    if is_after_first_model(state, slot) and state.list_lineage_turns(slot.bank):
         # Over a year the banks' end layers would drift apart.
         plan = plan.model_copy(update={"end_layer_learning_rate": 0.0})
     if revision != claim.revision:
@@ -100,6 +100,13 @@ def choose_next_record(
         plan=plan.model_dump_json(),
         timeout_seconds=timeouts.turn_timeout_seconds,
     )
+
+
+def is_after_first_model(state: RingState, slot: Slot) -> bool:
+    """Extra turns, requeued turns and laps that a rollback plans again lack is_incremental."""
+    rules = state.rules
+    is_later_lap = rules.lap_count is not None and slot.lap > rules.lap_count
+    return rules.is_continuous and (slot.is_incremental or is_later_lap)
 
 
 def build_rollback(state: RingState, poisoned_ids: Sequence[int]) -> records.Record:
