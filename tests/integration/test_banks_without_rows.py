@@ -65,7 +65,8 @@ def test_bank_without_the_rows_for_a_check_casts_no_vote_and_is_not_awaited(tmp_
 
 
 def test_banks_with_only_unsettled_rows_check_experts_and_start_no_lap(tmp_path):
-    spec, young_banks = create_spec(tmp_path, 4, {}), ("bank-000", "bank-001")
+    # The other two have 67 and 55 fraud rows, so their noisy counts always suffice for an expert.
+    spec, young_banks = create_spec(tmp_path, 4, {}), ("bank-001", "bank-003")
     for bank, path in spec.bank_files.items():
         rows = pl.read_csv(path, infer_schema=False).with_row_index("id")
         label = pl.col("is_fraud").replace("0", None) if bank in young_banks else "is_fraud"
