@@ -1,0 +1,27 @@
+"""Ids that an import does not recognise."""
+
+from uuid import NAMESPACE_OID, uuid5
+
+import polars as pl
+
+from ringvet.bank.rows.id_keys import IdResolver
+from tests.known_issues.marks import BROKEN_PROMISE
+
+pytestmark = BROKEN_PROMISE
+
+ID_KEY, SCHEMA_VERSION = bytes(32), 4
+
+
+def resolve_ids(ids, known_keys=()):
+    resolver = IdResolver(ID_KEY, SCHEMA_VERSION, pl.Series(known_keys, dtype=pl.UInt64))
+    return resolver.resolve_keys(pl.DataFrame({"id": ids}))
+
+
+def test_one_stored_id_in_a_rare_spelling_is_found_in_a_large_file():
+    uuids = [uuid5(NAMESPACE_OID, str(index)) for index in range(20_000)]
+    stored_keys, ids = resolve_ids([uuids[1].hex.upper()]), list(map(str, uuids))
+    assert resolve_ids(ids[:500], stored_keys)[1] == stored_keys[0]
+
+    key = resolve_ids(ids, stored_keys)[1]
+
+    assert key == stored_keys[0], "promise: the spellings of one UUID are one id"
