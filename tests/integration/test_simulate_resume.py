@@ -96,7 +96,8 @@ def test_run_with_local_turns_keeps_them_when_it_resumes(copy):
 
     (log_path,) = copy.glob("run/replicas/replica-0/*.jsonl")
     events = [item for item in read_log_events(log_path) if item["event"] == "training_finished"]
-    assert len(events) >= 8 and {item["sent_byte_count"] for item in events} == {0}
+    # Bank d has only fraud, and so declines its two turns.
+    assert len(events) >= 6 and {item["sent_byte_count"] for item in events} == {0}
     assert "(local, not split)" in simulate(copy, "--turns", "split", expected_exit_code=1)
 
 
