@@ -23,6 +23,7 @@ Such a bank would still take local turns without a new consent if the ring retur
 
 The same test found two more faults in the fix. Banks read an archived amendment of the rules, which they had never needed to adopt (`ledger-archived-amendment-stops-banks`): they now record it when they see it,
 and read nothing unless a later amendment needs consent. And the file let 0.5.0 apply a used consent again after a return to it (`ledger-downgrade-reuses-consent`).
+A backup from before a forced recovery had a higher index than a later consent, and replaced it (`ledger-backup-hides-consent-after-recovery`), so consents are now ordered by their time.
 
 Keeping the consents in the ring state would have needed a new ledger version before any bank was safe, and about 2 kB a bank in each snapshot.
 

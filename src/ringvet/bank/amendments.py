@@ -1,6 +1,7 @@
 """A bank's side of amendments: it adopts the ring's settings, and gives its consent."""
 
 import asyncio
+import time
 from contextlib import suppress
 
 import structlog
@@ -57,7 +58,7 @@ async def fetch_bank_settings(
     try:
         history = await fetch_history(client, state, adopted)
     except RingvetError:  # Scoring and a new consent must not depend on archived entries.
-        history = ConsentHistory(adopted.consent_index)
+        history = ConsentHistory(adopted.consent_index, adopted.consent_unix_seconds)
     return adopt_settings(adopted, state, history)
 
 
@@ -75,7 +76,7 @@ def advance_position(config: BankConfig, state: RingState) -> None:
         stored, enacted_id = load_adopted_settings(config), state.amendments.enacted_id
         is_behind = stored.enacted_id is not None and stored.enacted_id < enacted_id
         if is_behind and not is_outdated(stored, state):
-            history = ConsentHistory(stored.consent_index)
+            history = ConsentHistory(stored.consent_index, stored.consent_unix_seconds)
             store_adopted_settings(config, adopt_settings(stored, state, history))
 
 
@@ -84,7 +85,8 @@ def accept_settings(config: BankConfig, state: RingState) -> AdoptedSettings:
     terms = list_terms(LearningSettings.model_validate_json(state.settings))
     index = get_settled_consent_index(state, config.load_credentials().identity.name)
     with lock_adopted_settings(config):
-        adopted = adopt_settings(load_adopted_settings(config), state, ConsentHistory(index, terms))
+        history = ConsentHistory(index, time.time(), terms)
+        adopted = adopt_settings(load_adopted_settings(config), state, history)
         store_adopted_settings(config, adopted)
     return adopted
 
@@ -169,7 +171,10 @@ class SettingsFollower:
         if adopted.enacted_id is None or position == self._handled_position:
             return
         # A running bank gets its later consents from `ringvet bank consent`, through the file.
-        lacks_consent = not any(self._handled_position) and position[1] > adopted.consent_index
+        lacks_consent = not any(self._handled_position) and position[1] not in (
+            0,
+            adopted.consent_index,
+        )
         self._is_adoption_due |= lacks_consent or position[0] > adopted.enacted_id
         self._handled_position = position
 

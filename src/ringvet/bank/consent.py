@@ -17,7 +17,9 @@ from ringvet.consortium.bank_settings import (
 from ringvet.errors import RingvetError
 from ringvet.protocol.amendments.documents import AmendCharter, Consent, ConsentGiven
 from ringvet.protocol.document import compute_digest
-from ringvet.protocol.records import CommandApplied, Record
+from ringvet.protocol.identity import Identity
+from ringvet.protocol.ledger import LedgerEntry
+from ringvet.protocol.records import CommandApplied
 from ringvet.protocol.state import RingState
 from ringvet.settings import LearningSettings
 from ringvet.transport.client import RingClient
@@ -32,6 +34,7 @@ class ConsentHistory:
     """The entries that a bank's adopted settings do not yet reflect."""
 
     consent_index: int
+    consent_unix_seconds: float
     terms: Terms = field(default_factory=dict)
     """What a new consent permits, or nothing without one."""
     amendments: tuple[AmendCharter, ...] = ()
@@ -55,23 +58,35 @@ def get_settled_consent_index(state: RingState, bank: str) -> int:
     return min(index, amendments.latest_id) if amendments.pending else index
 
 
-async def _read_record(client: RingClient, index: int) -> Record | None:
-    return next((entry.record for entry in await client.read_entries(index, limit=1)), None)
+async def _read_entry(client: RingClient, index: int) -> LedgerEntry:
+    if not (entries := await client.read_entries(index, limit=1)):
+        raise RingvetError(f"the ledger no longer has entry {index}")
+    return entries[0]
 
 
 async def _read_amendment(client: RingClient, amendment_id: int) -> AmendCharter:
-    record = await _read_record(client, amendment_id)
+    record = (await _read_entry(client, amendment_id)).record
     if isinstance(record, CommandApplied) and isinstance(record.command.action, AmendCharter):
         return record.command.action
     raise RingvetError(f"ledger entry {amendment_id} is no longer an amendment")
 
 
-async def _read_own_consent(client: RingClient, state: RingState, index: int) -> Consent | None:
-    """Only the present key counts, since the operator could certify another in the bank's name."""
-    if not isinstance(record := await _read_record(client, index), ConsentGiven):
-        raise RingvetError(f"ledger entry {index} is no longer a consent")
-    consent, public_key = record.consent, client.credentials.identity.public_key
-    return consent if consent.run_id == state.run_id and consent.is_signed_by(public_key) else None
+def _find_new_consent(
+    entry: LedgerEntry, identity: Identity, adopted: AdoptedSettings
+) -> Consent | None:
+    """Return the consent in entry, unless a forced recovery has abandoned a later one in adopted.
+
+    Only the present key counts, since the operator could certify another in the bank's name.
+    """
+    if not isinstance(entry.record, ConsentGiven):
+        raise RingvetError(f"ledger entry {entry.index} is no longer a consent")
+    consent = entry.record.consent
+    is_new = (
+        entry.index > adopted.consent_index or entry.unix_seconds > adopted.consent_unix_seconds
+    )
+    if adopted.enacted_id is None:
+        is_new = consent.amendment_id >= adopted.amendment_id
+    return consent if is_new and consent.is_signed_by(identity.public_key) else None
 
 
 def _remove_amendment_terms(terms: Terms, amendment: AmendCharter) -> dict[str, str]:
@@ -90,11 +105,17 @@ async def fetch_history(
     client: RingClient, state: RingState, adopted: AdoptedSettings
 ) -> ConsentHistory:
     """Read only what has happened since adopted. Raises RingvetError if an entry is unavailable."""
-    name, consent = client.credentials.identity.name, None
-    if (index := state.amendments.consent_indexes.get(name, 0)) > adopted.consent_index:
-        consent = await _read_own_consent(client, state, index)
-    if consent and adopted.enacted_id is None and consent.amendment_id < adopted.amendment_id:
-        consent = None  # A forced recovery has abandoned the bank's later one.
+    identity, consent = client.credentials.identity, None
+    index, unix_seconds = adopted.consent_index, adopted.consent_unix_seconds
+    if state.amendments.consent_indexes.get(identity.name, index) != index:
+        entry = await _read_entry(client, index := state.amendments.consent_indexes[identity.name])
+        consent = _find_new_consent(entry, identity, adopted)
+        consent = consent if consent and consent.run_id == state.run_id else None
+        if consent:
+            index, unix_seconds = (
+                get_settled_consent_index(state, identity.name),
+                entry.unix_seconds,
+            )
     first_id = consent.amendment_id if consent else adopted.enacted_id
     if not consent and state.amendments.revealing_id <= (first_id or 0):
         first_id = None  # Each value has only been lowered since, so the ring's is the lowest.
@@ -105,8 +126,7 @@ async def fetch_history(
     terms = consent.terms if consent else {}
     if consent and amendment_id != consent.amendment_id:
         terms = _remove_amendment_terms(terms, await _read_amendment(client, consent.amendment_id))
-    index = max(adopted.consent_index, get_settled_consent_index(state, name))
-    return ConsentHistory(index, terms, tuple(amendments))
+    return ConsentHistory(index, unix_seconds, terms, tuple(amendments))
 
 
 def adopt_settings(
@@ -128,4 +148,5 @@ def adopt_settings(
         constrain_settings(adopted.settings, ring, terms),
         state.amendments.enacted_id,
         history.consent_index,
+        history.consent_unix_seconds,
     )

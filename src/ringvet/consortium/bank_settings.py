@@ -40,13 +40,22 @@ class AdoptedSettings(Document):
     amendment_id: int = 0
     """0.5.0 applies no consent to this amendment or an earlier one again."""
     terms: dict[str, str] = Field(default_factory=dict)
-    """Holds enacted_id and consent_index. 0.5.0 reads no other field, and drops these two."""
+    """Holds the three properties below. 0.5.0 reads no other field, and drops these."""
 
     @classmethod
     def create(
-        cls, ring_digest: str, settings: LearningSettings, enacted_id: int, consent_index: int
+        cls,
+        ring_digest: str,
+        settings: LearningSettings,
+        enacted_id: int,
+        consent_index: int,
+        consent_unix_seconds: float,
     ) -> Self:
-        terms = {"enacted_id": str(enacted_id), "consent_index": str(consent_index)}
+        terms = {
+            "enacted_id": str(enacted_id),
+            "consent_index": str(consent_index),
+            "consent_unix_seconds": str(consent_unix_seconds),
+        }
         amendment_id = max(0, consent_index - 1)
         return cls(
             ring_digest=ring_digest, settings=settings, amendment_id=amendment_id, terms=terms
@@ -61,6 +70,11 @@ class AdoptedSettings(Document):
     def consent_index(self) -> int:
         """The bank's consents up to this ledger index have been applied."""
         return int(self.terms.get("consent_index", 0))
+
+    @property
+    def consent_unix_seconds(self) -> float:
+        """Orders consents across a forced recovery, which reuses ledger indexes."""
+        return float(self.terms.get("consent_unix_seconds", 0))
 
 
 def get_adopted_path(config: BankConfig) -> Path:
@@ -82,7 +96,7 @@ def load_adopted_settings(config: BankConfig) -> AdoptedSettings:
     if adopted := read_adopted_settings(get_adopted_path(config)):
         return adopted
     digest = compute_digest((config.kit_directory / SETTINGS_FILE).read_bytes())
-    return AdoptedSettings.create(digest, load_settings(config.kit_directory), 0, 0)
+    return AdoptedSettings.create(digest, load_settings(config.kit_directory), 0, 0, 0)
 
 
 def lock_adopted_settings(config: BankConfig) -> BaseFileLock:
@@ -93,8 +107,12 @@ def lock_adopted_settings(config: BankConfig) -> BaseFileLock:
 def restore_adopted_settings(config: BankConfig, restored: AdoptedSettings) -> None:
     """Keep the stored settings if they follow from a later consent or amendment."""
 
-    def get_position(item: AdoptedSettings) -> tuple[int, int]:
-        return item.consent_index or item.amendment_id, item.enacted_id or 0
+    def get_position(item: AdoptedSettings) -> tuple[float, int, int]:
+        return (
+            item.consent_unix_seconds,
+            item.consent_index or item.amendment_id,
+            item.enacted_id or 0,
+        )
 
     with lock_adopted_settings(config):
         stored = read_adopted_settings(get_adopted_path(config))

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import shutil
+import time
 from copy import deepcopy
 from types import SimpleNamespace
 
@@ -62,7 +63,8 @@ class ConsentingBank:
 
     async def submit_consent(self, consent):
         if not self.ring.state.amendments.has_consented(BANK, consent.amendment_id):
-            self.ring.append(ConsentGiven(consent=consent))
+            record = ConsentGiven(consent=consent)
+            self.ring.append_entry(self.ring.build_entry(record, unix_seconds=time.time()))
 
     @property
     def ring_settings(self):
@@ -215,6 +217,34 @@ def test_backup_keeps_the_settings_that_a_forced_recovery_takes_from_the_ledger(
         for name in names:
             restore_end_layers(bank.stored_config, tmp_path / name)
         assert bank.start().turn_kind == "local"
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_backup_from_before_a_recovery_does_not_hide_a_later_consent(bank, tmp_path, is_disk_lost):
+    state = deepcopy(bank.ring.state)
+    for damping in (0.3, 0.4, 0.5, 0.6, 0.7):
+        bank.enact({"training.damping": damping})
+    bank.give_consent()
+    create_bank_backup(bank.stored_config, tmp_path / "backup")
+    bank.ring.state, bank.ring.entries = state, bank.ring.entries[: state.length]
+    refuse_return_to_split_turns(bank)
+    if is_disk_lost:
+        bank.lose_disk()
+
+    restore_end_layers(bank.stored_config, tmp_path / "backup")
+
+    assert bank.start().turn_kind == "local"
+
+
+def test_recovery_does_not_bring_back_an_earlier_consent(bank):
+    bank.enact({"training.damping": 0.5})
+    bank.give_consent()
+    state = deepcopy(bank.ring.state)
+    refuse_return_to_split_turns(bank)
+
+    bank.ring.state, bank.ring.entries = state, bank.ring.entries[: state.length]
+
+    assert bank.start().turn_kind == bank.start().turn_kind == "local"
 
 
 def test_consent_covers_a_later_value_that_reveals_less(bank):
