@@ -1,0 +1,44 @@
+"""A replica returns with a set of replicas that the restored ring had lost."""
+
+from ringvet.consortium.authority import Authority
+from ringvet.protocol.replica_set import ReplicaSet
+from tests.known_issues.marks import BROKEN_PROMISE
+from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
+from tests.support.recovery_order import force_recovery, replace_replicas, restore_entries
+
+
+def sign_replica_set(cluster, voter_names):
+    unsigned = ReplicaSet(
+        revision=1,
+        cluster_revision=1,
+        voter_names=tuple(voter_names),
+        removed_names=sorted(set(cluster.names) - set(voter_names)),
+        certificates=tuple(cluster.credentials[name].certificate_pem for name in voter_names),
+    )
+    return Authority.load(cluster.kits.authority_directory).sign_replica_set(unsigned)
+
+
+@BROKEN_PROMISE
+@run_in_event_loop
+async def test_returning_set_that_removes_the_leader_loses_no_entry(tmp_path):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        cluster.witnesses.clear()
+        await cluster.append("a", 3)
+        await cluster.check_entries("abc")
+        await cluster.kill("c")
+        await replace_replicas(cluster, "ab")
+        restore_entries(cluster, "a", cluster.entries)
+        await cluster.start("ab")
+        await force_recovery(cluster, "a", "c")
+        await cluster.append("a", 4)
+        await cluster.check_entries("ab")
+
+        # c returns with a set that removed a. b has the last two entries only in its Raft log.
+        await cluster.kill("ab")
+        cluster.truncate_local_log("b", len(cluster.entries) - 2)
+        for name in "bc":
+            cluster.credentials[name].roster.adopt_replica_set(sign_replica_set(cluster, "bc"))
+        await cluster.start("bc")
+
+        length = await cluster.get_length("b")
+        assert length == len(cluster.entries), "promise: a change of replicas loses no entry"
