@@ -172,9 +172,15 @@ class EndLayerBackups:
             if not any(map(item.is_in_listing, candidates)):
                 absent[key] = item
         for version in versions:
+            read_error = None
             for path in paths.get(version.attempt_id, ()):
-                if path.match(f"{get_stem_pattern(version)}.*") and self._restore_file(path):
-                    return version
+                try:
+                    if path.match(f"{get_stem_pattern(version)}.*") and self._restore_file(path):
+                        return version
+                except BackupUnavailableError as error:
+                    read_error = error
+            if read_error:
+                raise read_error
             if needed := [key for key, item in absent.items() if item.covers(version.attempt_id)]:
                 raise BackupUnavailableError(
                     f"the end layers of turn {version.attempt_id} are in the backup "
@@ -183,16 +189,18 @@ class EndLayerBackups:
         return None
 
     def _restore_file(self, path: Path) -> bool:
+        profile_path = path.with_name(f"{get_stem(path.name)}.json")
         try:
             data = path.read_bytes()
+            profile = profile_path.read_bytes() if profile_path.exists() else None
         except OSError as error:
-            raise BackupUnavailableError(f"cannot read {path}: {error.strerror}") from error
+            failed_path = error.filename or path
+            raise BackupUnavailableError(f"cannot read {failed_path}: {error.strerror}") from error
         if not has_valid_checksum(path.name, data):
             logger.error("end_layers_damaged", path=str(path))
             return False
         self._restored_ids = [*self._restored_ids[-3:], _get_attempt_id(path.name)]
-        profile_path = path.with_name(f"{get_stem(path.name)}.json")
-        if profile_path.exists() and has_valid_digest(profile := profile_path.read_bytes()):
+        if profile and has_valid_digest(profile):
             create_directory(directory := self._state_directory / PROFILE_DIRECTORY, 0o700)
             write_atomically(directory / profile_path.name, profile, PRIVATE_FILE_MODE)
         write_atomically(self._directory / path.name, data, PRIVATE_FILE_MODE)

@@ -162,6 +162,22 @@ def test_later_backup_with_the_same_range_does_not_stand_in_for_an_unmounted_one
         bank.find_turn()
 
 
+@pytest.mark.parametrize("unreadable_count", [1, 2])
+def test_bank_waits_only_if_no_copy_is_readable(config, unreadable_count):
+    bank = TrainedBank(config)
+    turn_id = bank.prune_and_flag()
+    for directory in bank.config.end_layer_backups[:unreadable_count]:
+        (path,) = directory.glob(f"{turn_id}.*.safetensors")
+        path.unlink()
+        path.mkdir()  # Its read fails for any user.
+
+    if unreadable_count == 1:
+        assert bank.find_turn() == (turn_id, 0)
+    else:
+        with pytest.raises(BackupUnavailableError, match=f"cannot read {path}"):
+            bank.find_turn()
+
+
 def test_bank_goes_on_once_it_gives_up_a_lost_backup(config):
     bank = TrainedBank(config)
     bank.prune_and_flag()
