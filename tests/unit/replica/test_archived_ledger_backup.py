@@ -1,19 +1,19 @@
 """A backup has the whole ledger, and restores it, whatever part the replica has archived."""
 
 import asyncio
+import errno
 import os
 import shutil
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from ringvet.consortium.archives import open_archives
-from ringvet.consortium.config import ArchiveSettings
 from ringvet.ledger.entry_log import iterate_entries, load_prefix, open_entry_log
 from ringvet.replica.archiving.verification import verify_archives
 from ringvet.replica.fold_snapshot import load_fold
-from ringvet.replica.ledger_archiving import archive_segment
 from ringvet.replica.recovery import ledger as ledger_module
 from ringvet.replica.recovery.backup import create_backup
 from ringvet.replica.recovery.backup_files import BackupError, IncompleteBackupError, load_manifest
@@ -21,29 +21,10 @@ from ringvet.replica.recovery.ledger import ReplicaLedger
 from ringvet.replica.recovery.operations import restore_backup
 from ringvet.replica.recovery.stored_ledger import iterate_ledger
 from tests.known_issues.marks import BROKEN_PROMISE
+from tests.support.archived_ledger import archive_entries, create_replica, lose_segment
 from tests.support.replica_backup import StoppedReplica
 from tests.support.replica_fold_snapshot import ROOT, advance_snapshot, apply_entries
-from tests.support.segment_archives import create_locations, unmount_archives
-
-
-def create_replica(directory):
-    replica, settings = (
-        StoppedReplica(directory),
-        ArchiveSettings(targets=create_locations(directory)),
-    )
-    replica.config = replica.config.model_copy(update={"archive": settings})
-    replica.accept_turns(3)
-    return replica
-
-
-def archive_entries(replica, count):
-    async def archive_all():
-        async with open_entry_log(replica.layout.ledger_path) as log:
-            for _ in range(count // 5):
-                assert await archive_segment(log, open_archives(replica.config), 5)
-
-    advance_snapshot(replica.layout.ledger_path, len(replica.ring.entries))
-    asyncio.run(archive_all())
+from tests.support.segment_archives import unmount_archives
 
 
 def read_backup(replica):
@@ -154,15 +135,6 @@ def test_backup_refills_the_segments_of_two_lost_archives(tmp_path):
         verify_archives(replica.config, False, True, tmp_path)
 
 
-def lose_segment(directory, replica, index):
-    """Move one segment out of both archives. Return a function that puts it back."""
-    digest = load_prefix(replica.layout.ledger_path).segments[index].digest
-    contents = {path: path.read_bytes() for path in directory.glob(f"archives/*/*/*/{digest}")}
-    for path in contents:
-        path.unlink()
-    return lambda: [path.write_bytes(data) for path, data in contents.items()]
-
-
 def require_restored_suffix(replica):
     """The replica starts from its snapshot, and has every entry after the archived ones."""
     path, entries = replica.layout.ledger_path, replica.list_ring_entries()
@@ -229,6 +201,31 @@ def test_segment_that_returns_completes_the_backup(tmp_path, is_backed_up_again)
     restore_backup(replica.config, replica.backup)
 
     assert read_backup(replica) == replica.list_stored_entries() == replica.list_ring_entries()
+
+
+@pytest.mark.parametrize("defect", ["gap", "damaged byte"])
+def test_read_only_backup_is_completed_from_the_archives(tmp_path, monkeypatch, defect):
+    replica, open_path = create_replica(tmp_path), Path.open
+    replica.accept_turns(6)
+    archive_entries(replica, 30)
+    path, entries = replica.backup / "ledger.jsonl", replica.list_ring_entries()
+    if defect == "gap":
+        with unmount_archives(tmp_path), pytest.raises(IncompleteBackupError):
+            create_backup(replica.config, replica.backup)
+    else:
+        create_backup(replica.config, replica.backup)
+        path.write_bytes(path.read_bytes().replace(entries[12] + b"\n", entries[12] + b" "))
+    replica.erase_disk()
+
+    def open_read_only(self, mode="r", *arguments, **options):
+        if self.is_relative_to(replica.backup) and mode not in ("r", "rb"):
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS), str(self))
+        return open_path(self, mode, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_read_only)
+    restore_backup(replica.config, replica.backup)
+
+    assert replica.list_stored_entries() == entries
 
 
 @pytest.mark.parametrize("damaged_part", ["snapshot", "entry"])

@@ -5,11 +5,13 @@ Each segment keeps its byte range even while it is absent, so that any later cop
 
 import asyncio
 import os
+import shutil
 import sqlite3
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import BinaryIO
 
 import structlog
@@ -23,7 +25,7 @@ from ringvet.replica.fold import ReplicaFold
 from ringvet.replica.fold_database import FoldDatabase, UnusableSnapshotError, remove_database
 from ringvet.replica.fold_snapshot import read_snapshot, verify_rows
 from ringvet.replica.recovery.backup_files import SNAPSHOT_PREFIX, BackupError
-from ringvet.storage.files import Buffer, sync_directory
+from ringvet.storage.files import Buffer, convert_disk_full_errors, create_directory, sync_directory
 from ringvet.storage.objects import ObjectUnavailableError
 
 logger = structlog.get_logger()
@@ -83,7 +85,28 @@ class SegmentCopy:
         for offset, data, _ in self._iterate_contents(start_offset):
             file.write(data[max(0, start_offset - offset) :])
 
-    def repair_segments(self) -> None:
+    @contextmanager
+    def open_repaired_file(self) -> Iterator[BinaryIO]:
+        """Yield the repaired file, or a repaired temporary copy if the file cannot be written."""
+        try:
+            self._repair_segments()
+        except OSError as error:
+            logger.warning("backup_segment_not_repaired", path=str(self._path), error=str(error))
+        else:
+            with self._path.open("rb") as file:
+                yield file
+            return
+        self.absent_ranges.clear()
+        create_directory(directory := self._config.state_directory, 0o700)
+        with self._path.open("rb") as source, TemporaryFile(dir=directory) as copy:
+            with convert_disk_full_errors(directory):
+                self.write_segments(copy, 0)
+                source.seek(copy.tell())
+                shutil.copyfileobj(source, copy)
+                copy.flush()
+            yield copy
+
+    def _repair_segments(self) -> None:
         """Overwrite the damaged and absent ones in place."""
         for offset, data, is_fetched in self._iterate_contents():
             if is_fetched:

@@ -100,7 +100,9 @@ def _lock_replica(config: ReplicaConfig) -> Iterator[None]:
 class BackupLedger:
     """A backup's ledger file. prefix is empty unless the file lacks one of its segments."""
 
+    path: Path
     file: BinaryIO
+    """The file at path, or a repaired copy."""
     prefix: ArchivedPrefix
 
     @property
@@ -124,7 +126,7 @@ def _verify_chain(ledger: BackupLedger, fold: ReplicaFold) -> None:
             break
         index, entry_hash = index + 1, compute_digest(entry)
     if not fold.state or entry_hash != fold.state.head_hash:
-        raise BackupError(f"{ledger.file.name} is damaged at or before entry {index}")
+        raise BackupError(f"{ledger.path} is damaged at or before entry {index}")
 
 
 @contextmanager
@@ -132,16 +134,15 @@ def _open_backup(
     config: ReplicaConfig, directory: Path, manifest: BackupManifest
 ) -> Iterator[tuple[BackupLedger, ReplicaFold]]:
     """Yield the ledger, with the fold that it continues: the empty one, or a snapshot's."""
-    segments = SegmentCopy(config, directory / LEDGER_FILE, manifest.segments)
-    segments.repair_segments()
-    with (directory / LEDGER_FILE).open("rb") as file:
+    segments = SegmentCopy(config, ledger_path := directory / LEDGER_FILE, manifest.segments)
+    with segments.open_repaired_file() as file:
         if not (segments.absent_ranges and (snapshot := manifest.snapshot)):
-            yield BackupLedger(file, ArchivedPrefix()), ReplicaFold()
+            yield BackupLedger(ledger_path, file, ArchivedPrefix()), ReplicaFold()
             return
         logger.warning("backup_lacks_entries", entries=segments.describe_absent_entries())
         prefix = ArchivedPrefix(segments=manifest.segments, last_entry=snapshot.last_archived_entry)
         ledger, root = (
-            BackupLedger(file, prefix),
+            BackupLedger(ledger_path, file, prefix),
             load_charter(config.kit_directory).root_certificate,
         )
         # SQLite writes beside the file that it opens, and the backup may be read-only.
@@ -166,7 +167,7 @@ def _copy_database(source_path: Path, target_path: Path) -> None:
 
 def _fold_backup(ledger: BackupLedger, fold: ReplicaFold, manifest: BackupManifest) -> None:
     """Fold every line. An interrupted backup can leave more or fewer than manifest counts."""
-    file, lines = ledger.file, ledger.iterate_entries(fold.length)
+    lines = ledger.iterate_entries(fold.length)
     try:
         _fold_entries(fold, itertools.islice(lines, manifest.ledger_length - fold.length))
         state = fold.state
@@ -176,9 +177,9 @@ def _fold_backup(ledger: BackupLedger, fold: ReplicaFold, manifest: BackupManife
             or state.run_id != manifest.run_id
             or (is_whole and state.head_hash != manifest.head_hash)
         ):
-            raise BackupError(f"{file.name} does not match {MANIFEST_FILE}")
+            raise BackupError(f"{ledger.path} does not match {MANIFEST_FILE}")
     except InvalidRecordError as error:
-        raise BackupError(f"{file.name}, line {fold.length + 1}: {error}") from error
+        raise BackupError(f"{ledger.path}, line {fold.length + 1}: {error}") from error
     with suppress(InvalidRecordError):  # A power loss can tear an append anywhere.
         _fold_entries(fold, lines)
 
@@ -228,7 +229,7 @@ def _restore_state(
         target = ObjectStore(layout.objects_directory)
         target.finish_interrupted_writes()
         archives = list(layout.directory.glob("archive.replaced-*/objects"))
-        directory = Path(ledger.file.name).absolute().parent
+        directory = ledger.path.absolute().parent
         if directory.name.startswith((EARLIER_BACKUP_DIRECTORY, ABANDONED_BACKUP_PREFIX)):
             archives = [directory.with_name("objects"), *archives]
         directories = [directory / "objects", *archives]
