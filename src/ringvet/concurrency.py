@@ -66,7 +66,7 @@ def run_in_daemon_thread(function: Callable[..., Result], *arguments: object) ->
     def run_function() -> None:
         try:
             future.set_result(function(*arguments))
-        except Exception as error:
+        except BaseException as error:
             future.set_exception(error)
 
     threading.Thread(target=run_function, daemon=True).start()

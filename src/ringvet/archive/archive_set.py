@@ -69,7 +69,7 @@ class ArchiveSet:
             first = self.connections[identities.index(identity)]
             item.identity = identity if first is item else None
             if item.identity:
-                item.error = None
+                item.clear_error()
             elif identity:
                 item.record_error(
                     f"it is the same archive as {first.location}. If it is a copy on other "
@@ -111,7 +111,7 @@ class ArchiveSet:
             with suppress(ArchiveError):
                 put = usable[identity].target.put
                 await usable[identity].call(
-                    put, digest, data, timeout_seconds=TRANSFER_TIMEOUT_SECONDS
+                    put, digest, data, timeout_seconds=TRANSFER_TIMEOUT_SECONDS, is_write=True
                 )
                 copies.intact.add(identity)
 
@@ -137,13 +137,13 @@ class ArchiveSet:
     async def fetch(self, digest: str, asks_failed_targets: bool = True) -> Buffer:
         """Return the verified content from the first target that has it.
 
-        It stops waiting for a target that another call, such as a probe, finds to have failed.
+        It stops waiting for a target once a probe or another read of it fails.
         """
-        queue = sorted(self.connections, key=lambda item: item.error is not None)
-        queue = [item for item in queue if asks_failed_targets or item.error is None]
+        queue = sorted(self.connections, key=lambda item: item.has_read_error)
+        queue = [item for item in queue if asks_failed_targets or not item.has_read_error]
         tasks: dict[asyncio.Task[Buffer | None], TargetConnection] = {}
         try:
-            while queue or any(item.error is None for item in tasks.values()):
+            while queue or any(not item.has_read_error for item in tasks.values()):
                 if queue:
                     connection = queue.pop(0)
                     tasks[asyncio.create_task(_try_read_object(connection, digest))] = connection

@@ -26,6 +26,10 @@ class ArchiveError(RingvetError):
     """An archive does not answer, or cannot be used. This says nothing about its objects."""
 
 
+class UnreadableBlobError(ArchiveError):
+    """A read returned EIO, because of a bad sector or a failed volume."""
+
+
 class Backend(Protocol):
     location: str
 
@@ -61,7 +65,7 @@ class DirectoryBackend:
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
-            return b""  # A bad sector is damage to one blob, which a write repairs.
+            raise UnreadableBlobError(f"cannot read {name}: {error.strerror}") from error
         sync_directory(path.parent)  # Another replica may have renamed the file just now.
         return data
 
@@ -80,7 +84,7 @@ class DirectoryBackend:
                 self.write(name, data)
 
 
-def _describe_bucket_error(error: Exception) -> str:
+def _describe_bucket_error(error: BaseException) -> str:
     """The library names a TLS or socket error only in the dump that follows its message."""
     message, _, dump = " ".join(str(error).split()).partition(" Debug source:")
     message = re.sub(r"^.*?Error performing .*? - ", "", message)[:MAX_ERROR_CHARACTERS]
@@ -109,26 +113,27 @@ class BucketBackend:
             "read_timeout": timedelta(seconds=60),
         } | ({"root_certificate": root_certificate} if root_certificate else {})
         credential: Any = {**credentials, "expires_at": None}
-        self._store = S3Store(
-            bucket,
-            # AWS_ENDPOINT_URL_S3 in the environment would take precedence over endpoint alone.
-            endpoint=endpoint,
-            aws_endpoint_url_s3=endpoint,
-            region=region,
-            virtual_hosted_style_request=False,
-            # This replaces the library's search, which ends at the instance metadata service.
-            credential_provider=lambda: credential,
-            client_options=options,
-            retry_config={"max_retries": 2},
-        )
+        with self._convert_errors():
+            self._store = S3Store(
+                bucket,
+                # AWS_ENDPOINT_URL_S3 in the environment would override endpoint alone.
+                endpoint=endpoint,
+                aws_endpoint_url_s3=endpoint,
+                region=region,
+                virtual_hosted_style_request=False,
+                # This replaces the library's search, which ends at the metadata service.
+                credential_provider=lambda: credential,
+                client_options=options,
+                retry_config={"max_retries": 2},
+            )
 
     @contextmanager
     def _convert_errors(self) -> Iterator[None]:
-        from obstore.exceptions import BaseError
-
         try:
             yield
-        except (BaseError, OSError) as error:
+        except (KeyboardInterrupt, SystemExit):
+            raise
+        except BaseException as error:  # The library's panics have no other base class.
             raise ArchiveError(_describe_bucket_error(error)) from error
 
     def read(self, name: str) -> memoryview | None:

@@ -23,19 +23,29 @@ class TargetConnection:
         """None unless the target answered its last probe, and is independent of the others."""
         self.error: str | None = None
         """Why the last probe, or a call since then, failed."""
+        self.has_read_error = False
+        """Whether a probe or a read is among those failures. A full target still serves reads."""
         self._thread_slots = threading.Semaphore(MAX_THREAD_COUNT)
 
     @property
     def is_usable(self) -> bool:
         return self.identity is not None and self.error is None
 
-    def record_error(self, error: str) -> None:
+    def record_error(self, error: str, is_write: bool = False) -> None:
         if self.error is None:
             logger.error("archive_failed", location=self.location, error=error)
         self.error = error
+        self.has_read_error |= not is_write
+
+    def clear_error(self) -> None:
+        self.error, self.has_read_error = None, False
 
     async def call(
-        self, function: Callable[..., Result], *arguments: object, timeout_seconds: float
+        self,
+        function: Callable[..., Result],
+        *arguments: object,
+        timeout_seconds: float,
+        is_write: bool = False,
     ) -> Result:
         """Raise ArchiveError, and record it, if function fails or does not return in time."""
 
@@ -51,5 +61,5 @@ class TargetConnection:
             async with asyncio.timeout(timeout_seconds):
                 return await run_in_daemon_thread(run_function)
         except (OSError, RingvetError) as error:
-            self.record_error(str(error) or f"no answer within {timeout_seconds:g} s")
+            self.record_error(str(error) or f"no answer within {timeout_seconds:g} s", is_write)
             raise ArchiveError(f"{self.location}: {self.error}") from error

@@ -3,7 +3,9 @@
 import secrets
 from pathlib import Path
 
-from ringvet.archive.backends import ArchiveError, Backend, DirectoryBackend
+from pydantic import BaseModel, ValidationError
+
+from ringvet.archive.backends import ArchiveError, Backend, DirectoryBackend, UnreadableBlobError
 from ringvet.archive.cipher import decrypt_blob, encrypt_blob
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import Buffer, evict_cached_pages, sync_directory
@@ -40,7 +42,10 @@ class ArchiveTarget:
 
     def get(self, digest: str) -> Buffer | None:
         """Return the verified content, or None if the copy is absent or corrupt."""
-        blob = self._backend.read(self._get_name(digest))
+        try:
+            blob = self._backend.read(self._get_name(digest))
+        except UnreadableBlobError:
+            return None  # A bad sector is damage to one blob, which a write repairs.
         data = None if blob is None else decrypt_blob(self._key, digest, blob)
         return data if data is not None and hash_object(data) == digest else None
 
@@ -56,18 +61,31 @@ class ArchiveTarget:
             raise ArchiveError(f"object {digest[:16]} differs when it is read back")
 
 
+class _ManifestHeader(BaseModel):
+    run_id: str
+
+
 class BackupTarget(ArchiveTarget):
     """The objects/ of a replica's backup, in that format."""
 
     is_backup = True
 
-    def __init__(self, directory: Path, key: bytes) -> None:
+    def __init__(self, directory: Path, key: bytes, run_id: str) -> None:
         super().__init__(DirectoryBackend(directory), key)
-        self._objects_directory = directory / "objects"
+        self._objects_directory, self._run_id = directory / "objects", run_id
 
     def load_identity(self) -> str:
-        if not self._backend.contains("backup.json"):
+        if (manifest := self._backend.read("backup.json")) is None:
             raise ArchiveError("it holds no backup. Run `ringvet replica backup` into it")
+        try:
+            run_id = _ManifestHeader.model_validate_json(bytes(manifest)).run_id
+        except ValidationError as error:
+            raise ArchiveError("its backup.json is malformed, so it is not a backup") from error
+        if run_id != self._run_id:
+            raise ArchiveError(
+                f"it is a backup of run {run_id}, not {self._run_id}. Set backup_directory to a "
+                "backup of this run"
+            )
         return super().load_identity()
 
     def _get_name(self, digest: str) -> str:

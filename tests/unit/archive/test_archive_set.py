@@ -1,16 +1,20 @@
 """Archives in directories and on a real S3 server: copies, independence and confidentiality."""
 
 import asyncio
+import errno
 import os
 import shutil
 import stat
 import threading
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from pydantic import ValidationError
 
 from ringvet.archive import archive_set
+from ringvet.archive.backends import ArchiveError, BucketBackend
+from ringvet.concurrency import run_in_daemon_thread
 from ringvet.consortium.archives import open_archives
 from ringvet.consortium.authority import Authority
 from ringvet.consortium.config import (
@@ -32,9 +36,12 @@ from ringvet.consortium.kits import (
 from ringvet.consortium.local import provision_local_consortium
 from ringvet.protocol.identity import Role
 from ringvet.protocol.rules import RingRules
+from ringvet.replica.recovery.backup import create_backup
 from ringvet.storage.files import PRIVATE_FILE_MODE, write_atomically
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError, hash_object
 from ringvet.transport.credentials import KitError
+from tests.support.memory_bucket import run_memory_bucket
+from tests.support.replica_backup import StoppedReplica
 from tests.support.s3_server import CREDENTIALS, run_s3_server
 
 DATA = b"the delta of a turn"
@@ -65,6 +72,15 @@ def create_config(directory, *targets, key=bytes(32), **settings):
 
 def create_archives(directory, *targets, **settings):
     return open_archives(create_config(directory, *targets, **settings))
+
+
+def create_replica_with_backup_target(directory, target_directory, backup_directory):
+    replica = StoppedReplica(directory)
+    targets = [ArchiveLocation(directory=target_directory)]
+    settings = ArchiveSettings(targets=targets, backup_directory=backup_directory)
+    replica.config = replica.config.model_copy(update={"archive": settings})
+    replica.accept_turns(1)
+    return replica
 
 
 @pytest.fixture
@@ -104,14 +120,75 @@ def test_absent_directory_is_not_created(tmp_path, directories):
 
 
 def test_backup_counts_as_the_second_copy(tmp_path, directories):
+    replica = create_replica_with_backup_target(tmp_path, *directories)
+
     def store_object():
-        archives = create_archives(tmp_path, directories[0], backup_directory=directories[1])
-        return asyncio.run(archives.store(DIGEST, DATA))
+        return asyncio.run(open_archives(replica.config).store(DIGEST, DATA))
 
     assert not store_object()
-    (directories[1] / "backup.json").touch()
+    create_backup(replica.config, directories[1])
     assert store_object()
     assert ObjectStore(directories[1] / "objects").get(DIGEST) == DATA
+
+
+@pytest.mark.parametrize(
+    ("manifest", "expected"),
+    [(b'{"run_id": "other"}', "a backup of run other, not"), (b"", "malformed")],
+)
+def test_backup_of_another_run_is_no_copy(tmp_path, directories, manifest, expected):
+    archives = open_archives(create_replica_with_backup_target(tmp_path, *directories).config)
+    (path := directories[1] / "backup.json").write_bytes(manifest)
+
+    assert not asyncio.run(archives.store(DIGEST, DATA))
+
+    assert expected in archives.connections[1].error
+    assert list(directories[1].iterdir()) == [path]
+
+
+@pytest.mark.parametrize("name", ["archive-id", BLOB_NAME])
+def test_io_error_is_damage_only_for_an_object(tmp_path, directories, monkeypatch, name):
+    archives, open_path = create_archives(tmp_path, *directories), Path.open
+    asyncio.run(archives.store(DIGEST, DATA))
+    errors = [OSError(errno.EIO, "Input/output error")]
+
+    def fail_first_read(path, *arguments, **options):
+        if path == directories[0] / name and errors:
+            raise errors.pop()
+        return open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", fail_first_read)
+    asyncio.run(archives.probe_targets())
+    copies, connection = asyncio.run(archives.replicate(DIGEST)), archives.connections[0]
+
+    if name == BLOB_NAME:
+        assert copies.is_redundant and copies.damaged == {connection.identity}
+    else:
+        assert connection.error == "cannot read archive-id: Input/output error"
+
+
+@pytest.mark.parametrize("asks_failed_targets", [True, False])
+def test_slow_fetch_outlasts_failed_writes(tmp_path, directories, monkeypatch, asks_failed_targets):
+    archives, is_released = create_archives(tmp_path, *directories), threading.Event()
+    asyncio.run(archives.store(DIGEST, DATA))
+    monkeypatch.setattr(archive_set, "HEDGE_SECONDS", 0)
+
+    def get_slowly(digest):
+        return is_released.wait() and DATA if digest == DIGEST else None
+
+    for target in (item.target for item in archives.connections):
+        monkeypatch.setattr(target, "_write", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        monkeypatch.setattr(target, "get", get_slowly)
+
+    async def fetch_after_failed_writes():
+        assert not await archives.store(hash_object(b"new"), b"new")
+        task = asyncio.create_task(archives.fetch(DIGEST, asks_failed_targets))
+        for _ in range(100):  # With HEDGE_SECONDS = 0, a check takes a few loop iterations.
+            await asyncio.sleep(0)
+        is_released.set()
+        return await task
+
+    assert asyncio.run(fetch_after_failed_writes()) == DATA
+    assert not archives.list_usable()
 
 
 @pytest.mark.parametrize("index", [0, 4, 10, 20, -1, None])
@@ -270,3 +347,43 @@ def test_credentials_from_the_environment(
     assert asyncio.run(archives.store(DIGEST, DATA)) == is_secret_right
     error = archives.connections[0].error
     assert error is None if is_secret_right else "403" in error and secret not in error
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("AWS_ACCESS_KEY_ID", "key\n"), ("AWS_CONDITIONAL_PUT", "disabled")]
+)
+def test_bucket_works_with_unusual_variables(tmp_path, directories, monkeypatch, name, value):
+    with run_memory_bucket(monkeypatch) as bucket:
+        monkeypatch.setenv(name, value)
+        archives = create_archives(tmp_path, bucket.location, directories[0])
+        assert asyncio.run(archives.store(DIGEST, DATA))
+
+
+def test_invalid_bucket_settings_are_configuration_errors(tmp_path, monkeypatch):
+    (path := tmp_path / "root.der").write_bytes(b"\x30\x82\x01\x00")
+    with run_memory_bucket(monkeypatch) as bucket:
+        with pytest.raises(ConfigError, match=r"root\.der"):
+            create_archives(
+                tmp_path, bucket.location.model_copy(update={"root_certificate_path": path})
+            )
+        monkeypatch.setenv("AWS_SESSION_TOKEN", "first\nsecond")
+        with pytest.raises(ConfigError, match="token of the archive bucket"):
+            create_archives(tmp_path, bucket.location)
+
+
+def test_panic_of_the_s3_library_is_an_archive_error(monkeypatch):
+    credentials = CREDENTIALS | {"access_key_id": "invalid\nheader", "token": None}
+    with run_memory_bucket(monkeypatch) as bucket, pytest.raises(ArchiveError):
+        BucketBackend(bucket.location.endpoint, "ring", "us-east-1", credentials).read("name")
+
+
+def test_daemon_thread_passes_on_a_base_exception():
+    class PanicError(BaseException):
+        pass
+
+    async def call_function():
+        async with asyncio.timeout(30):
+            await run_in_daemon_thread(Mock(side_effect=PanicError))
+
+    with pytest.raises(PanicError):
+        asyncio.run(call_function())
