@@ -6,6 +6,7 @@ import polars as pl
 
 from ringvet.bank.rows.id_keys import IdResolver
 from tests.known_issues.marks import BROKEN_PROMISE
+from tests.support.bank_rows import StoredBank, generate_days
 
 pytestmark = BROKEN_PROMISE
 
@@ -25,3 +26,22 @@ def test_one_stored_id_in_a_rare_spelling_is_found_in_a_large_file():
     key = resolve_ids(ids, stored_keys)[1]
 
     assert key == stored_keys[0], "promise: the spellings of one UUID are one id"
+
+
+def test_withdrawn_file_stays_out_when_it_is_sent_with_its_ids_in_another_spelling(tmp_path):
+    bank = StoredBank(tmp_path)
+    bank.schema = bank.schema.model_copy(update={"version": SCHEMA_VERSION})
+    first, wrong = (
+        (rows := generate_days(day)).with_columns(
+            id=pl.Series([str(uuid5(NAMESPACE_OID, str(item))) for item in rows["id"]])
+        )
+        for day in (0, 1)
+    )
+    bank.import_rows(first)
+    bank.withdraw_batch(bank.import_rows(wrong).batch.number)
+    bank.import_rows(wrong)
+    assert bank.load_rows().index.height == first.height
+
+    bank.import_rows(wrong.with_columns(pl.col("id").str.to_uppercase()))
+
+    assert bank.load_rows().index.height == first.height, "promise: a withdrawn file stays out"
