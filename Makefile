@@ -7,11 +7,15 @@ TEST_ETCD := $(patsubst %,.venv/etcd-versions/%,bullseye bookworm trixie)
 
 .PHONY: install demo test lint proto lock
 
-install: .venv/.installed $(BIN)/etcd
+install: .venv/.compiled $(BIN)/etcd
 
 .venv/.installed: pyproject.toml requirements.lock
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[dev]'
+	touch $@
+
+# Any change of the source invalidates the cached kernels.
+.venv/.compiled: .venv/.installed $(shell find src -name '*.py')
 	$(BIN)/python scripts/compile-scoring-kernels
 	$(BIN)/python scripts/compile-training-kernels
 	touch $@

@@ -147,7 +147,7 @@ def _create_kernels(bit_count: int) -> dict[str, Kernel]:
 
     kernels: dict[str, Kernel] = {}
     for kernel in (quantize, decode, accumulate, apply, sum_groups):
-        kernel.__qualname__ += f"_{bit_count}"  # Processes must not write one cache index at once.
+        kernel.__qualname__ += f"_{bit_count}"  # The name of its symbol must be unique.
         # Only the encoder may reorder sums: its output is data, not something to reproduce.
         fastmath = {"reassoc"} if kernel is quantize else False
         kernels[kernel.__name__] = compile_kernel(fastmath=fastmath, _nrt=False)(kernel)

@@ -1,12 +1,9 @@
 """Runs a kernel on every thread of the caller's OpenMP team, without the GIL."""
 
-import hashlib
-import inspect
 import math
 import threading
 from collections.abc import Callable
 from functools import wraps
-from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -35,17 +32,13 @@ def compile_team_kernel(kernel: Callable[..., None]) -> Callable[..., None]:
     """Return a function that runs kernel(counters, *arguments) on torch.get_num_threads() threads.
 
     The threads divide the work by increment_counter(counters, index). Both counters start at 0.
-    The machine code is cached on disk. Always pass the same types: Numba's cache is not safe
-    against processes that compile different signatures of a function at once.
+    The machine code is cached on disk.
     """
     register_jitable(**_OPTIONS)(kernel)
     # The cache's key is the pickled closure, which is constant only if kernel is importable.
     kernel.__qualname__ += ".__wrapped__"
     launch = _define_launch(kernel)
-    # Numba itself would notice changes in this file only.
-    paths = sorted({Path(inspect.getfile(kernel)), *Path(__file__).parent.glob("*.py")})
-    digest = hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()
-    launch.__qualname__ = f"{kernel.__name__}_{digest[:16]}"
+    launch.__qualname__ = f"{kernel.__module__}.{kernel.__name__}"
     dispatcher = compile_kernel()(launch)
 
     @wraps(kernel)
