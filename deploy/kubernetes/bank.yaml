@@ -93,7 +93,7 @@ spec:
                 matchLabels: {ringvet-state: bank}
       containers:
         - name: bank
-          image: ringvet:0.5.0
+          image: ringvet:0.6.0
           args: [bank, run]
           env:
             - {name: RINGVET_CONFIG, value: /config/bank.toml}

@@ -97,7 +97,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: ringvet-replica}
       containers:
         - name: replica
-          image: ringvet:0.5.0
+          image: ringvet:0.6.0
           args: [replica, run]
           env:
             - {name: RINGVET_CONFIG, value: /config/replica.toml}

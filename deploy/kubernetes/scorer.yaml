@@ -42,7 +42,7 @@ spec:
                 matchLabels: {ringvet-state: bank}
       containers:
         - name: scorer
-          image: ringvet:0.5.0
+          image: ringvet:0.6.0
           args:
             - bank
             - serve
