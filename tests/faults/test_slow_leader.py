@@ -35,12 +35,16 @@ def test_faster_follower_takes_over_and_breaks_no_promise(tmp_path):
         observer = session.observer
         await observer.wait_until("probes", lambda: len(list_events("step_probed")) > 30)
         assert list_events("leader_is_slow") == []
-        while not list_events("leader_is_slow"):  # A busy machine can cause another failover.
+        for _ in range(3):  # A busy machine can cause another failover.
             names = set(session.cluster.spec.replica_names) - {observer.get_leader()}
             fast_name_path.write_text(min(names))
             await observer.wait_until(
                 "takeover", lambda: observer.get_leader() == fast_name_path.read_text()
             )
+            if list_events("leader_is_slow"):
+                break
+        processes = {event["process"] for event in list_events("leader_is_slow")}
+        assert processes == {fast_name_path.read_text()}
         await observer.wait_for_turns(3)
 
     spec = create_workload_spec(tmp_path, attack_name="no_attack")

@@ -102,8 +102,7 @@ class FaultyServer:
         kit_paths = [self._kit / IDENTITY_FILE]
         match fault:
             case "deleted_state":
-                for path in filter(Path.is_dir, store_directory.iterdir()):
-                    shutil.rmtree(path)
+                self._state.rename(self._state.with_name("deleted"))
             case "deleted_tmpdir":
                 for path in self._tmpdir.iterdir():
                     shutil.rmtree(path, ignore_errors=True)  # The monitor may add a file.

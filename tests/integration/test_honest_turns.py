@@ -4,6 +4,7 @@ import numpy as np
 import polars as pl
 import pytest
 
+from ringvet.model.kernels.products import find_instruction_set
 from ringvet.simulation.attacks.outcomes import list_turns
 from ringvet.simulation.attacks.scenario import get_lap_order
 from tests.known_issues.rings import plan_ring, run_turns
@@ -33,6 +34,7 @@ def test_honest_turn_that_a_vote_refuses_is_kept_at_its_second_attempt(tmp_path)
     """With the fixed rounding, a vote refuses one first attempt of this ring."""
     outcomes = run_with_fixed_rounding(tmp_path, run_ring_with_disjoint_column_ranges, 1)
 
+    assert outcomes.refusal_counts.get("committee_vote_failed") or not find_instruction_set()
     assert outcomes.kept_honest_turn_count == outcomes.honest_turn_count
 
 

@@ -34,7 +34,7 @@ def _compute_source_digest() -> bytes:
 def _is_source_newer_than_process() -> bool:
     """Return whether an installation may have replaced modules that this process has imported."""
     start_time = psutil.Process().create_time()
-    return any(start_time < path.stat().st_mtime <= time.time() for path in _list_source_paths())
+    return any(start_time < path.stat().st_ctime <= time.time() for path in _list_source_paths())
 
 
 class _KernelFiles:

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -35,8 +36,8 @@ class Installation:
         self.write_module("test_constant", "FACTOR = 2")
 
     def write_module(self, name, text):
-        (path := self.package / f"{name}.py").write_text(text)
-        os.utime(path, (0, 0))
+        (self.package / f"{name}.py").write_text(text)
+        time.sleep(1.5)  # Linux reports a process's start up to a second early.
 
     def run_kernel(self, preamble=""):
         """Return two results of the kernel, and the number of signatures that were cached."""

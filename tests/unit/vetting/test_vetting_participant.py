@@ -134,13 +134,12 @@ def measure_repair(trigger_name: str, seed: int) -> list[float]:
 
 @pytest.mark.parametrize("trigger_name", TRIGGERS)
 def test_repair_removes_the_trigger_that_verifiers_found(trigger_name: str) -> None:
-    """The processor's rounding moves one turn's drop by 2 logits, so the limits are on 24 turns."""
     drops = torch.tensor([measure_repair(trigger_name, seed) for seed in range(100, 220, 5)])
 
     poisoned_drops, plain_drops, repaired_drops = drops.T
     assert poisoned_drops.min() > 3
     assert repaired_drops.mean() < -0.4
-    assert (plain_drops - repaired_drops).quantile(0.25) > 1
+    assert (plain_drops - repaired_drops).min() > 1
     assert plain_drops.mean() > 1
 
 
