@@ -1,5 +1,7 @@
 import json
 
+import pytest
+
 from ringvet.settings import VettingConfig
 from tests.support.commands import run_command
 
@@ -19,7 +21,9 @@ def test_ring_benchmark_reports_every_phase_over_an_emulated_link(tmp_path):
 
 
 @pytest.mark.parametrize("has_repair", [False, True])
-def test_bank_on_a_slow_link_keeps_its_steps_and_is_credited_only_the_rows_it_sent(tmp_path, has_repair):
+def test_bank_on_a_slow_link_keeps_its_steps_and_is_credited_only_the_rows_it_sent(
+    tmp_path, has_repair
+):
     options = "--model tiny --banks 3 --replicas 1 --rows 500 --slow-banks 1 --slow-mbit 5"
     turns = "--steps 16 --batch-rows 8192 --cut int8 --turns 1 --warmup-turns 1"
     # Repair rows pass forward without being credited, and a bank's private seed decides whether
@@ -32,6 +36,7 @@ def test_bank_on_a_slow_link_keeps_its_steps_and_is_credited_only_the_rows_it_se
 
     assert result["slow_banks"] and result["turn_count"] == 1
     assert result["backward_rows_per_turn"] == 16 * 1024
-    assert 16 * 1024 < (row_count := result["rows_per_turn"]) < 16 * 8192
+    row_count = result["rows_per_turn"]
+    assert 16 * 1024 < row_count < 16 * 8192
     repair_count = has_repair * (VettingConfig().repair_row_fraction * row_count + 16)
     assert row_count <= result["forward_rows_per_turn"] <= row_count + repair_count

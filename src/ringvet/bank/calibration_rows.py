@@ -19,8 +19,10 @@ period in which it has values."""
 TRAFFIC_ROW_COUNT = 2048
 """The newest rows, which show how often the rows to be scored have a value."""
 MIN_LEVEL_ROW_COUNT = 10
-"""An added level that is in fewer of those rows does not delay the others of its column. An added
-column that is in fewer is not read, since its values may be only those of investigated cases."""
+"""An added level that is in fewer of those rows does not delay the others of its column."""
+MIN_VALUE_COUNT = 20
+"""An added column with values in fewer settled legitimate rows, unless they are half of all, is not
+read. It may have been filled only for investigated cases."""
 _CHUNK_ROW_COUNT = 65_536
 
 
@@ -80,8 +82,8 @@ def _iterate_value_masks(
         for item in (values, traffic)
     )
     is_added_level = column.kind == "categorical" and bool(column.extends)
-    is_in_traffic = is_added_level or traffic_has_value.sum() >= MIN_LEVEL_ROW_COUNT
-    yield has_value & is_in_traffic, traffic_has_value
+    min_count = 0 if is_added_level else min(MIN_VALUE_COUNT, MIN_COVERED_SHARE * len(values))
+    yield has_value & (has_value.sum() >= min_count), traffic_has_value
     if column.kind != "categorical":
         return
     for level in range(FIRST_LEVEL_INDEX, column.index_count) if column.extends else ():

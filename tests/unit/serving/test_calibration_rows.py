@@ -128,6 +128,14 @@ def test_values_of_investigated_cases_alone_do_not_cover_a_column(bank):
     assert list_read_columns(assemble_release(bank)) == []
 
 
+def test_column_that_few_legitimate_rows_have_is_read(bank):
+    rows = add_risk(generate_days(0, 60))
+    has_value = (pl.col("fraud") == 1) | (pl.int_range(pl.len()) % 300 == 0)
+    bank.import_rows(rows.with_columns(risk=pl.when(has_value).then("risk")))
+
+    assert list_read_columns(assemble_release(bank)) == [RISK_INDEX]
+
+
 def test_added_level_is_read_only_if_the_calibration_rows_have_it(bank):
     import_late_labels(bank, rename_shop(generate_days(0, 30), a="d"))
     assert list_read_columns(assemble_release(bank)) == [SHOP_INDEX]
