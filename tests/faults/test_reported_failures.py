@@ -243,7 +243,8 @@ def test_bad_frames_and_degenerate_data_get_named_outcomes(tmp_path):
     first_turns = [list_turns(tmp_path, bank)[0] for bank in banks]
     reasons = [turn.decision.get("reason") for turn in first_turns]
     assert reasons[:5] == ["non_finite", "non_finite", "wrong_shape", "oversized", "no_data"]
-    assert all(turn.candidate and turn.decision for turn in first_turns[5:])
+    assert reasons[6] == "no_data"  # No bank trains on fraud alone.
+    assert all(turn.candidate and turn.decision for turn in (first_turns[5], *first_turns[7:]))
     refused_turns = [turn for turn in first_turns[7:] if not turn.is_accepted]
     assert len(refused_turns) <= 1
     assert all(turn.decision["reason"] in VOTE_REASONS for turn in refused_turns)
