@@ -24,4 +24,5 @@ The leader still moves a ledger below version 5 up by itself, since earlier rele
 - The readiness check is the command's, not a rule of the ledger. A member that is downgraded between the check and the entry stops with an error until it is upgraded again.
 - A joining replica is not checked.
 - No later release exists. `tests/integration/test_rolling_upgrade.py` emulates one that supports a higher version and reports more fields, but changes no rule.
+  Since 0.6.0, `tests/integration/test_upgrade_from_release.py` upgrades a ring that runs the real code of 0.5.0.
 - A change of the protocol's package version still needs all members to stop.

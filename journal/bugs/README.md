@@ -1,6 +1,6 @@
 # Bug reports
 
-This is the state of each bug and lead at the release of 0.4.0, with a link to its report. [docs/known-issues.md](../../docs/known-issues.md) has the bugs that are open today.
+Each file here reports one bug. The table is the state of each bug and lead at the release of 0.4.0, with a link to its report. [docs/known-issues.md](../../docs/known-issues.md) has the bugs that are open today.
 Names are those of independent tests' scripts, and K numbers
 are from a review of the project's records.
 
