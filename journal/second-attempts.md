@@ -23,6 +23,7 @@ A second attempt therefore lowers the loss several times, and does not end it.
 
 - A random panel decides the second attempt wherever the ring is large enough for one, so the author cannot aim at a known committee.
 - The mark is in the ring state, by lap and bank. On the slot, a suspension or a requeue would have cleared it and given a third attempt.
+- The size limits count each bank once. Colluders that open a ring can therefore have both attempts before those limits exist.
 - A failed check of the replicas stays final. Both attempts share the turn's timeouts, like all retries.
 
 ## What an attacker gains
