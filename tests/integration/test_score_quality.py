@@ -1,5 +1,8 @@
 """fraud_score beside its parts, in trained rings."""
 
+import os
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from statistics import fmean
 
 import pytest
@@ -81,4 +84,7 @@ def test_small_banks_score_nearly_as_well_as_with_the_backbone():
 
     One ring's loss has a deviation of 0.02, and changes with the processor's rounding.
     """
-    assert fmean(map(measure_loss_of_small_banks, range(6))) <= 0.03
+    with ProcessPoolExecutor(min(6, len(os.sched_getaffinity(0))), get_context("spawn")) as pool:
+        losses = list(pool.map(measure_loss_of_small_banks, range(6)))
+
+    assert fmean(losses) <= 0.03
