@@ -99,6 +99,12 @@ SMOKE_RUNS = {
         "serving.measure_servers(Path(), 'small', 2, 1, [50], [50], seconds=3)",
         r"(?s)small, 1 cores, 50/s: .* 0 wrong.*FastAPI, 1 cores, 50/s: .* 0 wrong",
     ),
+    "step_speed": (
+        "import os; os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:]); "
+        "script.MODEL, script.ROW_COUNT = 'tiny', 2000; "
+        "sys.argv[1:] = '--steps 8 --repeats 1 --share 0.3 --idle-ms 5'.split(); script.main()",
+        r"(?s)none, .*preemption, .*steal, 1 threads: median [\d.]+",
+    ),
     "turn_kinds": (
         "script.MODEL, script.ROW_COUNT = 'tiny', 2000; "
         "script.measure_turn(Path('run'), 'split', script.LinkConditions(0.001, 1e9))",
