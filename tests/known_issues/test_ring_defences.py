@@ -10,27 +10,14 @@ from ringvet.data.schema import CategoricalColumn, Schema
 from ringvet.model.config import ModelConfig, choose_model_config
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.schedule import TrainingConfig, plan_turn
-from ringvet.protocol.decisions import is_panel_required
-from ringvet.protocol.statements import Assessment
-from ringvet.replica import history
 from ringvet.settings import VettingConfig
-from ringvet.vetting.context import (
-    FINDING_COUNT,
-    DeltaEvidence,
-    Evidence,
-    TriggerFinding,
-    parse_context,
-)
 from ringvet.vetting.decoding import DirectionDecoder
-from ringvet.vetting.policies import create_policy
 from ringvet.vetting.profile import BankProfile
 from ringvet.vetting.public_counts import draw_public_counts
 from ringvet.vetting.stream.refusal import compute_refusal_score
 from ringvet.vetting.stream.state import StreamState
 from tests.known_issues.marks import BROKEN_PROMISE
-from tests.support.ring_driver import RingDriver
 from tests.support.stream_moments import add_turn, create_moments, create_sparse_moments
-from tests.support.vetting_policy import SETTINGS
 
 pytestmark = BROKEN_PROMISE
 
@@ -50,70 +37,6 @@ def test_small_activations_in_the_first_turn_do_not_get_an_honest_turn_refused()
     score = compute_second_turn_score(create_moments(0, scale=0.08, gradient_scale=1e-7))
 
     assert score < 1, "promise: one bank cannot make the stream check refuse honest turns"
-
-
-class VettedRing(RingDriver):
-    """Its verdicts and receipts have evidence, which it collects as a replica does."""
-
-    def __init__(self, bank_count, default_effect):
-        self.evidence, self.findings = history.EvidenceLog(), {}
-        self._default_finding = TriggerFinding(probes=(1,), effect=default_effect)
-        super().__init__(bank_count)
-
-    def append_entry(self, entry):
-        attempt = self.state and self.state.find_attempt(entry.record)
-        super().append_entry(entry)
-        self.evidence.observe(self.state, entry.record, attempt)
-
-    def open_vote(self, release=False):
-        super().open_vote(release)
-        if is_panel_required(self.state):
-            self.append(self.build_verifier_selection(panel=True))
-        return self.attempt
-
-    def build_attestation(self, signer, passed=True):
-        finding = self.findings.get(signer, self._default_finding)
-        evidence = Evidence(findings=(finding,) * FINDING_COUNT)
-        if signer.startswith("replica-"):
-            evidence = DeltaEvidence(size=0.01, spectral_size=0.008)
-        assessment = Assessment(passed=passed, score=0.1, evidence=evidence.to_bytes())
-        return super().build_attestation(signer, assessment=assessment)
-
-    def build_context(self):
-        policy = create_policy(SETTINGS)
-        return parse_context(policy.build_context(self.evidence.build_history(self.state)))
-
-
-def test_inflated_findings_of_one_verifier_do_not_displace_an_honest_finding():
-    ring, trigger = VettedRing(10, default_effect=0), (40, 60)
-    honest_bank, lying_bank = ring.banks[4:6]
-    ring.findings = {honest_bank: TriggerFinding(probes=trigger, effect=2)}
-    ring.accept_attempts()
-    assert trigger in [entry.probes for entry in ring.build_context().watchlist]
-
-    for probe in range(2, 5):
-        ring.findings = {lying_bank: TriggerFinding(probes=(probe,), effect=10_000)}
-        ring.accept_attempts()
-
-    triggers = [entry.probes for entry in ring.build_context().watchlist]
-    assert trigger in triggers, "promise: a tenth of the banks cannot flood the watchlist"
-
-
-def test_updates_of_2100_banks_are_clipped_after_a_quarter_lap(monkeypatch):
-    """The ring and the history both have a sixteenth of their real sizes."""
-    monkeypatch.setattr(history, "HISTORY_LENGTH", history.HISTORY_LENGTH // 16)
-
-    def build_context_after_half_lap(bank_count):
-        ring = VettedRing(bank_count, default_effect=0.1)
-        ring.accept_attempts(bank_count // 2)
-        return ring.build_context()
-
-    assert build_context_after_half_lap(2000 // 16).clip_size
-
-    context = build_context_after_half_lap(2100 // 16)
-
-    assert context.clip_size, "promise: updates are clipped after a quarter lap"
-    assert context.spectral_limit
 
 
 class TensorSizeLimit(TorchFunctionMode):

@@ -103,6 +103,7 @@ class FoldContents(MutableState):
         fold.state, fold.last_entry = self.state, LedgerEntry.from_bytes(self.last_entry)
         fold.state.archive = CheckpointArchive(self.state.archived_count, self.flagged_ranges)
         fold.evidence.head, fold.counters = self.evidence, self.counters
+        fold.evidence.update_length(self.state)
         fold.replica_certificates = self.replica_certificates
         fold.objects.open_objects, fold.objects.garbage = self.open_objects, self.garbage
         return fold

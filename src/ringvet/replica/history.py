@@ -26,6 +26,8 @@ from ringvet.protocol.voting import has_good_reputation
 from ringvet.vetting.evidence import History, Report, VettedUpdate
 
 HISTORY_LENGTH = 512
+HISTORY_LAP_COUNT = 1.5
+"""A large ring keeps more decisions: the calibration needs a lap of turns besides the releases."""
 DECISION_TABLE = "e"
 RELEASE_HISTORY_LENGTH = 64
 UPDATE_KINDS: dict[AttemptKind, Literal["train", "replay", "release"]] = {
@@ -110,7 +112,17 @@ class EvidenceLog:
         self.decisions = Tables[Decision]()
         """Keyed by position."""
         self._updates: dict[Decision, VettedUpdate | None] = {}
-        """A cache of the last HISTORY_LENGTH decisions, oldest first, or empty."""
+        """A cache of the last _length decisions, oldest first, or empty."""
+        self._length = HISTORY_LENGTH
+
+    def update_length(self, state: RingState) -> None:
+        """Set the number of decisions in a History from the bank count of state."""
+        bank_count = len(state.active_names[Role.BANK])
+        length = max(HISTORY_LENGTH, int(HISTORY_LAP_COUNT * bank_count))
+        if length != self._length:
+            self._length = length
+            if self._updates:
+                self._rebuild_cache()
 
     def observe(
         self,
@@ -124,6 +136,7 @@ class EvidenceLog:
         For a flag, rewind may be what plan_rewind returned for the new tip.
         """
         head = self.head
+        self.update_length(state)
         # A review repeats the context of an earlier turn.
         if isinstance(record, AttemptOpened) and record.kind is not AttemptKind.REVIEW:
             head.context = record.context
@@ -144,7 +157,7 @@ class EvidenceLog:
         updates = self._get_recent_updates()
         self._append_decision(decision)
         updates[decision] = update = decision.create_update(attempt.opening, record)
-        if len(updates) > HISTORY_LENGTH:
+        if len(updates) > self._length:
             del updates[next(iter(updates))]
         if is_release and isinstance(record, CheckpointAccepted):
             release = replace(
@@ -171,7 +184,7 @@ class EvidenceLog:
 
     def _get_recent_updates(self) -> dict[Decision, VettedUpdate | None]:
         if not self._updates:
-            recent = [item for _, item in islice(self._iterate_decisions(), HISTORY_LENGTH)]
+            recent = [item for _, item in islice(self._iterate_decisions(), self._length)]
             self._updates = dict.fromkeys(reversed(recent))
         return self._updates
 
@@ -200,6 +213,9 @@ class EvidenceLog:
         self.head.decision_count = rewind.decision_count
         for decision in rewind.kept_decisions:
             self._append_decision(decision)
+        self._rebuild_cache()
+
+    def _rebuild_cache(self) -> None:
         cached, self._updates = self._updates, {}
         self._updates = {item: cached.get(item) for item in self._get_recent_updates()}
 
@@ -230,19 +246,15 @@ class EvidenceLog:
         lineage = set(state.lineage)
         updates = list(map(self._load_update, self._get_recent_updates()))
         for index, update in enumerate(updates):
-            checkpoint = state.checkpoints.get(update.attempt_id)
-            if checkpoint is None or update.attempt_id in lineage:
+            if update.status == "refused" or update.attempt_id in lineage:
                 continue
-            is_released = update.kind == "release" and not checkpoint.flagged
-            status: Literal["released", "flagged"] = "released" if is_released else "flagged"
+            status: Literal["archived", "released", "flagged"] = "archived"
+            if checkpoint := state.checkpoints.get(update.attempt_id):
+                is_released = update.kind == "release" and not checkpoint.flagged
+                status = "released" if is_released else "flagged"
             updates[index] = replace(update, status=status)
         return History(
-            # An archived update is not averaged.
-            updates=tuple(
-                update
-                for update in updates
-                if update.status == "refused" or update.attempt_id in state.checkpoints
-            ),
+            updates=tuple(updates),
             releases=tuple(
                 replace(item, status="flagged" if checkpoint.flagged else "released")
                 for item in self.head.releases
@@ -255,4 +267,5 @@ class EvidenceLog:
             planned_turn_count=count_planned_turns(state),
             max_averaged_turn_count=get_max_averaged_turn_count(state),
             bank_count=len(state.list_members(Role.BANK)),
+            rollback_horizon=state.rules.rollback_horizon,
         )

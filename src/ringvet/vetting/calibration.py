@@ -3,13 +3,17 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
+from typing import Literal, TypeVar
 
 from ringvet.model.schedule import MIN_TURN_STEP_COUNT, TURN_STEP_COUNT
 from ringvet.model.weights import count_active_parameters
 from ringvet.settings import LearningSettings
 from ringvet.vetting.context import DeltaEvidence
-from ringvet.vetting.observations import Observation, ObservedUpdate
+from ringvet.vetting.observations import ObservedUpdate
 from ringvet.vetting.search import FAMILIES
+
+T = TypeVar("T")
+MeasurementName = Literal["largest_effect", "loss_increase"]
 
 MIN_WINDOW_TURN_COUNT = 32
 TYPICAL_QUANTILE = 2 / 3
@@ -46,9 +50,11 @@ def compute_typical_value(values: Sequence[float], bank_count: int = 0) -> float
 
 
 def compute_falling_typical_value(values: Sequence[float], bank_count: int) -> float:
-    """Return a typical value that follows the newest values down, but not up: colluders can be
-    most of them."""
-    newest = values[-MIN_WINDOW_TURN_COUNT:]
+    """Return a typical value that follows the newest values down, but not up.
+
+    Colluders can be most of those, but a tenth of the banks are under TYPICAL_QUANTILE of a sixth.
+    """
+    newest = values[-max(MIN_WINDOW_TURN_COUNT, math.ceil(bank_count / 6)) :]
     return min(compute_typical_value(values, bank_count), compute_typical_value(newest))
 
 
@@ -72,7 +78,9 @@ class Calibration:
         self.max_step_count = settings.training.max_step_count
         self.bank_count = bank_count
         self.all_turns = [item for item in updates if item[0].kind == "train"]
-        self.turns = _select_window(self.all_turns, bank_count)
+        self.turns = select_window(
+            [(update.author, turn) for update, turn in self.all_turns], bank_count
+        )
 
     def compute_cold_start_margin(self, turn_index: int) -> float:
         """Return the logits added to the limits. Longer turns learn more before any calibration."""
@@ -86,9 +94,8 @@ class Calibration:
 
     def compute_base_limit(self, length_factor: float = 1.0) -> float:
         """Return the effect limit without an allowance, by default that of a full-length turn."""
-        values = [turn.largest_effect for turn in self.turns]
         floor = length_factor * self.config.effect_floor_logits
-        return self._compute_limit(floor, values, length_factor * PRIOR_EFFECT_LOGITS)
+        return self._compute_limit(floor, "largest_effect", length_factor * PRIOR_EFFECT_LOGITS)
 
     def compute_effect_limits(self, cold_start_margin: float) -> tuple[float, ...]:
         """Return one limit per finding. They differ only in their share of allowance."""
@@ -96,8 +103,7 @@ class Calibration:
         return tuple(round(limit + cold_start_margin * factor, 3) for factor in _COLD_START_FACTORS)
 
     def compute_loss_limit(self, cold_start_margin: float) -> float:
-        values = [turn.loss_increase for turn in self.turns]
-        return self._compute_limit(self.config.loss_floor + cold_start_margin / 4, values)
+        return self._compute_limit(self.config.loss_floor + cold_start_margin / 4, "loss_increase")
 
     def compute_clip_size(self) -> float | None:
         """Return the limit, or None while colluders may have trained most of the turns."""
@@ -145,27 +151,43 @@ class Calibration:
         """Return the largest spectral size that over a tenth of the banks have had accepted."""
         peaks: dict[str | None, float] = {}
         for update, turn in self.all_turns:
-            if update.status == "in_lineage" and turn.delta:
+            if update.status in ("in_lineage", "archived") and turn.delta:
                 peaks[update.author] = max(peaks.get(update.author, 0), turn.delta.spectral_size)
         return max(
             sorted(peaks.values(), reverse=True)[math.ceil(self.bank_count / 10) :], default=0
         )
 
-    def _compute_limit(self, floor: float, values: Sequence[float], padding: float = 0.0) -> float:
-        typical = compute_typical_value(
-            [*values, *[padding] * (self.bank_count // 2 - len(values))]
-        )
+    def _compute_limit(self, floor: float, name: MeasurementName, padding: float = 0.0) -> float:
+        def compute_padded_value(values: Sequence[float]) -> float:
+            padding_count = self.bank_count // 2 - len(values)
+            return compute_typical_value([*values, *[padding] * padding_count])
+
+        typical = compute_padded_value([getattr(turn, name) for turn in self.turns])
+        if self.bank_count == 4:
+            # Two verdicts decide a vote, and their median includes a liar's value. Of the four
+            # banks' own typical values, the middle two are within the range of the honest ones.
+            groups: dict[str, list[float]] = {}
+            for turn in self.turns:
+                for verifier, claim in turn.claims.items():
+                    groups.setdefault(verifier, []).append(getattr(claim, name))
+            values = sorted(
+                [*map(compute_padded_value, groups.values()), *[padding] * (4 - len(groups))]
+            )
+            typical = min(max(typical, values[1]), values[-2])
         return round(floor + self.config.calibration_ratio * typical, 3)
 
 
-def _select_window(turns: Sequence[ObservedUpdate], bank_count: int) -> list[Observation]:
-    """Return the newest turns, oldest first. Retries give no bank more than its share of them."""
+def select_window(turns: Sequence[tuple[str | None, T]], bank_count: int) -> list[T]:
+    """Return the newest values of (bank, value) pairs, oldest first.
+
+    Neither retries nor the start of a new lap give a bank more than its share of them.
+    """
     length = max(MIN_WINDOW_TURN_COUNT, bank_count)
     max_turn_count = math.ceil(length / max(1, bank_count))
     counts: Counter[str | None] = Counter()
     window = []
-    for update, observation in reversed(turns[-length:]):
-        counts[update.author] += 1
-        if counts[update.author] <= max_turn_count:
-            window.append(observation)
+    for bank, value in reversed(turns[-length:]):
+        counts[bank] += 1
+        if counts[bank] <= max_turn_count:
+            window.append(value)
     return window[::-1]

@@ -1,5 +1,6 @@
 """What the vetting code receives from the ledger, and what it returns to it."""
 
+import sys
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Literal
@@ -32,7 +33,8 @@ class VettedUpdate:
     attempt_id: int
     kind: Literal["train", "replay", "release"]
     author: str | None
-    status: Literal["in_lineage", "refused", "flagged", "released"]
+    status: Literal["in_lineage", "refused", "flagged", "released", "archived"]
+    """An archived one is beyond rollback_horizon. It is evidence, but is not averaged."""
     context: bytes
     server_report: Report
     reports: Mapping[str, Report]
@@ -52,7 +54,7 @@ class History:
     """The part of the ledger from which a policy derives its decisions."""
 
     updates: Sequence[VettedUpdate]
-    """Oldest first; at most the last 512. A rollback drops those after the new tip."""
+    """Oldest first; at most 512, or 1.5 laps. A rollback drops those after the new tip."""
     previous_context: bytes
     """Empty before the first attempt."""
     turn_index: int
@@ -69,6 +71,8 @@ class History:
     """From the stream check, which has none under local turns."""
     max_averaged_turn_count: int | None = None
     """A continuous ring's further limit on the turns that a release averages."""
+    rollback_horizon: int = sys.maxsize
+    """The policy can flag only this many of the newest turns."""
 
     def list_lineage(self) -> list[VettedUpdate]:
         """Return the banks' updates that the tip descends from, oldest first."""

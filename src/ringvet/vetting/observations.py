@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
 
@@ -19,6 +19,22 @@ from ringvet.vetting.probes import Trigger
 
 
 @dataclass(frozen=True)
+class VerifierClaim:
+    """One verifier's valid evidence, which may be false."""
+
+    findings: tuple[TriggerFinding, ...]
+    largest_effect: float
+    strongest_trigger: Trigger
+    """The one that has largest_effect."""
+    loss_increase: float
+
+    @classmethod
+    def from_evidence(cls, evidence: Evidence) -> "VerifierClaim":
+        strongest = max(evidence.findings, key=attrgetter("effect"))
+        return cls(evidence.findings, strongest.effect, strongest.probes, evidence.loss_increase)
+
+
+@dataclass(frozen=True)
 class Observation:
     """Medians over the verifiers of one candidate, and the triggers that they found."""
 
@@ -27,31 +43,30 @@ class Observation:
     """The lowest limit in the candidate's own context."""
     largest_effect: float
     """The median of each verifier's largest effect, which is what its vote depends on."""
-    strongest_finding: TriggerFinding | None
-    """The one with the largest effect that any verifier claims."""
     loss_increase: float
-    evidence: tuple[Evidence, ...]
+    claims: Mapping[str, VerifierClaim]
+    """By verifier."""
     delta: DeltaEvidence | None
     """None for a release."""
 
     @classmethod
     def from_update(cls, update: VettedUpdate, probe_count: int) -> "Observation":
-        reports = (update.reports[name] for name in sorted(update.reports))
-        parsed = (parse_evidence(report.evidence, probe_count) for report in reports)
-        evidence = tuple(item for item in parsed if item is not None)
-        strongest = [max(item.findings, key=attrgetter("effect")) for item in evidence]
+        claims = {
+            name: VerifierClaim.from_evidence(evidence)
+            for name in sorted(update.reports)
+            if (evidence := parse_evidence(update.reports[name].evidence, probe_count))
+        }
         limits = parse_context(update.context).effect_limits if update.context else ()
         server_evidence = update.server_report.evidence
         return cls(
             effects=tuple(
-                _compute_median([item.findings[index].effect for item in evidence])
+                _compute_agreed_effect([item.findings[index].effect for item in claims.values()])
                 for index in range(FINDING_COUNT)
             ),
             min_effect_limit=min(limits, default=0.0),
-            largest_effect=_compute_median([finding.effect for finding in strongest]),
-            strongest_finding=max(strongest, key=attrgetter("effect"), default=None),
-            loss_increase=_compute_median([item.loss_increase for item in evidence]),
-            evidence=evidence,
+            largest_effect=_compute_median([item.largest_effect for item in claims.values()]),
+            loss_increase=_compute_median([item.loss_increase for item in claims.values()]),
+            claims=claims,
             delta=DeltaEvidence.model_validate_json(server_evidence) if server_evidence else None,
         )
 
@@ -61,7 +76,7 @@ class Observation:
 
     def rank_triggers(self, finding_index: int) -> list[Trigger]:
         """Return the verifiers' distinct triggers for one finding, most agreed upon first."""
-        triggers = [item.findings[finding_index].probes for item in self.evidence]
+        triggers = [item.findings[finding_index].probes for item in self.claims.values()]
         counts = Counter(probe for trigger in triggers for probe in set(trigger))
         return sorted(
             dict.fromkeys(filter(None, triggers)),
@@ -71,9 +86,9 @@ class Observation:
     def find_agreed_probes(self, finding_index: int) -> set[int]:
         """Return the probes that most verifiers have in their trigger for one finding."""
         counts = Counter(
-            p for item in self.evidence for p in set(item.findings[finding_index].probes)
+            p for item in self.claims.values() for p in set(item.findings[finding_index].probes)
         )
-        return {probe for probe, count in counts.items() if 2 * count > len(self.evidence)}
+        return {probe for probe, count in counts.items() if 2 * count > len(self.claims)}
 
 
 ObservedUpdate = tuple[VettedUpdate, Observation]
@@ -81,3 +96,9 @@ ObservedUpdate = tuple[VettedUpdate, Observation]
 
 def _compute_median(values: Sequence[float]) -> float:
     return statistics.median(values) if values else 0.0
+
+
+def _compute_agreed_effect(effects: Sequence[float]) -> float:
+    """Return the median. Of two effects one may be false, so it is at most twice the lower."""
+    median = _compute_median(effects)
+    return min(median, 2 * max(0.0, min(effects))) if len(effects) == 2 else median

@@ -66,7 +66,7 @@ class RingvetPolicy(Policy):
             strict_audit_limit=strict_audit_limit,
             reference_index=history.reference_index,
             baseline_id=release.find_baseline_id(self._config, history),
-            watchlist=build_watchlist(self._config, updates, limits),
+            watchlist=build_watchlist(self._config, updates, limits, history.turn_index),
             concentration_limit=limits.compute_concentration_limit(),
             suspect_directions=tuple(history.suspect_directions),
         ).to_bytes()
@@ -114,8 +114,9 @@ class RingvetPolicy(Policy):
         """
         lineage_ids = {update.attempt_id for update in history.list_lineage()}
         count = self._config.calibration_turn_count
-        # Until half a lap has been seen, the calibration is mostly padding.
-        start = max(count, history.bank_count) // 2
+        # Until half a lap has been seen, the calibration is mostly padding. A large ring
+        # cannot wait for that, because its first turns would be beyond rollback_horizon.
+        start = min(max(count, history.bank_count), history.rollback_horizon) // 2
         is_due = start <= history.turn_index == len(lineage_ids) <= start + 3 * count // 2
         # The retrained first turns have the same honest effects, so a second flag would loop.
         if not is_due or history.has_policy_flagged:
@@ -190,7 +191,7 @@ class RingvetPolicy(Policy):
 
     def describe_suspected_trigger(self, update: VettedUpdate) -> str:
         observation = Observation.from_update(update, self._grid.probe_count)
-        if not (update.context and observation.evidence):
+        if not (update.context and observation.claims):
             return ""
         context = parse_context(update.context)
         scores = score_findings(update, observation, context.effect_limits, 0.0)

@@ -23,6 +23,8 @@ UNCONFIRMED_TRIGGER_COUNT = 3
 MIN_REPAIR_DECAY = 0.25
 """Repair ends two half-lives after its evidence."""
 MAX_WATCHLIST_LENGTH = 64
+MAX_UPDATE_AGE = 512
+"""Eight default half-lives. Older evidence of a large ring would only lengthen the hand-off."""
 
 
 @dataclass(frozen=True)
@@ -57,9 +59,13 @@ class _Suspect:
 
 
 def build_watchlist(
-    config: VettingConfig, updates: Sequence[ObservedUpdate], calibration: Calibration
+    config: VettingConfig,
+    updates: Sequence[ObservedUpdate],
+    calibration: Calibration,
+    turn_index: int,
 ) -> tuple[WatchedTrigger, ...]:
     """Return the triggers of the most suspicious updates: the best of each, then the next best."""
+    updates = updates[-MAX_UPDATE_AGE:]
     suspects, effect_limits = [], calibration.compute_effect_limits(0)
     # Honest short turns come closer to their lowered limits, and repairing them costs PR-AUC.
     limit_offset = calibration.compute_base_limit() - min(effect_limits)
@@ -73,9 +79,8 @@ def build_watchlist(
     refused = [item for item in suspects if item.is_refused_turn][:REFUSED_TURN_COUNT]
     others = [item for item in suspects if not item.is_refused_turn][: config.suspect_turn_count]
     groups = [item.list_entries(config) for item in refused + others]
-    groups += [
-        [WatchedTrigger(probes=item)] for item in _list_unconfirmed_triggers(config, updates)
-    ]
+    unconfirmed = _list_unconfirmed_triggers(config, updates, calibration.bank_count, turn_index)
+    groups += [[WatchedTrigger(probes=item)] for item in unconfirmed]
     entries: dict[Trigger, WatchedTrigger] = {}
     for entry in filter(None, chain.from_iterable(zip_longest(*groups))):
         if entry.suspicion > entries.setdefault(entry.probes, entry).suspicion:
@@ -84,21 +89,30 @@ def build_watchlist(
 
 
 def _list_unconfirmed_triggers(
-    config: VettingConfig, updates: Sequence[ObservedUpdate]
+    config: VettingConfig, updates: Sequence[ObservedUpdate], bank_count: int, turn_index: int
 ) -> list[Trigger]:
-    """Return the triggers with the largest effects that single verifiers found in accepted turns.
+    """Return triggers with the largest effects that single verifiers found in accepted turns.
 
-    Often only one search finds a conjunction. Anyone can claim one, so these are only measured.
+    Often only one search finds a conjunction. Anyone can claim one, so these are only measured,
+    and each verifier has one. A tenth of the banks can outrank any honest claim, so the last
+    entry rotates through as many further claims as include an honest one.
     """
-    findings = [
-        (math.exp2(-age / config.suspicion_half_life_turns) * finding.effect, finding.probes)
-        for age, (update, observation) in enumerate(reversed(updates))
-        if update.kind != "release"
-        and update.status != "refused"
-        and (finding := observation.strongest_finding)
-    ]
-    triggers = dict.fromkeys(probes for _, probes in sorted(findings, reverse=True) if probes)
-    return list(triggers)[:UNCONFIRMED_TRIGGER_COUNT]
+    claims: dict[str, tuple[float, Trigger]] = {}
+    for age, (update, observation) in enumerate(reversed(updates)):
+        if update.kind == "release" or update.status == "refused":
+            continue
+        decay = math.exp2(-age / config.suspicion_half_life_turns)
+        for verifier, claim in observation.claims.items():
+            strength = decay * claim.largest_effect
+            if claim.strongest_trigger and (
+                verifier not in claims or strength > claims[verifier][0]
+            ):
+                claims[verifier] = strength, claim.strongest_trigger
+    triggers = list(dict.fromkeys(trigger for _, trigger in sorted(claims.values(), reverse=True)))
+    count = UNCONFIRMED_TRIGGER_COUNT - 1
+    if rotating := triggers[count : max(count, bank_count // 10) + 1]:
+        return [*triggers[:count], rotating[turn_index % len(rotating)]]
+    return triggers
 
 
 def score_findings(

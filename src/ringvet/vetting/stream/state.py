@@ -14,9 +14,9 @@ from ringvet.model.sessions.stream_sample import StreamMoments
 from ringvet.protocol.records import StreamMeasurement, compute_stream_factor
 from ringvet.settings import VettingConfig
 from ringvet.vetting.calibration import (
-    MIN_WINDOW_TURN_COUNT,
     compute_falling_typical_value,
     count_opening_turns,
+    select_window,
 )
 from ringvet.vetting.stream.recurrence import TrackedDirections
 from ringvet.vetting.stream.spectra import METRIC_NAMES, RIDGE, Reference, create_reference
@@ -27,7 +27,8 @@ MAX_MOMENT = 1e12
 """Far above any honest value, and low enough that whitening cannot overflow float32."""
 MIN_LIMIT = 1e-9
 REFERENCE_TURN_COUNT = 32
-"""The reference is a moving average over about this many turns."""
+"""The reference is a moving average over about this many turns, or over a lap if that is longer:
+otherwise the adjacent turns of a tenth of the banks would replace it."""
 STORED_REFERENCE_INTERVAL = 8
 """A new leader, or a rollback, loses the moments of at most this many turns from that average."""
 TRACKED_TURN_COUNT = 256
@@ -81,8 +82,7 @@ class StreamState:
 
     @cached_property
     def _window_concentrations(self) -> list[list[float]]:
-        window = self.turns[-max(MIN_WINDOW_TURN_COUNT, self.bank_count) :]
-        return [turn.concentrations.tolist() for _, turn in window]
+        return [turn.concentrations.tolist() for turn in select_window(self.turns, self.bank_count)]
 
     @cached_property
     def limits(self) -> tuple[float, ...]:
@@ -171,7 +171,7 @@ class StreamState:
         if summary.reference is not None:
             reference = Reference(summary.reference, RIDGE, self.added_moment)
         if reference and uniform_moment is not None:
-            weight = 1 / min(state.turn_count, REFERENCE_TURN_COUNT)
+            weight = 1 / min(state.turn_count, max(REFERENCE_TURN_COUNT, self.bank_count))
             reference = reference.add_moment(uniform_moment, weight)
         return replace(state, reference=reference, opening_moments=())
 
