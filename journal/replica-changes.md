@@ -56,8 +56,7 @@ its cluster is beside that directory, so the old cluster's Raft log counted as t
   empty machine before either can be removed.
 - A ring that was founded with one replica cannot grow. The same switch should work from SQLite, but the code that asks whether there is etcd still reads the configuration.
 - If all disks and the kits' sets are lost, the restored ring runs with older replicas. A replica that
-  returns later with the newer set then spreads it without an entry N. If the set removes the leader, its newest entries could be
-  lost, which banks would detect. Delete that replica's `replica-certificates.json` and state before starting it.
+  returns later with the newer set then spreads it without an entry N, so the new cluster [replays the best old Raft log](bugs/returning-set-drops-raft-log.md).
   The operator must repeat such a removal, like any command that a recovery undid. Taking the set from a bank was rejected: a bank could present one that is not yet in force.
 - The archive key is never rotated, so a removed replica's kit still decrypts the archives.
 - In random fault runs, all connections to an added or moved replica share one emulated link, so a fault on a bank does not cut them.

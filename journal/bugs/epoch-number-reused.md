@@ -23,7 +23,7 @@ for the operator. The check compares entries, so it also holds for the small num
 with one number are [a fork](restored-ledger-discarded.md), and wait too.
 
 **What remains.** The rule about a majority is wrong only if the clock of the later recovery was behind the time of the
-earlier one, *and* one of its replicas then gets a disk of the earlier epoch back or loses its own.
+earlier one, *and* one of its replicas then gets a disk of the earlier epoch back or loses its own. 0.6.0 [narrows that rule](slow-clock-loses-recovery.md).
 
 **Tests.** `test_recovery_order.py`: `test_returning_replica_adopts_a_recovery_from_an_earlier_backup` and, with a clock
 that is a day behind, `test_higher_epoch_number_alone_abandons_no_ledger`.

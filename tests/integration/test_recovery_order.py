@@ -223,6 +223,48 @@ async def test_higher_epoch_number_alone_abandons_no_ledger(tmp_path, monkeypatc
         assert list_abandoned_ledgers(cluster) == []
 
 
+@run_in_event_loop
+async def test_empty_replica_gives_an_earlier_epoch_no_majority(tmp_path, monkeypatch):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await recover_from_an_earlier_backup(cluster, monkeypatch, clock_error_seconds=-86400)
+        monkeypatch.setattr(replica_ledger, "time", time)
+        await cluster.kill("b")
+        await replace_replicas(cluster, "c")
+        await cluster.start("ac")
+        await cluster.wait_until(lambda: cluster.ledgers["c"].epoch == cluster.ledgers["a"].epoch)
+
+        await cluster.start("b")
+
+        await require_later_ledger_kept(cluster)
+
+
+@run_in_event_loop
+async def test_slow_clock_gives_up_no_ledger_for_a_majority_of_old_disks(tmp_path, monkeypatch):
+    async with run_ledger_cluster(tmp_path, 3) as cluster:
+        await recover_from_an_earlier_backup(cluster, monkeypatch, clock_error_seconds=-86400)
+        await replace_replicas(cluster, "c")
+        await cluster.kill("b")
+        directory = cluster.configs["c"].state_directory
+        for path in directory.glob("archive.replaced-1/*"):
+            path.rename(directory / path.name)
+        await cluster.start("ac")
+        assert cluster.ledgers["c"].epoch == cluster.ledgers["a"].epoch
+
+        await cluster.start("b")
+
+        await require_later_ledger_kept(cluster)
+
+
+async def require_later_ledger_kept(cluster):
+    await cluster.wait_for_reason("b", "do not descend from each other")
+    await asyncio.sleep(1)
+    assert list_abandoned_ledgers(cluster) == []
+    await replace_replicas(cluster, "ac")
+    request_recovery(cluster.configs["b"])
+    await cluster.start("ac")
+    await cluster.check_entries(cluster.names)
+
+
 def test_next_epoch_exceeds_one_from_a_clock_that_was_ahead():
     known_epoch = 2 * time.time_ns() // 10**6
 

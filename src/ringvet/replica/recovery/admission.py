@@ -78,6 +78,8 @@ class PeerStatus(Document):
     position: LogPosition | None = None
     """The end of the member's Raft log, read since it last had a quorum."""
     position_age_seconds: float = 0.0
+    previous_position: LogPosition | None = None
+    """The end of the Raft log that a change of voters set aside. See PreviousRaftLog."""
     is_log_discarded: bool = False
     """The replica removed the Raft log when nothing depended on it, so its absence is no loss."""
     term: Term | None = None

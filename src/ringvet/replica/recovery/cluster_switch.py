@@ -10,7 +10,7 @@ from ringvet.ledger.etcd_process import remove_member_data
 from ringvet.ledger.etcd_settings import DATA_DIRECTORY_NAME
 from ringvet.ledger.etcd_wal import read_log_position
 from ringvet.protocol.replica_set import ReplicaSet
-from ringvet.replica.recovery.layout import StateLayout
+from ringvet.replica.recovery.layout import PREVIOUS_REPLICAS_SUFFIX, StateLayout
 from ringvet.storage.failpoints import reach_failpoint
 from ringvet.storage.files import create_directory, write_atomically
 
@@ -45,8 +45,7 @@ def mark_member_data(layout: StateLayout, replica_set: ReplicaSet) -> None:
 def enter_cluster(layout: StateLayout, replica_set: ReplicaSet) -> None:
     """Set the stopped member's data aside unless it belongs to the cluster of replica_set.
 
-    That loses nothing: a set takes effect only once a majority of its voters hold the earlier
-    cluster's last entry in ledger.sqlite. Call again after a crash.
+    PreviousRaftLog copies any entry of it that no local log holds. Call again after a crash.
     """
     stored, data_directory = load_stored_set(layout), layout.directory / DATA_DIRECTORY_NAME
     if stored and stored.cluster_revision == replica_set.cluster_revision:
@@ -58,7 +57,8 @@ def enter_cluster(layout: StateLayout, replica_set: ReplicaSet) -> None:
         has_log = read_log_position(data_directory).raft_index > 0
     if stored and has_log:
         write_atomically(layout.discarded_log_marker_path, b"")
-    remove_member_data(data_directory, "previous-replicas")
+        write_atomically(layout.replay_marker_path, b"")
+    remove_member_data(data_directory, PREVIOUS_REPLICAS_SUFFIX)
     reach_failpoint("replica_set.after_discard")
     write_atomically(layout.replica_set_path, replica_set.to_bytes())
     reach_failpoint("replica_set.after_switch")

@@ -35,10 +35,11 @@ from ringvet.replica.recovery.admission import (
     format_names,
 )
 from ringvet.replica.recovery.layout import RecoveryRequest
-from ringvet.replica.recovery.ledger import choose_next_epoch
+from ringvet.replica.recovery.ledger import choose_next_epoch, is_epoch_between_entry_and_now
 from ringvet.replica.recovery.lineage import find_last_epoch_start, read_last_epoch
 from ringvet.replica.recovery.log_copy import copy_from_corrupt_files, copy_from_peer, extend_log
 from ringvet.replica.recovery.peers import POLL_INTERVAL_SECONDS, JoiningChannels, Peers
+from ringvet.replica.recovery.previous_raft_log import PreviousRaftLog
 
 logger = structlog.get_logger()
 
@@ -62,6 +63,7 @@ class ForcedRecovery:
         log: EntryLog,
         peers: Peers,
         data_directory: Path,
+        previous_log: PreviousRaftLog,
         addresses: Mapping[str, str],
         joining_channels: JoiningChannels,
         get_status: Callable[[], PeerStatus],
@@ -70,7 +72,7 @@ class ForcedRecovery:
         self._log, self._peers, self._data_directory = log, peers, data_directory
         self._replica_names, self._get_status = list(addresses), get_status
         self._quorum = get_majority(len(addresses))
-        self._joining_channels = joining_channels
+        self._joining_channels, self._previous_log = joining_channels, previous_log
         self._joining_statuses: dict[str, PeerStatus] = {}
         self.absence_timer = AbsenceTimer(addresses, self._list_absent_names)
         self._creation_time = time.monotonic()
@@ -177,8 +179,14 @@ class ForcedRecovery:
 
         Its higher number comes from a clock, and is no proof of that.
         """
-        if not self._log.length or len(peers) >= self._quorum:
+        # A later recovery would have stopped a majority of the members of that epoch.
+        if not self._log.length or any(peer.has_quorum for peer in peers):
             return True
+        # A replica that only adopted the number, as an empty one does, has no Raft log of it.
+        if sum(bool(peer.position and peer.position.raft_index) for peer in peers) >= self._quorum:
+            (data,) = await self._log.read(self._log.length - 1, 1)
+            if is_epoch_between_entry_and_now(peers[0].epoch, LedgerEntry.from_bytes(data)):
+                return True
         index = await find_last_epoch_start(self._log)
         for peer in peers:
             if index < peer.ledger_length and await self._is_shared(
@@ -231,6 +239,8 @@ class ForcedRecovery:
         source = max(holders, key=lambda item: (item.last_entry_epoch, item.ledger_length))
         if fork := await self._find_fork(source, holders):
             return fork
+        if reason := await self._previous_log.try_replay(own, peers):
+            return reason
         if ends[own.name] < max(ends.values()):
             return f"{max(ends, key=ends.__getitem__)} to copy the entries in its etcd log"
         if source is not own:

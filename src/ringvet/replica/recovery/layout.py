@@ -17,6 +17,8 @@ from ringvet.storage.locks import lock_directory
 
 logger = structlog.get_logger()
 
+PREVIOUS_REPLICAS_SUFFIX = "previous-replicas"
+
 
 class Epoch(Document):
     """Identifies the last recovery that an operator forced. Each epoch has its own etcd cluster."""
@@ -79,6 +81,15 @@ class StateLayout:
     @property
     def discarded_log_marker_path(self) -> Path:
         return self.directory / "etcd.discarded"
+
+    @property
+    def previous_etcd_path(self) -> Path:
+        return self.directory / f"etcd.{PREVIOUS_REPLICAS_SUFFIX}"
+
+    @property
+    def replay_marker_path(self) -> Path:
+        """Exists while previous_etcd_path may hold entries that no local log has."""
+        return self.directory / "etcd.replay-pending"
 
     @property
     def replica_set_path(self) -> Path:

@@ -47,6 +47,11 @@ def choose_next_epoch(known_epoch: int) -> int:
     return known_epoch + 1 + secrets.randbelow(MAX_EPOCH_INCREMENT)
 
 
+def is_epoch_between_entry_and_now(epoch: int, entry: LedgerEntry) -> bool:
+    """Return whether the clocks agree that the recovery that began epoch followed entry."""
+    return entry.unix_seconds * 1000 <= epoch <= time.time_ns() // 1_000_000
+
+
 class ReplicaLedger(ABC):
     """Implements ledger.ledger.Ledger. read and watch return committed entries at any time."""
 

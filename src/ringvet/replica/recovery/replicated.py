@@ -40,6 +40,7 @@ from ringvet.replica.recovery.ledger import (
 )
 from ringvet.replica.recovery.lineage import read_last_epoch
 from ringvet.replica.recovery.peers import JoiningChannels, Peers
+from ringvet.replica.recovery.previous_raft_log import PreviousRaftLog
 from ringvet.replica.recovery.required_head import RequiredHeadStore
 from ringvet.replica.recovery.startup import MemberStartup
 from ringvet.replica.recovery.watchdog import MemberWatchdog
@@ -109,18 +110,26 @@ class ReplicatedLedger(ReplicaLedger):
             self.peers.adopt_prefix,
         )
         self._required_heads = RequiredHeadStore(self._layout, log, self.peers)
+        self._previous_log = PreviousRaftLog(self._layout, log, self.peers)
         self._startup = MemberStartup(
             self._member,
             self.peers,
             witnesses,
             self._layout,
             self._required_heads,
+            self._previous_log,
             self._replica_names,
             self._get_status,
         )
         self._quorum = get_majority(len(self._replica_names))
         self._recovery = ForcedRecovery(
-            log, self.peers, settings.data_directory, addresses, joining_channels, self._get_status
+            log,
+            self.peers,
+            settings.data_directory,
+            self._previous_log,
+            addresses,
+            joining_channels,
+            self._get_status,
         )
         self._watchdog = MemberWatchdog()
         self._quota_guard = QuotaGuard(client, settings.quota_bytes, self._get_copied_length)
@@ -179,6 +188,7 @@ class ReplicatedLedger(ReplicaLedger):
             has_quorum=self._has_quorum,
             position=self._startup.get_position(),
             position_age_seconds=self._startup.get_position_age_seconds(),
+            previous_position=self._previous_log.position,
             is_log_discarded=self._startup.is_log_discarded,
             term=leadership.term if leadership else None,
             reachable_peers=self.peers.list_reachable_names(),
@@ -455,6 +465,7 @@ class ReplicatedLedger(ReplicaLedger):
         self._has_quorum = True
         self._startup.record_quorum()
         self._member.record_success()
+        await self._previous_log.mark_redundant()
         head_conflict = await self._required_heads.verify_log(self.epoch, length)
         head = self._required_heads.get_head(self.epoch)
         if head and head.length > required_length:

@@ -19,6 +19,7 @@ from ringvet.replica.recovery.etcd_supervisor import EtcdSupervisor
 from ringvet.replica.recovery.forced import NextEpoch
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.peers import Peers
+from ringvet.replica.recovery.previous_raft_log import PreviousRaftLog
 from ringvet.replica.recovery.required_head import RequiredHeadStore
 from ringvet.replica.recovery.witnesses import Witnesses
 from ringvet.storage.files import write_atomically
@@ -51,12 +52,14 @@ class MemberStartup:
         witnesses: Witnesses,
         layout: StateLayout,
         required_heads: RequiredHeadStore,
+        previous_log: PreviousRaftLog,
         replica_names: Sequence[str],
         get_status: Callable[[], PeerStatus],
     ) -> None:
         self._member, self._peers, self._witnesses = member, peers, witnesses
         self._marker_path, self._required_heads = layout.discarded_log_marker_path, required_heads
         self._replica_names, self._get_status = replica_names, get_status
+        self._previous_log = previous_log
         self.process_nonce = secrets.token_hex(8)
         self.founder_nonces: tuple[str, ...] = ()
         self.is_announced = False
@@ -91,6 +94,7 @@ class MemberStartup:
 
     async def leave_epoch(self, next_epoch: NextEpoch) -> None:
         """A founder has acknowledged nothing in next_epoch, so its first start needs no proof."""
+        await self._previous_log.mark_redundant()
         self.founder_nonces = next_epoch.founder_nonces
         self.is_announced = self.process_nonce in self.founder_nonces
         await self._discard_log(self.is_announced, "previous-epoch")
@@ -106,6 +110,9 @@ class MemberStartup:
         quorum_names = [peer.name for peer in peers if peer.has_quorum]
         if not quorum_names and self._peers.is_poll_pending(self._request_time):
             return None
+        is_cold_start = not quorum_names and len(peers) + 1 == len(self._replica_names)
+        if is_cold_start and (reason := await self._previous_log.try_replay(own, peers)):
+            return reason
         witnesses = self._witnesses.summarize(own.epoch)
         decision = decide_start(own, peers, self._replica_names, witnesses)
         if decision in (Start.JOIN, Start.RESUME, Start.BOOTSTRAP):

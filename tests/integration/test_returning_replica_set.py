@@ -1,8 +1,10 @@
 """A replica returns with a set of replicas that the restored ring had lost."""
 
+import pytest
+
 from ringvet.consortium.authority import Authority
 from ringvet.protocol.replica_set import ReplicaSet
-from tests.known_issues.marks import BROKEN_PROMISE
+from ringvet.replica.recovery.operations import request_recovery
 from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
 from tests.support.recovery_order import force_recovery, replace_replicas, restore_entries
 
@@ -18,9 +20,11 @@ def sign_replica_set(cluster, voter_names):
     return Authority.load(cluster.kits.authority_directory).sign_replica_set(unsigned)
 
 
-@BROKEN_PROMISE
+@pytest.mark.parametrize("is_recovery_requested", [False, True])
 @run_in_event_loop
-async def test_returning_set_that_removes_the_leader_loses_no_entry(tmp_path):
+async def test_returning_set_that_removes_the_leader_loses_no_entry(
+    tmp_path, is_recovery_requested
+):
     async with run_ledger_cluster(tmp_path, 3) as cluster:
         cluster.witnesses.clear()
         await cluster.append("a", 3)
@@ -38,7 +42,8 @@ async def test_returning_set_that_removes_the_leader_loses_no_entry(tmp_path):
         cluster.truncate_local_log("b", len(cluster.entries) - 2)
         for name in "bc":
             cluster.credentials[name].roster.adopt_replica_set(sign_replica_set(cluster, "bc"))
+        if is_recovery_requested:
+            request_recovery(cluster.configs["b"])
         await cluster.start("bc")
 
-        length = await cluster.get_length("b")
-        assert length == len(cluster.entries), "promise: a change of replicas loses no entry"
+        assert await cluster.get_length("b") == len(cluster.entries)
