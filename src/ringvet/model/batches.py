@@ -45,12 +45,8 @@ class Batch:
         if isinstance(loss := self.compute_loss, ClassificationLoss):
             weights = weights * loss.weights[indexes] * (len(rows) / len(self.rows))
             return Batch(rows, ClassificationLoss(loss.labels[indexes], weights))
-
-        def compute_loss(selected: Tensor) -> Tensor:
-            weighted = selected.detach() + weights * (selected - selected.detach())
-            return loss(logits.index_copy(-1, indexes, weighted))
-
-        return Batch(rows, compute_loss)
+        loss_class = _ExplicitSelectedLoss if isinstance(loss, ExplicitLoss) else _SelectedLoss
+        return Batch(rows, loss_class(loss, indexes, weights, logits))
 
 
 class ExplicitLoss(ABC):
@@ -80,6 +76,34 @@ class ClassificationLoss(ExplicitLoss):
     def compute_gradient(self, logits: NDArray[np.float32]) -> NDArray[np.float32]:
         errors = 1 / (1 + np.exp(-logits)) - self.labels.numpy()
         gradient: NDArray[np.float32] = errors * self.weights.numpy() / logits.shape[-1]
+        return gradient
+
+
+@dataclass(frozen=True)
+class _SelectedLoss:
+    """The loss of Batch.select_rows, with that method's arguments."""
+
+    loss: Callable[[Tensor], Tensor]
+    indexes: Tensor
+    weights: Tensor
+    logits: Tensor
+
+    def __call__(self, logits: Tensor) -> Tensor:
+        weighted = logits.detach() + self.weights * (logits - logits.detach())
+        return self.loss(self.logits.index_copy(-1, self.indexes, weighted))
+
+
+class _ExplicitSelectedLoss(_SelectedLoss, ExplicitLoss):
+    loss: ExplicitLoss
+
+    def compute_gradient(self, logits: NDArray[np.float32]) -> NDArray[np.float32]:
+        all_logits, indexes = (
+            self.logits.numpy().reshape(len(logits), -1).copy(),
+            self.indexes.numpy(),
+        )
+        all_logits[:, indexes] = logits
+        gradient = self.loss.compute_gradient(all_logits).take(indexes, 1)
+        gradient *= self.weights.numpy()
         return gradient
 
 

@@ -18,6 +18,7 @@ from ringvet.model.sessions.frames import (
     peek_header,
 )
 from ringvet.model.sessions.head_table import create_head_table
+from ringvet.vetting.repair import _RepairLoss
 from tests.unit.model.test_model_sessions import (
     CODEC,
     CONFIG,
@@ -139,6 +140,23 @@ def test_selected_rows_of_any_loss_get_the_weighted_gradient_of_the_whole_batch(
         selected = logits[:, indexes]
         gradient = torch.autograd.grad(batch.compute_loss(selected), selected)[0]
         torch.testing.assert_close(gradient, expected)
+
+
+@pytest.mark.parametrize("path_count", [1, 2])
+def test_selected_rows_of_a_repair_batch_keep_an_explicit_gradient(path_count):
+    torch.manual_seed(0)
+    labelled_loss = ClassificationLoss((torch.rand(6) < 0.5).float(), torch.rand(6))
+    loss = _RepairLoss(labelled_loss, torch.randn(path_count, 4) + 1, torch.rand(4))
+    logits = torch.randn(path_count, 10, requires_grad=True)
+    indexes, weights = torch.tensor([7, 2, 9, 4]), torch.tensor([1.0, 3.0, 8.0, 2.0])
+    expected = weights * torch.autograd.grad(loss(logits), logits)[0][:, indexes]
+    screening_logits = torch.zeros(path_count, 10).squeeze(0)
+
+    batch = Batch(torch.zeros(10, 1), loss).select_rows(indexes, weights, screening_logits)
+    gradient = batch.compute_loss.compute_gradient(logits.detach()[:, indexes].numpy())
+
+    torch.testing.assert_close(torch.from_numpy(gradient), expected)
+    assert not screening_logits.any()
 
 
 INVALID_SEQUENCES = {

@@ -20,7 +20,11 @@ from ringvet.model.sessions.head_table import HeadTable, create_head_table
 from ringvet.model.sessions.optimizer import Adam
 from ringvet.model.sessions.row_sampling import sample_row_indexes
 from ringvet.model.sessions.small_head import create_small_head
-from ringvet.model.sessions.small_tail import compute_output_gradient
+from ringvet.model.sessions.small_tail import (
+    compute_logit_gradient,
+    compute_output_gradient,
+    pool_outputs,
+)
 
 MIN_SELECTION_NORM = 0.1
 """Added to each row's gradient norm, relative to their mean. A row that older weights fit well may
@@ -187,11 +191,10 @@ class BankSession:
         """Sample rows by the size of their gradient, and weight them by the inverse probability."""
         step = _pop_step(self._awaiting_screening, frame)
         batch, row_order = step.batch, step.row_order
-        with torch.no_grad():
-            sent = self.end_layers.apply_tail(frame.values)
-        logits = sent.new_zeros(*sent.shape[:-1], len(batch.rows)).index_copy_(-1, row_order, sent)
-        (gradient,) = torch.autograd.grad(batch.compute_loss(logits.requires_grad_()), logits)
-        norms = gradient.view(-1, len(batch.rows)).abs().sum(0)[row_order].nan_to_num_(0, 0)
+        sent = self._compute_logits(frame.values)
+        logits = sent.new_zeros(len(sent), len(batch.rows)).index_copy_(1, row_order, sent)
+        gradient = torch.from_numpy(compute_logit_gradient(logits.numpy(), batch.compute_loss))
+        norms = gradient.abs().sum(0)[row_order].nan_to_num_(0, 0)
         row_count = min(len(norms), self.plan.backward_row_count or 0)
         indexes, probabilities = sample_row_indexes(
             norms + MIN_SELECTION_NORM * norms.mean(),
@@ -199,17 +202,25 @@ class BankSession:
             float(self._generator.draw_uniform(1)),
         )
         weights = (len(batch.rows) / len(row_order) / probabilities).float()
-        batch = batch.select_rows(row_order[indexes], weights, logits.detach())
+        batch = batch.select_rows(row_order[indexes], weights, logits.squeeze(0))
         features = None if step.features is None else step.features.index_select(0, indexes)
         selected = replace(step, batch=batch, row_order=torch.arange(row_count), features=features)
         self._awaiting_outputs.append(selected)
         return self._codec.encode_selection(step.index, indexes)
 
+    @torch.no_grad()
+    def _compute_logits(self, outputs: Tensor) -> Tensor:
+        """Return [path, row] logits."""
+        if type(tail := self.end_layers.tail) is PoolingTail:
+            return torch.from_numpy(pool_outputs(tail, outputs)[0])
+        return self.end_layers.apply_tail(outputs).view(-1, len(outputs))
+
     def _train_tail(self, frame: Frame) -> bytes:
-        step = _pop_step(self._awaiting_outputs, frame)
-        outputs = torch.empty_like(frame.values).index_copy_(0, step.row_order, frame.values)
+        step, outputs = _pop_step(self._awaiting_outputs, frame), frame.values
+        if is_shuffled := not self.plan.backward_row_count:  # Selected rows have the batch's order.
+            outputs = torch.empty_like(outputs).index_copy_(0, step.row_order, outputs)
         gradient = self.transform_gradient(step.index, self._differentiate_tail(step, outputs))
-        if len(gradient) == len(outputs):
+        if is_shuffled and len(gradient) == len(outputs):
             gradient = gradient.index_select(0, step.row_order)
         self._awaiting_gradient.append(step)
         return self._codec.encode(FrameKind.OUTPUT_GRADIENT, step.index, gradient)

@@ -211,8 +211,9 @@ class ServerSession:
     def _finish_step(self) -> None:
         """The part of an optimizer step that the next forward pass does not wait for."""
         with self._use_trainer() as trainer:
+            # The kernel goes first, since the event loop needs the GIL to write the replies.
+            if trainer.config.routed_layer_count:
+                trainer.optimizer.update_branches()
             if self.stream_sample:
                 gain = trainer.optimizer.measure_gain(self._gain_indexes)
                 self.stream_sample.finish_step(gain, trainer.optimizer.gradient_divisor)
-            if trainer.config.routed_layer_count:
-                trainer.optimizer.update_branches()
