@@ -60,4 +60,3 @@ The new server dropped its backbone 2.4 s after `member remove` had returned.
 ## Open
 
 - A server's workers count metrics in files under `$TMPDIR`, so a hung disk there can stop them. That stops answers, and serves no flagged part.
-- A model without its flagged experts is stored nowhere. Its scores follow from the source model and the authors, which only a log event names.

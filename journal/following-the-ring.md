@@ -69,7 +69,7 @@ Keeping the last model of each hour and day was rejected, because just after mid
 - By those figures, 1,000 banks take 40% of each of two followers' event loops on that machine, and a single replica could hardly serve them. It was not tried.
   The rest is gRPC's cost for a call, which a stream from each replica would avoid.
 - While a replica folds a flag on a very long ledger, it does not answer for about 2 s, and an election takes as long. Both add to the 5 s.
-- A removed bank learns of no flag, and keeps its backbone until the age limit. A suspended one gets no new model, so a dropped expert's calibration stays.
+- A suspended bank gets no new model, so a dropped expert's calibration stays.
 - `Scorer.follow` loads each model on a thread of the caller's process, for 60 to 300 ms, part of it with the GIL. Only the server has a loader process.
 - A follower that is paused while it holds the store's lock keeps others from building until it is killed, after 60 s, by its own supervisor.
 - A follower that starts, or stores a changed roster or key, still waits for its disk.

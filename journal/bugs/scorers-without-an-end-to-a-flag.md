@@ -13,4 +13,4 @@ A first version also dropped the backbone between `member rotate` and `enrol ins
 An independent test still saw it in one of four rotations. The likely cause is an unmarked denial of a poll that was open during the rotation, so a marked one now ends the refusal
 (`test_unmarked_denial_at_a_key_rotation_lasts_only_until_the_next_poll`).
 
-**Not changed.** A removed bank keeps its experts, as after the age limit.
+A removed bank still kept its experts, which was [fixed later](removed-bank-kept-experts.md).

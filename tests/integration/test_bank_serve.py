@@ -82,14 +82,13 @@ class Bank:
         wait_until(is_served)
         return self.store.list_records()[0]
 
-    def assert_right_answers(self, exchanges, excluded_authors=()):
+    def assert_right_answers(self, exchanges):
         """Return the model of each id that answered."""
         models, scores = {}, {}
         for path in self.store.directory.rglob(MODEL_FILE_NAME):
-            model = load_model(path)
-            for scorer in map(Scorer, [model, model.exclude_experts(excluded_authors)]):
-                models[scorer.model_id] = scorer.model
-                scores[scorer.model_id] = scorer.score_rows(self.rows)
+            scorer = Scorer(load_model(path))
+            models[scorer.model_id] = scorer.model
+            scores[scorer.model_id] = scorer.score_rows(self.rows)
         assert {item.status for item in exchanges} == {200}
         for item in exchanges:
             expected = scores[item.body["model_id"]][item.row_index].fraud_score
@@ -192,7 +191,7 @@ def test_releases_pins_and_flags_change_the_model_without_a_failed_request(bank,
         store_lock.close()
         assert author not in bank.wait_for_release(server).parts.expert_digests
 
-    models = bank.assert_right_answers(exchanges, (author,))
+    models = bank.assert_right_answers(exchanges)
     for model_id in ids_after_release_flag:
         assert models[model_id].release.get("checkpoint_id") != second.parts.release_id
     for model_id in ids_after_bank_flag:

@@ -29,7 +29,7 @@ from ringvet.model.inference.ensemble import Ensemble
 from ringvet.model.inference.network import LayerMismatchError, PackedBackbone, StoredEndLayers
 from ringvet.model.scoring import ScoringModel, create_backbone
 from ringvet.protocol.document import Digest, Document, compute_digest
-from ringvet.storage.files import write_atomically
+from ringvet.storage.files import open_atomically, write_atomically
 
 if TYPE_CHECKING:
     from ringvet.model.end_layers import EndLayers
@@ -186,15 +186,49 @@ def export_model(
         tensors[_LOCAL_MODEL_KEY] = np.frombuffer(local_model, np.uint8)
     if weights is not None and end_layers is not None:
         tensors |= {_BACKBONE_KEY: weights.numpy(), **safetensors.numpy.load(end_layers.to_bytes())}
+    content = safetensors.numpy.save(tensors, _create_metadata(manifest))
+    write_atomically(directory / MODEL_FILE_NAME, content, 0o600)
+    return manifest
+
+
+def _create_metadata(manifest: Manifest) -> dict[str, str]:
     text = manifest.model_dump_json()
-    metadata = {
+    return {
         _MANIFEST_KEY: text,
         _MANIFEST_DIGEST_KEY: compute_digest(text.encode()),
         _MODEL_ID_KEY: manifest.identity.model_id,
-        _INPUT_DIGEST_KEY: manifest.input_digest,
+        **({_INPUT_DIGEST_KEY: manifest.input_digest} if manifest.does_id_cover_input else {}),
     }
-    write_atomically(directory / MODEL_FILE_NAME, safetensors.numpy.save(tensors, metadata), 0o600)
-    return manifest
+
+
+def export_reduced_model(source_directory: Path, model: ScoringModel, directory: Path) -> None:
+    """Export model, which is the export in source_directory after exclude_experts.
+
+    It copies byte ranges, since safetensors would hold the GIL and stop a server for 0.1 s.
+    """
+    assert model.ensemble is not None
+    original = load_manifest(source_directory)
+    fields = {"expert_digests": model.expert_digests, "calibration": model.ensemble.calibration}
+    if (manifest := original.model_copy(update=fields)).identity != model.identity:
+        raise InvalidModelError(f"{source_directory} has changed since it was loaded")
+    authors = original.expert_digests.keys() - model.expert_digests.keys()
+    omitted_names = {"__metadata__", *(_EXPERT_PREFIX + author for author in authors)}
+    with _find_model_file(source_directory).open("rb") as source:
+        entries = _read_header(source)
+        names = sorted(entries.keys() - omitted_names, key=lambda x: entries[x]["data_offsets"])
+        header: dict[str, Any] = {"__metadata__": _create_metadata(manifest)}
+        offset, data_offset = 0, source.tell()
+        for name in names:
+            start, end = entries[name]["data_offsets"]
+            header[name] = entries[name] | {"data_offsets": [offset, offset + end - start]}
+            offset += end - start
+        text = json.dumps(header).encode()
+        text += b" " * (-len(text) % 8)
+        with open_atomically(directory / MODEL_FILE_NAME, 0o600) as target:
+            target.write(len(text).to_bytes(8, "little") + text)
+            for start, end in (entries[name]["data_offsets"] for name in names):
+                source.seek(data_offset + start)
+                target.write(source.read(end - start))
 
 
 def load_model(directory: Path, device: str = "cpu") -> ScoringModel:
@@ -291,11 +325,15 @@ def _assign_rule_version(manifest: Manifest, has_model_id: bool) -> Manifest:
     return manifest.model_copy(update={"calibration": calibration})
 
 
+def _read_header(source: BufferedReader) -> dict[str, Any]:
+    """Return the header of a safetensors file, and leave source at the start of the data."""
+    source.seek(0)
+    return dict(json.loads(source.read(int.from_bytes(source.read(8), "little"))))
+
+
 def _read_weights(source: BufferedReader) -> NDArray[np.float16]:
     """get_tensor holds the GIL while it copies, which would stop a server for 0.1 s."""
-    source.seek(0)
-    header = json.loads(source.read(int.from_bytes(source.read(8), "little")))
-    start, end = header[_BACKBONE_KEY]["data_offsets"]
+    start, end = _read_header(source)[_BACKBONE_KEY]["data_offsets"]
     source.seek(start, os.SEEK_CUR)
     weights = np.zeros((end - start) // 2, np.float16)
     source.readinto(weights.data)

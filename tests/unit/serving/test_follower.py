@@ -6,6 +6,7 @@ import os
 import shutil
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
@@ -198,24 +199,26 @@ def test_flag_on_a_full_disk_survives_a_restart(
     if can_create_files:
         assert restarted_plan.model is None and PARTS.release_key in restarted_plan.flag_times
     else:
-        assert restarted_plan.confirmation_time is None  # No backbone scores.
+        assert restarted_plan.confirmation_time is None  # No shared part scores.
 
 
-@pytest.mark.parametrize("cause", ["timeout", "flag", "forced recovery", "restart"])
+@pytest.mark.parametrize("poller", ["follower", "replacement", "restarted follower"])
+@pytest.mark.parametrize("cause", ["timeout", "flag", "forced recovery"])
 def test_release_scores_after_the_end_of_a_withdrawal_only_in_its_grace_period(
-    config_path, plan_files, monkeypatch, cause
+    config_path, plan_files, monkeypatch, cause, poller
 ):
     def poll_at(seconds, length, epoch=0):
         monkeypatch.setattr(follower_module, "read_clock", lambda: seconds)
-        return poll_once(follower, length, flag_index=20, epoch=epoch)
+        monkeypatch.setattr(follower_module, "time", SimpleNamespace(time=lambda: 1e9 + seconds))
+        plan_file = PlanFile() if poller == "restarted follower" else plan_files[0]
+        current = follower if poller == "follower" else BankFollower(config_path, plan_file)
+        return poll_once(current, length, flag_index=20, epoch=epoch)
 
     follower = BankFollower(config_path, plan_files[0])
     assert poll_at(0, 10).model
     for seconds in (1, WITHDRAWAL_GRACE_SECONDS - 2):
         assert (plan := poll_at(seconds, 11)).model and not plan.flag_times
 
-    if cause == "restart":
-        follower = BankFollower(config_path, plan_files[1])
     seconds = WITHDRAWAL_GRACE_SECONDS - (cause != "timeout")
     for _ in range(2):
         plan = poll_at(seconds, 21 if cause == "flag" else 11, int(cause == "forced recovery"))

@@ -70,6 +70,8 @@ class Confirmation(Document):
 
     unix_seconds: float
     position: flags.LedgerPosition
+    withdrawal_grace: WithdrawalGrace = WithdrawalGrace()
+    """Its times are Unix times."""
 
 
 class StoredModels(NamedTuple):
@@ -174,6 +176,7 @@ class Follower:
             flag_times=knowledge.flag_times,
             confirmation_time=knowledge.confirmation_time,
             ledger_position=knowledge.position,
+            withdrawal_grace=knowledge.withdrawal_grace,
             max_age_seconds=(
                 member.max_knowledge_age_seconds
                 if isinstance(member, BankConfig)
@@ -283,7 +286,7 @@ class BankFollower(Follower):
     def __init__(self, config_path: Path, plan_file: PlanFile) -> None:
         self._config = load_bank_config(config_path)
         super().__init__(self._config, plan_file)
-        self._knowledge.withdrawal_grace = WithdrawalGrace()
+        self._knowledge.withdrawal_grace = self._knowledge.withdrawal_grace or WithdrawalGrace()
         self._store = ModelStore(self._config.state_directory)
         self._models: StoredModels | None = None
         self._polled_models: StoredModels | None = None
@@ -318,13 +321,17 @@ class BankFollower(Follower):
 
     async def _store_knowledge(self) -> None:
         status, knowledge = self._status, self._knowledge
-        age_seconds, position = self._get_age_seconds(), knowledge.position
-        unix_seconds = time.time() - age_seconds
+        position, grace = knowledge.position, knowledge.withdrawal_grace or WithdrawalGrace()
+        unix_seconds = time.time() - self._get_age_seconds()
         if not await self._store_flags() or knowledge.is_refused:
-            # A restart would lose a flag, so it must not use a backbone.
+            # A restart would lose a flag, so it must use no shared part.
             await run_in_daemon_thread(self._delete_confirmation)
         elif status:
-            confirmation = Confirmation(unix_seconds=unix_seconds, position=position)
+            confirmation = Confirmation(
+                unix_seconds=unix_seconds,
+                position=position,
+                withdrawal_grace=grace.shift_times(time.time() - read_clock()),
+            )
             await run_in_daemon_thread(self._store_confirmation, confirmation)
         if status is self._status:
             self._status = None
@@ -389,6 +396,8 @@ class BankFollower(Follower):
                 # A read-only store keeps this file even after a flag that could not be stored.
                 if is_writable and (age_seconds := time.time() - stored.unix_seconds) >= 0:
                     knowledge.confirmation_time = read_clock() - age_seconds
+                    offset_seconds = read_clock() - time.time()
+                    knowledge.withdrawal_grace = stored.withdrawal_grace.shift_times(offset_seconds)
 
     def _delete_confirmation(self) -> None:
         with suppress(OSError):

@@ -27,6 +27,7 @@ class RingKnowledge:
         self.witnessed_position: flags.LedgerPosition | None = None
         """That of the bank's witness when it was last readable. None confirms no answer."""
         self.withdrawal_grace: WithdrawalGrace | None = None
+        """None defers no flag."""
 
     def merge_plan(self, plan: ServingPlan) -> None:
         """Learn from the other follower or a replaced one, whose flags may be stored nowhere."""
@@ -36,6 +37,7 @@ class RingKnowledge:
             self.reasons, self.flag_times = reasons, self.flag_times | plan.flag_times
             self.confirmation_time, self.position = plan.confirmation_time, plan.ledger_position
             self.is_refused = plan.is_refused or (self.is_refused and recency == own)
+            self.withdrawal_grace = plan.withdrawal_grace or self.withdrawal_grace
 
     def add_flags(self, reasons: dict[str, str], unflagged_time: float = 0.0) -> None:
         self.reasons = self.reasons | reasons
@@ -74,7 +76,7 @@ class RingKnowledge:
         if self.failure:
             logger.info("ring_available")
         if self.withdrawal_grace:
-            status = self.withdrawal_grace.defer_flags(status, start_time)
+            status, self.withdrawal_grace = self.withdrawal_grace.defer_flags(status, start_time)
         self.reasons = self._add_reported_flags(status, models)
         self.flag_times = {key: self.flag_times[key] for key in self.reasons}
         self.confirmation_time, self.position = start_time, (status.epoch, status.ring.length)

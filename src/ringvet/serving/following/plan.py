@@ -14,6 +14,7 @@ from pydantic import Field
 
 from ringvet.protocol.document import Document
 from ringvet.protocol.model_status import SharedParts
+from ringvet.serving.following.withdrawal_grace import WithdrawalGrace
 
 _HEADER = struct.Struct("<32sI")
 _HEARTBEAT = struct.Struct("<d")
@@ -54,9 +55,11 @@ class ServingPlan(Document):
     flag_times: dict[str, float] = {}  # noqa: RUF012
     """By the key of each flagged part, a read_clock() at which it was not yet flagged."""
     confirmation_time: float | None = None
-    """A read_clock() before which every flag is in flag_times. None if the ring never answered."""
+    """A read_clock() before which every flag is in flag_times. None if there is no such time."""
     ledger_position: tuple[int, int] = (0, 0)
     """The epoch and the length of the ledger at confirmation_time."""
+    withdrawal_grace: WithdrawalGrace | None = None
+    """As of confirmation_time, for a follower that takes over."""
     max_age_seconds: float | None = None
     """The age of confirmation_time from which no backbone scores. None is no limit."""
     start_time: float | None = None

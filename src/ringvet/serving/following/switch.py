@@ -20,6 +20,7 @@ from ringvet.serving.following.plan import (
     ServingPlan,
     read_clock,
 )
+from ringvet.serving.following.reduced_exports import ReducedExports
 from ringvet.serving.scorer import Scorer
 
 REFRESH_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS = 0.05, 2.0
@@ -90,6 +91,8 @@ class Selection(NamedTuple):
     model: LoadedModel | None
     expiry_time: float
     is_follower_silent: bool = False
+    is_local_only: bool = False
+    """Whether no shared part may score, because its flag could be missed or have been lost."""
 
     def may_score(self, model: LoadedModel | None) -> bool:
         """Return whether a result of model, from an earlier selection, may still be returned."""
@@ -97,7 +100,7 @@ class Selection(NamedTuple):
             return True
         keys = model.release_key, *model.list_active_expert_keys()
         is_flagged = any(key in self.plan.flag_times for key in keys)
-        return not (is_flagged or (self.is_follower_silent and any(keys)))
+        return not (is_flagged or (self.is_local_only and any(keys)))
 
     @property
     def problem(self) -> str | None:
@@ -145,7 +148,7 @@ class ModelSwitch:
         self._local_model: LoadedModel | None = None
         self._selection = Selection(ServingPlan(), None, -math.inf)
         self._images, self._request_times = images, dict[ModelSource, float]()
-        self._stopping = threading.Event()
+        self._reduced_exports, self._stopping = ReducedExports(), threading.Event()
 
     def start_loader(self) -> None:
         threading.Thread(target=self._load_continuously, name="loader", daemon=True).start()
@@ -161,14 +164,19 @@ class ModelSwitch:
             plan, previous = self._plan_file.read_plan() or selection.plan, selection
             silent_seconds = now - max(heartbeat_time, plan.confirmation_time or -math.inf)
             is_silent = plan.requires_heartbeat and silent_seconds > SILENCE_TIMEOUT_SECONDS
-            model = self._choose_model(plan, now, is_silent)
+            # A member that the ring refuses learns of no flag, so it gets only the time of one.
+            limit_seconds = FLAG_GRACE_SECONDS if plan.is_refused else math.inf
+            is_local_only = is_silent or _is_knowledge_stale(plan, now, limit_seconds)
+            model = self._choose_model(plan, now, is_local_only)
             self._selection = selection = Selection(
-                plan, model, now + REFRESH_INTERVAL_SECONDS, is_silent
+                plan, model, now + REFRESH_INTERVAL_SECONDS, is_silent, is_local_only
             )
             if is_silent and self._model and not previous.is_follower_silent:
                 self._report_event("followers_silent", {"error": SILENCE_PROBLEM})
             if model and model.exclusion and model is not previous.model:
                 self._report_event("experts_excluded", model.exclusion)
+                directory, scorer = model.source.directory, model.scorer
+                self._reduced_exports.add_model(directory, scorer.model, scorer.model_id)
         return selection
 
     def has_loaded_plan(self, plan: ServingPlan) -> bool:
@@ -207,6 +215,8 @@ class ModelSwitch:
         self.load_error = errors[0] if errors else None
         if self.load_error not in (None, previous_error):
             self._report_event("model_load_failed", {"error": errors[0]})
+        if problem := self._reduced_exports.store_pending_models():
+            self._report_event("reduced_model_not_stored", {"error": problem})
 
     def _is_image_awaited(self, source: ModelSource) -> bool:
         if self._images is None or self._images.has_image(source):
@@ -238,26 +248,27 @@ class ModelSwitch:
         ):
             self.load_planned_models()
 
-    def _choose_model(self, plan: ServingPlan, now: float, is_silent: bool) -> LoadedModel | None:
+    def _choose_model(
+        self, plan: ServingPlan, now: float, is_local_only: bool
+    ) -> LoadedModel | None:
         """Return the first model without a flagged release, or else one in its grace period."""
         models = [model for model in (self._model, self._fallback, self._local_model) if model]
-        if is_silent or _is_knowledge_stale(plan, now):
+        if is_local_only or _is_knowledge_stale(plan, now, plan.max_age_seconds or 0):
             models = [model for model in models if not model.has_backbone]
-        if is_silent:
+        if is_local_only:
             models.reverse()  # Only _local_model is calibrated without the experts.
         for limit in (math.inf, now - FLAG_GRACE_SECONDS):
             for model in models:
                 if model.get_flag_time(plan) >= limit:
-                    keys = model.expert_authors if is_silent else plan.flag_times
+                    keys = model.expert_authors if is_local_only else plan.flag_times
                     reduced = model.exclude_experts(keys) if keys else model
                     return None if plan.is_fixed and reduced is not model else reduced
         return None
 
 
-def _is_knowledge_stale(plan: ServingPlan, now: float) -> bool:
+def _is_knowledge_stale(plan: ServingPlan, now: float, max_age_seconds: float) -> bool:
+    """Knowledge of unknown age is always stale: a previous run may have failed to store a flag."""
     if plan.max_age_seconds is None:
         return False
     start_time = plan.start_time if plan.confirmation_time is None else plan.confirmation_time
-    # A member that the ring refuses learns of no flag, so it gets only the time of one.
-    max_age_seconds = min(plan.max_age_seconds, FLAG_GRACE_SECONDS if plan.is_refused else math.inf)
     return start_time is None or now - start_time > max_age_seconds

@@ -12,7 +12,10 @@ import uvicorn
 
 from ringvet.serving.server.http_protocol import REQUEST_TIMEOUT_SECONDS, BoundedHttpProtocol
 
-DEFERRAL_SECONDS, ERROR_PAUSE_SECONDS, TLS_SHUTDOWN_TIMEOUT_SECONDS = 0.002, 0.1, 1.0
+DEFERRAL_SECONDS, ERROR_PAUSE_SECONDS = 0.002, 0.1
+TLS_SHUTDOWN_TIMEOUT_SECONDS = 3600.0
+"""uvloop then discards the unsent part of a response, so it must outlast the slowest client."""
+TLS_CHECK_INTERVAL_SECONDS = 0.5
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 SEND_TIMEOUT_SECONDS = 10.0
 """The kernel aborts a connection whose client accepts no pending byte for this long."""
@@ -35,12 +38,32 @@ class BalancedServer(uvicorn.Server):
         self._listener, self._counts, self._index = listener, connection_counts, index
         self._count_refusal, self._send_heartbeat = count_refusal, send_heartbeat
         self._handshakes: set[asyncio.Task[None]] = set()
+        self._tls_sockets: dict[asyncio.Transport, socket.socket] = {}
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup(sockets=[])
         self._listener.setblocking(False)
         self._resume_accepting()
         self._repeat_heartbeat()
+        if self.config.ssl:
+            self._end_tls_shutdowns([])
+
+    def _end_tls_shutdowns(self, flushed_sockets: list[socket.socket]) -> None:
+        """Stop awaiting the close_notify of flushed_sockets, which an idle client never sends.
+
+        At the end of its input, a transport still sends its buffered bytes before it closes.
+        """
+        for connection in flushed_sockets:
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RD)
+        self._tls_sockets = {k: v for k, v in self._tls_sockets.items() if v.fileno() >= 0}
+        flushed_sockets = [
+            connection
+            for transport, connection in self._tls_sockets.items()
+            if transport.is_closing() and not transport.get_write_buffer_size()
+        ]
+        loop = asyncio.get_running_loop()
+        loop.call_later(TLS_CHECK_INTERVAL_SECONDS, self._end_tls_shutdowns, flushed_sockets)
 
     def _repeat_heartbeat(self) -> None:
         """uvicorn's callback_notify uses the wall clock, and stops if that is set back."""
@@ -96,10 +119,12 @@ class BalancedServer(uvicorn.Server):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             milliseconds = round(SEND_TIMEOUT_SECONDS * 1000)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
-            await asyncio.get_running_loop().connect_accepted_socket(
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: BoundedHttpProtocol(self.config, self.server_state, self._count_refusal),
                 connection,
                 ssl=tls_context,
                 ssl_handshake_timeout=REQUEST_TIMEOUT_SECONDS if tls_context else None,
                 ssl_shutdown_timeout=TLS_SHUTDOWN_TIMEOUT_SECONDS if tls_context else None,
             )
+            if tls_context:
+                self._tls_sockets[transport] = connection

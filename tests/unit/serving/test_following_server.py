@@ -1,4 +1,4 @@
-"""A following scorer keeps a flagged expert, names no stored model, or drops its backbone early."""
+"""Which parts of a bank's real model score, with its follower, standby and worker together."""
 
 import asyncio
 import shutil
@@ -7,27 +7,26 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from polars.testing import assert_frame_equal
 
+from ringvet import Scorer
 from ringvet.consortium.config import save_config
 from ringvet.model.experts.training import train_expert
 from ringvet.model.export import MODEL_FILE_NAME, load_manifest
 from ringvet.protocol.model_status import ExpertWithdrawal, ModelStatus, ReleaseStatus, RingSummary
 from ringvet.serving import assembly, flags
-from ringvet.serving.following import builder
+from ringvet.serving.following import builder, reduced_exports
 from ringvet.serving.following import follower as follower_module
 from ringvet.serving.following import switch as switch_module
 from ringvet.serving.following.builds import BuildScheduler
 from ringvet.serving.following.follower import BankFollower
 from ringvet.serving.following.plan import PlanFile
-from ringvet.serving.following.store import MODEL_DIRECTORY
+from ringvet.serving.following.store import LOCAL_MODEL_DIRECTORY, MODEL_DIRECTORY
 from ringvet.serving.following.switch import ModelSwitch
 from ringvet.transport.pool import ClusterUnavailableError, PermissionDeniedError
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.support.bank_rows import SCHEMA, SETTINGS, StoredBank, generate_days
 from tests.unit.serving.test_calibration_rows import assemble_release
 from tests.unit.serving.test_follower import FLAG_DEADLINE_SECONDS, fail_with_full_disk
-
-pytestmark = BROKEN_PROMISE
 
 RELEASE_ID, AUTHORS, FLAGGED_AUTHOR = 1, ["a", "b", "c"], "b"
 
@@ -103,6 +102,7 @@ class ServerDriver:
         asyncio.run(poll())
         link.fetch_status.assert_awaited_once()
         follower._plan_file.write_heartbeat(self.clock_seconds)
+        self._switch.select_model()  # A request may precede the loader's next pass.
         self._switch.load_planned_models()
         assert self._switch.load_error is None
         return self._switch.select_model().model
@@ -122,7 +122,7 @@ def server(stored_bank, tmp_path, monkeypatch):
     save_config(config, config_path := tmp_path / "bank.toml")
     monkeypatch.setattr(BuildScheduler, "update_model", AsyncMock(return_value=False))
     server = ServerDriver(config_path)
-    for module in (follower_module, switch_module):
+    for module in (follower_module, switch_module, reduced_exports):
         monkeypatch.setattr(module, "read_clock", lambda: server.clock_seconds)
     model = server.poll_ring(UNFLAGGED)
     assert model.has_backbone and list_expert_authors(model) == AUTHORS
@@ -138,6 +138,16 @@ def test_expert_flag_that_could_not_be_stored_survives_a_restart(server, monkeyp
     authors = list_expert_authors(server.poll_ring(ClusterUnavailableError("the ring is down")))
 
     assert FLAGGED_AUTHOR not in authors, "promise: a flagged expert does not score again"
+    assert list_expert_authors(server.poll_ring(EXPERT_FLAGGED)) == ["a", "c"]
+
+
+def test_restart_without_the_ring_keeps_the_unflagged_parts_after_a_stored_flag(server):
+    server.poll_ring(EXPERT_FLAGGED)
+
+    server.restart()
+    model = server.poll_ring(ClusterUnavailableError("the ring is down"))
+
+    assert model.has_backbone and list_expert_authors(model) == ["a", "c"]
 
 
 def test_removed_bank_stops_scoring_with_an_expert_that_is_flagged_later(server):
@@ -151,16 +161,30 @@ def test_removed_bank_stops_scoring_with_an_expert_that_is_flagged_later(server)
     assert FLAGGED_AUTHOR not in list_expert_authors(model), (
         f"promise: a flagged expert stops scoring within {FLAG_DEADLINE_SECONDS} s"
     )
+    assert model.source.directory.name == LOCAL_MODEL_DIRECTORY
+    server.restart()
+    assert server.poll_ring(ClusterUnavailableError("the ring is down")).source == model.source
 
 
-def test_model_id_after_an_expert_flag_is_that_of_a_stored_export(server, tmp_path):
-    model = server.poll_ring(EXPERT_FLAGGED)
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_model_id_after_an_expert_flag_is_that_of_a_stored_export(
+    server, tmp_path, monkeypatch, is_disk_full
+):
+    if is_disk_full:
+        with monkeypatch.context() as patch:
+            patch.setattr(reduced_exports, "export_reduced_model", fail_with_full_disk)
+            assert list_expert_authors(server.poll_ring(EXPERT_FLAGGED)) == ["a", "c"]
+
+    model = server.poll_ring(EXPERT_FLAGGED, reduced_exports.RETRY_INTERVAL_SECONDS)
 
     assert FLAGGED_AUTHOR not in list_expert_authors(model)
     paths = tmp_path.rglob(MODEL_FILE_NAME)
-    stored_ids = {load_manifest(path.parent).identity.model_id for path in paths}
+    stored_ids = {load_manifest(path.parent).identity.model_id: path for path in paths}
     assert stored_ids
     assert model.scorer.model_id in stored_ids, "promise: an export reproduces each served score"
+    stored, rows = Scorer.load(stored_ids[model.scorer.model_id]), generate_days(90)
+    assert stored.model_id == model.scorer.model_id
+    assert_frame_equal(stored.score_frame(rows), model.scorer.score_frame(rows), abs_tol=1e-6)
 
 
 @pytest.mark.parametrize("poller", ["standby", "restarted follower"])

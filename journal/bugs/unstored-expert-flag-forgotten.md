@@ -1,0 +1,13 @@
+# An expert's flag that could not be stored was forgotten at a restart
+
+**Found by** a check of the promises. The state directory took no new file when an expert was flagged, and the server restarted while the ring was down. That expert scored again.
+
+**Cause.** A follower that cannot store a flag deletes the time of the ring's last answer. A worker took a missing time for an old one, which stops only the backbone.
+
+**Fix.** Without that time, no shared part scores until the ring answers.
+
+**Tests.** `test_expert_flag_that_could_not_be_stored_survives_a_restart` and `test_restart_without_the_ring_keeps_the_unflagged_parts_after_a_stored_flag` in `test_following_server.py`.
+
+**Cost.** A server that starts without the ring has only its local model, instead of the fallback, if its state directory is read-only or its clock is behind the stored time.
+
+**Not changed.** `ringvet serve` and `predict` must work with an export during an outage, without any earlier answer, so they then know only the flags that were stored.
