@@ -6,8 +6,9 @@ the cores, libgomp sleeps between operations instead of spinning.
 
 import ctypes
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from functools import cache
 from typing import TypeVar
 
@@ -23,6 +24,7 @@ _HAS_TEAM = all(hasattr(_TORCH_LIBRARY, name) for name in ("GOMP_parallel", "omp
 _TeamFunction = ctypes.CFUNCTYPE(None, ctypes.c_void_p)
 _reserved_count = 1
 _serial_executor = ThreadPoolExecutor(1, "serial")
+_thread_state = threading.local()
 
 
 def get_thread_count() -> int:
@@ -45,6 +47,42 @@ def claim_threads() -> None:
         resetter = threading.Thread(target=torch.set_num_threads, args=(1,))
         resetter.start()
         resetter.join()
+
+
+def get_dedicated_thread_count() -> int:
+    """Return the thread count of the enclosing dedicate_threads_to_kernels, or 0."""
+    return getattr(_thread_state, "dedicated_count", 0)
+
+
+def get_kernel_thread_count() -> int:
+    """Return the most threads that can run the calling thread's next kernel."""
+    return get_dedicated_thread_count() or torch.get_num_threads()
+
+
+@contextmanager
+def dedicate_threads_to_kernels() -> Iterator[None]:
+    """Make this thread's tensor operations serial, and run its kernels on a pool of workers.
+
+    Use it where kernels do all large computations. Elsewhere they run on the OpenMP team, whose
+    spinning threads would compete with the workers after each parallel operation.
+    """
+    if not _HAS_TEAM or (thread_count := torch.get_num_threads()) == 1:
+        yield
+        return
+    try:
+        _thread_state.dedicated_count = thread_count
+        _set_local_thread_count(1)
+        yield
+    finally:
+        _thread_state.dedicated_count = 0
+        _set_local_thread_count(thread_count)
+
+
+def _set_local_thread_count(thread_count: int) -> None:
+    """Unlike torch.set_num_threads, affect no thread that starts later and clear no cache."""
+    _TORCH_LIBRARY.omp_set_num_threads(thread_count)
+    if hasattr(_TORCH_LIBRARY, "MKL_Set_Num_Threads_Local"):
+        _TORCH_LIBRARY.MKL_Set_Num_Threads_Local(thread_count)
 
 
 def run_beside_team(serial: Callable[[], Result], parallel: Callable[[], Result]) -> list[Result]:

@@ -30,6 +30,7 @@ from ringvet.model.kernels.team import (
     increment_counter,
 )
 from ringvet.model.layer_constants import DETECTOR_GAIN, DETECTOR_OFFSET, DETECTORS_PER_OUTPUT
+from ringvet.model.thread_team import get_kernel_thread_count
 
 TILE_ROW_COUNT = 32
 CHUNK_ROW_COUNT = 128
@@ -126,14 +127,14 @@ class DenseLayers:
     def compute_weight_gradient(self, record: Any) -> Tensor:
         """Return the gradient of all parameters, after run_backward of every layer."""
         gradient = torch.zeros(len(self._weights.parameters))
-        shape = torch.get_num_threads(), PANEL_WIDTH, PANEL_WIDTH
+        shape = get_kernel_thread_count(), PANEL_WIDTH, PANEL_WIDTH
         sums = get_scratch_array("sums", shape, np.float32)
         _sum_weight_gradients(self._gradient_tasks, self._layers, record, gradient.numpy(), sums)
         return gradient
 
     def _get_scratch(self) -> tuple[Any, Any, Any]:
         """Rows whose stride is a power of two would evict each other."""
-        count, shape = torch.get_num_threads(), (TILE_ROW_COUNT, self._max_width + LANE_COUNT)
+        count, shape = get_kernel_thread_count(), (TILE_ROW_COUNT, self._max_width + LANE_COUNT)
         return (
             get_scratch_array("tiles", (count, 3, *shape), np.float32),
             get_scratch_array("codes", (count, math.prod(shape)), np.int8),

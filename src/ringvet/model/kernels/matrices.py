@@ -22,6 +22,7 @@ from ringvet.model.kernels.team import (
     get_scratch_array,
     increment_counter,
 )
+from ringvet.model.thread_team import get_kernel_thread_count
 
 
 class QuantizedMatrices(NamedTuple):
@@ -53,7 +54,7 @@ def quantize_matrices(weights: Tensor, matrices: QuantizedMatrices) -> None:
 
 def get_panel_scratch(column_count: int) -> tuple[Any, Any]:
     """Return each thread's staged values and codes of PANEL_WIDTH rows."""
-    shape = torch.get_num_threads(), PANEL_WIDTH, column_count
+    shape = get_kernel_thread_count(), PANEL_WIDTH, column_count
     return get_scratch_array("sums", shape, np.int32), get_scratch_array("codes", shape, np.int8)
 
 

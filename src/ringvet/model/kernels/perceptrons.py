@@ -25,6 +25,7 @@ from ringvet.model.kernels.team import (
     get_scratch_array,
     increment_counter,
 )
+from ringvet.model.thread_team import get_kernel_thread_count
 
 TILE_ROW_COUNTS = (64, 256)
 """The range of the limit on a tile: the rows of one perceptron that a thread takes at a time."""
@@ -155,7 +156,7 @@ class _Passes(torch.autograd.Function):
 
 
 def _group_rows(rows: Any, counts: Any) -> RowGroups:
-    tile_count, row_count = TILES_PER_THREAD * torch.get_num_threads(), len(rows)
+    tile_count, row_count = TILES_PER_THREAD * get_kernel_thread_count(), len(rows)
     limit = row_count // (tile_count * PRODUCT_ROW_COUNT) * PRODUCT_ROW_COUNT
     limit = min(max(limit, TILE_ROW_COUNTS[0]), TILE_ROW_COUNTS[1])
     starts = np.concatenate([[0], counts.cumsum()])
@@ -169,7 +170,7 @@ def _group_rows(rows: Any, counts: Any) -> RowGroups:
 def _run_pass(
     inputs: Tensor, groups: RowGroups, operands: _Operands, is_recorded: bool
 ) -> tuple[Tensor, PassRecord]:
-    thread_count, values = torch.get_num_threads(), inputs.detach().float().contiguous()
+    thread_count, values = get_kernel_thread_count(), inputs.detach().float().contiguous()
     (row_count, width), hidden_width = values.shape, len(operands.hidden_biases)
     if is_recorded:
         hidden = torch.empty(row_count + BLOCK_ROW_COUNT, hidden_width, dtype=torch.int8).numpy()

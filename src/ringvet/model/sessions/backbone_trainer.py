@@ -3,6 +3,7 @@
 import threading
 from collections import deque
 from collections.abc import Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import TYPE_CHECKING
 
 import torch
@@ -18,6 +19,7 @@ from ringvet.model.sessions.kernel_choice import choose_kernels
 from ringvet.model.sessions.optimizer import choose_betas
 from ringvet.model.sessions.server import ServerSession
 from ringvet.model.sessions.small_backbone import SmallBackbone, supports_turn
+from ringvet.model.thread_team import dedicate_threads_to_kernels
 from ringvet.model.weights import Weights, count_parameters
 from ringvet.storage.buffers import retain_freed_memory
 
@@ -77,6 +79,10 @@ class BackboneTrainer:
                 self._small_backbone = SmallBackbone(optimizer.shared_parameters)
             self.session = ServerSession(self, base, plan)
             return self.session
+
+    def assign_threads(self) -> AbstractContextManager[None]:
+        """Return the context in which to compute a step."""
+        return dedicate_threads_to_kernels() if self._kernel_backbone else nullcontext()
 
     def _create_kernel_backbone(self) -> "KernelBackbone":
         from ringvet.model.kernels.backbone import KernelBackbone

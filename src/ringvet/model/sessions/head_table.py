@@ -16,6 +16,7 @@ from torch.nn import functional
 from ringvet.model.end_layers import EndLayers
 from ringvet.model.layers import MixingHead
 from ringvet.model.routing import RoutingHead
+from ringvet.model.thread_team import get_kernel_thread_count
 
 
 class HeadTable:
@@ -79,7 +80,7 @@ class HeadTable:
         from ringvet.model.sessions.head_kernels import TILE_ROW_COUNT
 
         slot_count = len(self._level_counts) + int((self._level_counts == 0).sum())
-        shape = torch.get_num_threads(), TILE_ROW_COUNT, slot_count
+        shape = get_kernel_thread_count(), TILE_ROW_COUNT, slot_count
         return np.empty(shape, np.int32), np.empty(shape, np.float32)
 
     def _write_routes(

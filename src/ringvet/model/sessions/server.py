@@ -81,6 +81,15 @@ class ServerSession:
 
     def iterate_replies(self, frame: bytes) -> Iterator[bytes]:
         """Like handle_frame, but yield each reply before computing the next one."""
+        replies = self._compute_replies(frame)
+        while True:
+            with self._trainer.assign_threads():  # It must not span a yield.
+                reply = next(replies, None)
+            if reply is None:
+                return
+            yield reply
+
+    def _compute_replies(self, frame: bytes) -> Iterator[bytes]:
         decoded = self._codec.decode(frame, self._frame_kinds)
         gradients: Sequence[Tensor] = ()
         if decoded.kind is FrameKind.ACTIVATIONS:
