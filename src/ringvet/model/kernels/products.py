@@ -31,6 +31,9 @@ MAGNITUDE_BITS = 0x7FFFFFFF
 MIN_MAGNITUDE = np.float32(1e-30)
 _ROUNDING_OFFSET = np.float32(1.5 * 2**23)
 _ROUNDING_OFFSET_BITS = int(_ROUNDING_OFFSET.view(np.int32))
+_FEATURES = cpu_target.target_context.codegen().magic_tuple()[2].split(",")
+HAS_FAST_BFLOAT16 = all(f"+{name}" in _FEATURES for name in ("avx512bf16", "avx512vnni", "sse4a"))
+"""Only AMD has SSE4a. vdpbf16ps doubles float32's rate there, and has not been timed on Intel."""
 
 
 @cache
@@ -39,9 +42,8 @@ def find_instruction_set() -> str | None:
 
     NUMBA_CPU_NAME and NUMBA_CPU_FEATURES can make that target differ from the processor.
     """
-    features = cpu_target.target_context.codegen().magic_tuple()[2].split(",")
-    names = [name for name in ("avx512vnni", "avxvnni", "avx2") if f"+{name}" in features]
-    return names[0] if names and "+f16c" in features else None
+    names = [name for name in ("avx512vnni", "avxvnni", "avx2") if f"+{name}" in _FEATURES]
+    return names[0] if names and "+f16c" in _FEATURES else None
 
 
 ZERO_CODE = 64 if find_instruction_set() == "avx2" else 128
@@ -70,20 +72,29 @@ def _emit_float_sum(builder: Any, total: Any, pairs: Pairs) -> Any:
     return builder.bitcast(result, total.type)
 
 
+def _emit_bfloat16_sum(builder: Any, total: Any, pairs: Pairs) -> Any:
+    floats = ir.VectorType(ir.FloatType(), total.type.count)
+    name, operands = f"x86.avx512bf16.dpbf16ps.{32 * floats.count}", pairs[0]
+    result = call_llvm(builder, name, floats, builder.bitcast(total, floats), *operands)
+    return builder.bitcast(result, total.type)
+
+
 @intrinsic  # type: ignore[untyped-decorator]
-def _multiply_block(
+def multiply_block(
     typing_context: Any, addresses: Any, strides: Any, word_count: Any, sum_array: Any
 ) -> Any:
     """Multiply BLOCK_ROW_COUNT rows with a panel, and prefetch a quarter of a panel's size.
 
     addresses are those of the rows, the panel, the offsets, the sums and the bytes to prefetch.
     strides are in words: between rows, between a row's words, and between rows of the sums.
-    Only the type of sum_array matters: float32 selects that arithmetic.
+    Only the type of sum_array matters: float32 selects that arithmetic. uint32 selects words of
+    two bfloat16 values, whose sums are float32, and needs HAS_FAST_BFLOAT16.
     """
     name = find_instruction_set()
     emit_sum = _emit_avx2_sum if name == "avx2" else _emit_vnni_sum
     emit_sum = _emit_float_sum if sum_array.dtype == types.float32 else emit_sum
-    has_offsets, word_step = emit_sum is not _emit_float_sum, 2 if emit_sum is _emit_avx2_sum else 1
+    emit_sum = _emit_bfloat16_sum if sum_array.dtype == types.uint32 else emit_sum
+    has_offsets, word_step = sum_array.dtype == types.int32, 2 if emit_sum is _emit_avx2_sum else 1
     # Two vectors for each of these rows fill half of the registers.
     lane_count, row_count = (16, 8) if name == "avx512vnni" else (8, 4)
     vector = ir.VectorType(WORD, lane_count)
@@ -154,7 +165,7 @@ def multiply_panels(
             prefetched = panels + panel_size + row * (panel_size >> 5)
             target = simd.get_address(sums, (row, column))
             addresses = left + 4 * row * row_stride, panels, offsets + 4 * row, target, prefetched
-            _multiply_block(addresses, strides, word_count, sums)
+            multiply_block(addresses, strides, word_count, sums)
         panels += panel_size
 
 
