@@ -31,7 +31,10 @@ BARRIER_KEY = b"barrier"
 REPLACEMENT_KEY = b"member-replacement"
 REQUEST_TIMEOUT_SECONDS = 1.0
 BULK_TIMEOUT_SECONDS = 20.0
-CHANNEL_OPTIONS = (("grpc.max_receive_message_length", 256 << 20),)
+CHANNEL_OPTIONS = (
+    ("grpc.max_receive_message_length", 256 << 20),
+    ("grpc.keepalive_permit_without_calls", 0),  # etcd closes a connection that pings while idle.
+)
 
 
 class Term(Document):

@@ -24,6 +24,8 @@ _COMMON_OPTIONS = {
     "grpc.keepalive_timeout_ms": _KEEPALIVE_TIMEOUT_MS,
     "grpc.http2.ping_timeout_ms": _KEEPALIVE_TIMEOUT_MS,
     "grpc.http2.max_pings_without_data": 0,
+    # A client would otherwise keep an idle connection that the server closed during a partition.
+    "grpc.keepalive_permit_without_calls": 1,
 }
 _CHANNEL_OPTIONS = _COMMON_OPTIONS | {
     "grpc.keepalive_time_ms": _KEEPALIVE_INTERVAL_MS + _CLIENT_PING_DELAY_MS,
@@ -41,7 +43,6 @@ _CHANNEL_OPTIONS = _COMMON_OPTIONS | {
 _SERVER_OPTIONS = _COMMON_OPTIONS | {
     # With the default, a second replica on the same port would silently share its connections.
     "grpc.so_reuseport": 0,
-    "grpc.keepalive_permit_without_calls": 1,
     "grpc.http2.min_ping_interval_without_data_ms": _KEEPALIVE_INTERVAL_MS // 2,
     "grpc.max_concurrent_streams": 256,
     # Only "none". A compressed request of 16 kB would take 16 MB before any limit applies.
