@@ -125,8 +125,10 @@ class CheckpointArchive(Mapping[int, "Checkpoint"]):
         checkpoints = (self.get(key) for key, _ in rows if not self._is_in_range(key))
         return (item for item in checkpoints if item and not item.flagged)
 
-    def _iterate_index(self, table: str, value: str = "") -> Iterator["Checkpoint"]:
-        rows = self.indexes.iterate_rows(table, maxsize, is_descending=True)
+    def _iterate_index(
+        self, table: str, value: str = "", last_id: int = maxsize
+    ) -> Iterator["Checkpoint"]:
+        rows = self.indexes.iterate_rows(table, last_id, is_descending=True)
         return filter(None, (self.get(key) for key, item in rows if item == value))
 
     def iterate_releases(self, digest: str | None = None) -> Iterator["Checkpoint"]:
@@ -135,9 +137,9 @@ class CheckpointArchive(Mapping[int, "Checkpoint"]):
             RELEASE_DIGEST_TABLE_PREFIX + digest if digest else RELEASE_TABLE
         )
 
-    def iterate_updates(self, bank: str) -> Iterator["Checkpoint"]:
-        """Yield the checkpoints that carry a delta of bank, newest first."""
-        return self._iterate_index(BANK_TABLE_PREFIX + bank)
+    def iterate_updates(self, bank: str, last_id: int = maxsize) -> Iterator["Checkpoint"]:
+        """Yield the checkpoints up to last_id that carry a delta of bank, newest first."""
+        return self._iterate_index(BANK_TABLE_PREFIX + bank, last_id=last_id)
 
     def iterate_turn(self, lap: int, bank: str) -> Iterator["Checkpoint"]:
         """Yield the checkpoints that the turn of bank in lap produced, newest first."""

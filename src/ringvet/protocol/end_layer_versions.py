@@ -1,15 +1,20 @@
 """Which version of its end layers a bank's process must hold."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from heapq import merge
+from itertools import islice
+from operator import attrgetter
 from typing import NamedTuple, cast
 
 from ringvet.protocol.document import Document
-from ringvet.protocol.state import RingState
+from ringvet.protocol.state import Checkpoint, RingState
 from ringvet.protocol.statements import Checksum
 
 PAGE_CHECKPOINT_COUNT = 2048
 """The most checkpoints that a replica visits for one VersionPage. It reads them from its disk."""
 RANKED_CHECKPOINT_COUNT = 16_384
+
+_get_id = attrgetter("id")
 
 VersionKey = tuple[int, int]
 """An attempt id, which a forced recovery reuses, and the first 64 bits of the checksum, or 0."""
@@ -98,12 +103,34 @@ def count_missing_turns(
     return len(turn_ids)
 
 
+def _is_settled(checkpoint: Checkpoint) -> bool:
+    """Return whether checkpoint is a turn in the part of the lineage beyond rollback_horizon."""
+    return checkpoint.previous_settlement is not None and not checkpoint.flagged
+
+
+def _iterate_ancestors(state: RingState, bank: str, checkpoint_id: int) -> Iterator[Checkpoint]:
+    """Yield checkpoint_id and its ancestors. In the archive, skip those of other banks."""
+    next_id = cast(int | None, checkpoint_id)
+    while next_id is not None and (checkpoint := state.find_checkpoint(next_id)):
+        yield checkpoint
+        next_id = checkpoint.parent_id
+        if _is_settled(checkpoint) and checkpoint.id not in state.checkpoints:
+            pinned = [item for item in state.checkpoints.values() if item.id < checkpoint.id]
+            older = merge(
+                sorted((item for item in pinned if item.bank == bank), key=_get_id, reverse=True),
+                state.archive.iterate_updates(bank, checkpoint.id - 1),
+                key=_get_id,
+                reverse=True,
+            )
+            yield from filter(_is_settled, older)
+            yield state.get_checkpoint(0)
+            return
+
+
 def list_versions(state: RingState, bank: str, checkpoint_id: int, limit: int) -> VersionPage:
-    """Return bank's turns among at most limit checkpoints, from checkpoint_id towards the root."""
+    """Return bank's turns from checkpoint_id towards the root. Read at most limit checkpoints."""
     versions, parent_ids, next_id = [], {}, cast(int | None, checkpoint_id)
-    for _ in range(limit):
-        if next_id is None or (checkpoint := state.find_checkpoint(next_id)) is None:
-            break
+    for checkpoint in islice(_iterate_ancestors(state, bank, checkpoint_id), limit):
         if checkpoint.bank == bank and checkpoint.trained_attempt_id:
             checksum = checkpoint.end_layer_checksum
             versions.append(EndLayerVersion(checkpoint.trained_attempt_id, checksum))

@@ -21,10 +21,12 @@ Context: TypeAlias = "grpc.aio.ServicerContext[Any, Any]"
 
 logger = structlog.get_logger()
 
-RESERVED_METHOD = "GetModelStatus"
-"""Scorers learn of flags through it, so no other method may use up its quota."""
+SEPARATE_QUOTA_METHODS = ("GetModelStatus", "ListEndLayerVersions")
+"""No other method may use up the quota through which scorers learn of flags, and a long list of
+end layer versions must not use up that of heartbeats."""
+_SHARED_QUOTA = ""
 REPLACED_KEY_METADATA = "ringvet-replaced-key"
-"""In the trailing metadata of RESERVED_METHOD: the caller is still a member, with another key."""
+"""In the trailing metadata of GetModelStatus: the caller is still a member, with another key."""
 _ABORT_TIMEOUT_SECONDS = 0.1
 _WARNING_INTERVAL_SECONDS = 60.0
 _REQUEST_PROCESSOR_SECONDS = 250e-6
@@ -34,7 +36,7 @@ _REQUEST_PROCESSOR_SECONDS = 250e-6
 class PeerLimits(Document):
     """Limits for each bank, operator and auditor, over all of its connections to one replica.
 
-    The stream and request limits apply twice: to calls of RESERVED_METHOD, and to all other calls.
+    The stream and request limits apply to each of SEPARATE_QUOTA_METHODS, and to all other calls.
     """
 
     max_stream_count: PositiveInt = 32
@@ -52,26 +54,26 @@ _DEFAULT_LIMITS = PeerLimits()
 
 @dataclass
 class _Peer:
-    requests: TokenBucket
-    reserved_requests: TokenBucket
+    requests: dict[str, TokenBucket]
+    """By quota."""
     downloads: TokenBucket
     next_warning_time: float = 0.0
     calls: "dict[asyncio.Task[Any], Context | None]" = field(default_factory=dict)
     """The context is None for a call that has not required membership."""
-    reserved_calls: "set[asyncio.Task[Any]]" = field(default_factory=set)
-    """Those of calls that are of RESERVED_METHOD."""
+    quotas: "dict[asyncio.Task[Any] | None, str]" = field(default_factory=dict)
+    """The method of each of calls that is of SEPARATE_QUOTA_METHODS."""
 
-    def is_call_reserved(self) -> bool:
-        return asyncio.current_task() in self.reserved_calls
+    def get_quota(self, task: "asyncio.Task[Any] | None") -> str:
+        return self.quotas.get(task, _SHARED_QUOTA)
 
     def get_request_bucket(self) -> TokenBucket:
         """Return the bucket of the current call."""
-        return self.reserved_requests if self.is_call_reserved() else self.requests
+        return self.requests[self.get_quota(asyncio.current_task())]
 
     def count_competing_calls(self) -> int:
         """Return how many open calls share the stream limit of the current call."""
-        is_reserved = self.is_call_reserved()
-        return sum((task in self.reserved_calls) == is_reserved for task in self.calls)
+        quota = self.get_quota(asyncio.current_task())
+        return sum(self.get_quota(task) == quota for task in self.calls)
 
 
 _parse_peer_certificate = lru_cache(maxsize=4096)(parse_certificate)
@@ -126,16 +128,18 @@ class AccessControl:
             )
         if (peer := self._peers.get(identity)) is None:
             peer = self._peers[identity] = _Peer(
-                TokenBucket(limits.requests_per_second, limits.burst_request_count),
-                TokenBucket(limits.requests_per_second, limits.burst_request_count),
+                {
+                    quota: TokenBucket(limits.requests_per_second, limits.burst_request_count)
+                    for quota in (_SHARED_QUOTA, *SEPARATE_QUOTA_METHODS)
+                },
                 TokenBucket(limits.download_bytes_per_second, limits.burst_download_bytes),
             )
         task = asyncio.current_task()
         assert task is not None
         if task not in peer.calls:  # DecodingInterceptor has already counted a unary call.
-            if method == RESERVED_METHOD:
-                peer.reserved_calls.add(task)
-                task.add_done_callback(peer.reserved_calls.discard)
+            if method in SEPARATE_QUOTA_METHODS:
+                peer.quotas[task] = method
+                task.add_done_callback(lambda _: peer.quotas.pop(task, None))
             await self.count_request(context, identity)
             if (
                 not self._is_unlimited(identity)

@@ -238,3 +238,14 @@ def test_copy_with_an_abandoned_version_under_a_reused_attempt_id_is_stale(
     asyncio.run(guards[0].check_end_layers(client))
     with pytest.raises(DuplicateProcessError, match="lacks the last 1 turns"):
         asyncio.run(guards[1].check_end_layers(client))
+
+
+def test_page_of_versions_reads_no_archived_turn_of_another_bank():
+    ring = RingDriver(20, rollback_horizon=HORIZON)
+    turn_ids = ring.accept_attempts(200)
+
+    page = list_versions(ring.state, BANK, ring.state.tip.id, 2 * HORIZON)
+
+    expected_ids = [item for item in turn_ids if ring.state.get_checkpoint(item).bank == BANK]
+    assert [version.attempt_id for version in page.versions] == expected_ids[::-1]
+    assert (len(expected_ids), page.next_checkpoint_id) == (10, None)

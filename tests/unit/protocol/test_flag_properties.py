@@ -13,6 +13,7 @@ from ringvet.protocol.commands import (
     WithdrawBanks,
 )
 from ringvet.protocol.decisions import find_required_attempt
+from ringvet.protocol.end_layer_versions import list_versions
 from ringvet.protocol.ledger import fold_entry
 from ringvet.protocol.model_status import get_release_statuses
 from ringvet.protocol.records import CommandApplied
@@ -80,6 +81,21 @@ def check_flag(ring, action):
     assert plan_command(ring.state, action).is_applied
 
 
+def check_version_lists(ring, bank):
+    """The pages, which skip other banks' archived turns, must list what a walk over all finds."""
+    state, expected_ids, listed_ids = ring.state, [], []
+    checkpoint_id = next_id = state.tip.id
+    while checkpoint_id is not None:
+        checkpoint = state.get_checkpoint(checkpoint_id)
+        expected_ids += [checkpoint.trained_attempt_id] if checkpoint.bank == bank else []
+        checkpoint_id = checkpoint.parent_id
+    while next_id is not None:
+        page = list_versions(state, bank, next_id, 5)
+        listed_ids += [version.attempt_id for version in page.versions]
+        next_id = page.next_checkpoint_id
+    assert listed_ids == expected_ids
+
+
 def train_release(ring):
     ring.accept_attempts(5)
     while ring.state.count_retraining_turns() or find_required_attempt(ring.state):
@@ -126,6 +142,7 @@ def test_flag_that_succeeds_stops_exactly_what_contains_its_target(seed, version
                 check_flag(ring, FlagCheckpoint(checkpoint_id=generator.choice(ids)))
             case "recover":
                 recover_prefix(ring, generator)
+        check_version_lists(ring, bank)
 
 
 def test_repeated_flag_of_a_withdrawing_bank_stops_the_release():
