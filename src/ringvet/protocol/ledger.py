@@ -15,6 +15,7 @@ from ringvet.protocol.records import (
     AttemptKind,
     CertificateRenewed,
     ExpertRecord,
+    LapStarted,
     Record,
     RunStarted,
 )
@@ -53,7 +54,7 @@ class LedgerEntry(Statement):
     """The hash of the entry before, or the empty string for index 0."""
     record: Annotated[Record, Field(discriminator="type")]
     unix_seconds: float
-    """The leader's wall clock, for display. No rule depends on it."""
+    """The leader's wall clock. No record's validity depends on it."""
     phase_seconds: dict[str, float] = Field(default_factory=dict)
     """Durations that the leader measured since the entry before, for display."""
     _data: bytes = PrivateAttr(b"")
@@ -174,6 +175,8 @@ def validate_entry(state: RingState | None, entry: LedgerEntry) -> RingState:
 def apply_entry(state: RingState, entry: LedgerEntry) -> None:
     """Advance state in place. Call only with an entry that validate_entry accepted."""
     apply_record(state, entry.record)
+    if isinstance(entry.record, LapStarted) and state.has_rule(LedgerRule.CLAIM_TIMES):
+        state.claim_unix_seconds |= dict.fromkeys(entry.record.claimants, entry.unix_seconds)
     state.length, state.head_hash = entry.index + 1, entry.compute_hash()
 
 

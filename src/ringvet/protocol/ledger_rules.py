@@ -41,6 +41,7 @@ class LedgerRule(Enum):
     SECOND_ATTEMPTS = 6, "A turn that a vote refused has one more attempt, before a panel."
     KEPT_LAP_COUNTS = 6, "A rollback in a continuous ring keeps the laps that an operator added."
     UNIQUE_STARTED_LAPS = 6, "A started lap never has the number of a flagged turn's lap."
+    CLAIM_TIMES = 6, "The state keeps the time of each bank's last claimed lap."
 
     def __init__(self, first_version: int, description: str) -> None:
         self.first_version, self.description = first_version, description

@@ -165,6 +165,8 @@ class RingState(MutableState):
     """By bank, the lap of its last requeued turn, if it missed that one too."""
     trained_revisions: dict[str, dict[int, int]] = {}
     """By bank and then by attempt id, the data_revision of its last few turns on new rows."""
+    claim_unix_seconds: dict[str, float] = Field(default={}, exclude_if=lambda item: not item)
+    """By bank, the start of the last lap in which it was a claimant. It validates no record."""
     slots: list[Slot] = []
     attempt: Attempt | None = None
     """The open attempt that may change the lineage: any kind but a release."""

@@ -28,6 +28,10 @@ class IdleLeader:
         self.ring, self.now = create_idle_ring(6, lap_interval_seconds=INTERVAL_SECONDS), 0.0
         self.claims = dict.fromkeys(self.ring.banks, RowClaim(500, {1: 500}))
         monkeypatch.setattr(lap_starter, "monotonic", lambda: self.now)
+        monkeypatch.setattr(lap_starter, "time", lambda: self.now)
+        self.replace_leader()
+
+    def replace_leader(self):
         sessions = SimpleNamespace(is_alive=self.claims.__contains__, get_row_claim=self.claims.get)
         self.starter = lap_starter.LapStarter(
             SimpleNamespace(
@@ -39,7 +43,7 @@ class IdleLeader:
         )
 
     async def _append(self, record):
-        self.ring.append(record)
+        self.ring.append_entry(self.ring.build_entry(record, unix_seconds=self.now))
 
     def claim_rows(self, banks):
         for bank in banks:
@@ -192,3 +196,27 @@ def test_elapsed_release_interval_makes_a_release_due_once_some_turns_are_new():
 
     assert is_release_due(ring.state, is_late=True)
     assert not is_release_due(ring.state)
+
+
+@pytest.mark.parametrize(("bank_index", "interval_count"), [(0, 3.5), (1, 1)])
+def test_new_leader_keeps_the_intervals(leader, bank_index, interval_count):
+    leader.claim_rows(leader.ring.banks[:1])
+    leader.train_lap()
+    leader.now += 100
+
+    leader.replace_leader()
+    leader.claim_rows([leader.ring.banks[bank_index]])
+
+    assert leader.find_start_time() == interval_count * INTERVAL_SECONDS
+
+
+def test_earlier_leader_whose_clock_was_ahead_delays_a_lap_by_at_most_one_interval(leader):
+    leader.now = 1e9
+    leader.claim_rows(leader.ring.banks[:1])
+    leader.train_lap()
+    leader.now = 0.0
+
+    leader.replace_leader()
+    leader.claim_rows(leader.ring.banks[1:2])
+
+    assert leader.find_start_time() == INTERVAL_SECONDS

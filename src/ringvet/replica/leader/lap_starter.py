@@ -1,7 +1,7 @@
 """When the leader of a continuous ring starts a lap for the banks that claim new rows."""
 
 from math import inf
-from time import monotonic
+from time import monotonic, time
 from typing import NamedTuple
 
 import structlog
@@ -27,11 +27,11 @@ class ScheduledLap(NamedTuple):
 
 
 class LapStarter:
-    """Its times are this leader's own, so a successor may start one lap before it is due."""
+    """Takes the times of earlier leaders' laps from the ledger, and of its own from monotonic."""
 
     def __init__(self, term: LeaderContext) -> None:
         self._term = term
-        self._lap_start_time = self._gathering_end_time = -inf
+        self._gathering_end_time = -inf
         self._claim_times: dict[str, float] = {}
         """By bank, the start of the last lap in which it was a claimant."""
         self._gathered_banks: set[str] = set()
@@ -53,13 +53,16 @@ class LapStarter:
         if not (claimants := self.list_claimants()):
             return None
         bank_count, interval = len(state.active_names[Role.BANK]), state.rules.lap_interval_seconds
-        start_time = now
+        for bank, unix_seconds in state.claim_unix_seconds.items():
+            # The clock of an earlier leader may have been ahead.
+            self._claim_times.setdefault(bank, now - max(0.0, time() - unix_seconds))
+        start_time, last_lap_time = now, max(self._claim_times.values(), default=-inf)
         if 2 * len(claimants) <= bank_count:
             due_times = {
                 bank: self._claim_times.get(bank, -inf) + CLAIM_INTERVAL_FACTOR * interval
                 for bank in claimants
             }
-            start_time = max(now, self._lap_start_time + interval, min(due_times.values()))
+            start_time = max(now, last_lap_time + interval, min(due_times.values()))
             claimants = [bank for bank in claimants if due_times[bank] <= start_time]
         if not self._gathered_banks.issuperset(claimants):
             self._gathered_banks.update(claimants)
@@ -73,5 +76,5 @@ class LapStarter:
         record = LapStarted(lap=lap, seed=self._term.draw_lap_seed(lap), claimants=tuple(claimants))
         await self._term.append(record)
         logger.info("lap_started", lap=lap, claimant_count=len(claimants))
-        self._lap_start_time, self._gathered_banks = monotonic(), set()
-        self._claim_times |= dict.fromkeys(claimants, self._lap_start_time)
+        self._gathered_banks = set()
+        self._claim_times |= dict.fromkeys(claimants, monotonic())
