@@ -5,6 +5,7 @@ saves reading old entries, and keeps what a key rotation or a forced recovery ta
 """
 
 import json
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from ringvet.consortium.amendable_keys import KEY_RULES
@@ -26,6 +27,10 @@ from ringvet.transport.client import RingClient
 
 _IN_FORCE_PREFIX = "in_force."
 """Of a term that applies instead of a pending amendment's, unless that is enacted."""
+_COLUMNS_BEFORE_PREFIX = "columns_before."
+"""Of the term whose digest stands for the terms of all added columns before an index."""
+_COLUMN_BLOCK_SIZE = 128
+"""That term covers a multiple of this many added columns, all of which are in force."""
 _LOCAL_TURNS = "turn_kind", json.dumps("local")
 
 
@@ -45,9 +50,31 @@ def digest_settings(state: RingState) -> str:
     return compute_digest(state.settings.encode())
 
 
+def _list_column_terms(settings: LearningSettings) -> list[tuple[str, str]]:
+    return [term for term in list_terms(settings).items() if term[0].startswith("column.")]
+
+
+def _combine_column_terms(terms: Sequence[tuple[str, str]]) -> tuple[str, str]:
+    stop_index = int(terms[-1][0].removeprefix("column.")) + 1
+    return f"{_COLUMNS_BEFORE_PREFIX}{stop_index}", compute_digest(json.dumps(terms).encode())
+
+
+def _expand_column_terms(terms: Terms, state: RingState) -> dict[str, str]:
+    """Replace a combined term by those of its columns, if the ring has exactly those."""
+    columns = _list_column_terms(LearningSettings.model_validate_json(state.settings))
+    expanded = {k: value for k, value in terms.items() if not k.startswith(_COLUMNS_BEFORE_PREFIX)}
+    for count in range(_COLUMN_BLOCK_SIZE, len(columns) + 1, _COLUMN_BLOCK_SIZE):
+        if _combine_column_terms(columns[:count]) in terms.items():
+            expanded |= columns[:count]
+    return expanded
+
+
 def list_consent_terms(in_force: LearningSettings, proposed: LearningSettings) -> dict[str, str]:
     terms = list_terms(proposed)
     changed_terms = sorted(list_terms(in_force).items() - terms.items())
+    columns = _list_column_terms(in_force)
+    if combined := columns[: len(columns) - len(columns) % _COLUMN_BLOCK_SIZE]:
+        terms = dict(sorted(terms.items() - combined)) | dict([_combine_column_terms(combined)])
     return terms | {_IN_FORCE_PREFIX + key: value for key, value in changed_terms}
 
 
@@ -123,7 +150,7 @@ async def fetch_history(
     while first_id is not None and amendment_id > first_id:
         amendments.insert(0, await _read_amendment(client, amendment_id))
         amendment_id = amendments[0].enacted_id
-    terms = consent.terms if consent else {}
+    terms = _expand_column_terms(consent.terms, state) if consent else {}
     if consent and amendment_id != consent.amendment_id:
         terms = _remove_amendment_terms(terms, await _read_amendment(client, consent.amendment_id))
     return ConsentHistory(index, unix_seconds, terms, tuple(amendments))

@@ -31,6 +31,7 @@ from ringvet.data.schema import NumericColumn
 from ringvet.data.schema_growth import collapse_schema
 from ringvet.protocol.amendments.documents import Consent, ConsentGiven
 from ringvet.protocol.amendments.rules import apply_enactment, drop_consent, find_enactment
+from ringvet.protocol.statements import MAX_STATEMENT_BYTES
 from ringvet.settings import LearningSettings
 from ringvet.transport.client import ClusterUnavailableError
 from tests.support.bank_rows import SETTINGS, StoredBank
@@ -365,3 +366,25 @@ def test_settings_follow_from_the_consents_whatever_the_bank_misses_or_loses(ban
         if bank.ring.state.amendments.has_consented(BANK, bank.ring.state.amendments.revealing_id):
             assert expected == {key: list_values(bank.ring_settings)[key] for key in CHOICES}
     assert {key: list_values(bank.start())[key] for key in CHOICES} == expected
+
+
+@pytest.mark.parametrize("is_enacted", [False, True])
+def test_consent_after_1600_added_columns_covers_exactly_its_columns(bank, is_enacted):
+    for start in range(0, 1600, 200):
+        schema = collapse_schema(bank.ring_settings.data_schema)
+        added = (NumericColumn(name=f"added_{index}") for index in range(start, start + 200))
+        schema = schema.model_copy(update={"columns": (*schema.columns, *added)})
+        bank.ring.append(bank.ring.build_command(plan_amendment(bank.ring.state, schema, None)))
+        bank.enact()
+    bank.propose(column_name="pending")
+
+    bank.give_consent()
+    assert len(bank.ring.entries[-1].record.consent.to_bytes()) < MAX_STATEMENT_BYTES / 4
+    if is_enacted:
+        bank.enact()
+    bank.enact(column_name="later")
+    bank.lose_disk()
+
+    columns = [item for item in bank.start().data_schema.columns if item.is_added]
+    assert [item.name for item in columns if item.is_withheld] == ["later"]
+    assert len(columns) == 1601 + is_enacted

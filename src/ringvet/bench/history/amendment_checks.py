@@ -47,6 +47,12 @@ def check_added_columns(history: RecordedHistory) -> Violations:
         if (consent := entry["record"].get("consent"))
         for key in consent["terms"]
     }
+    accepted_terms |= {
+        (bank, f"column.{index}")
+        for bank, key in accepted_terms
+        if key.startswith("columns_before.")
+        for index in range(int(key.removeprefix("columns_before.")))
+    }
     for event in history.events["turn_started"]:
         for index in event["added_columns"]:
             description = f"{event['process']} trained on column {index} without its consent"
