@@ -57,9 +57,31 @@ def list_configured_files(config: BankConfig, schema: Schema) -> list[Configured
     if config.labels_path and config.labels_path.exists():
         paths = list_input_files(config.labels_path, ())
         requests += [ImportRequest(path, "labels", options) for path in paths]
-    # The files are read again for the values of a column that has been added.
-    reading = options.to_bytes() + "\0".join(sorted(schema.optional_source_names)).encode()
+    reading = _encode_reading(config, schema.optional_source_names)
     return [_describe_file(replace(request, is_configured=True), reading) for request in requests]
+
+
+def _encode_reading(config: BankConfig, optional_names: Sequence[str]) -> bytes:
+    """The files are read again for the values of a column that has been added."""
+    return config.input.to_bytes() + "\0".join(sorted(optional_names)).encode()
+
+
+def are_files_read_again(config: BankConfig, schema: Schema) -> bool:
+    """Return whether several imported files must be read again, only for added columns."""
+    if not (names := schema.optional_source_names):
+        return False
+    manifest = load_manifest(config.state_directory) or Manifest()
+    files = [
+        file
+        for file in list_configured_files(config, schema)
+        if file.path_key in manifest.sources and not file.find_state(manifest)
+    ]
+    readings = (_encode_reading(config, names[:count]) for count in reversed(range(len(names))))
+    return len(files) > 1 and any(
+        _describe_file(file.request, reading).is_imported(manifest)
+        for reading in readings
+        for file in (files[0], files[-1])
+    )
 
 
 def _describe_file(request: ImportRequest, reading: bytes) -> ConfiguredFile:

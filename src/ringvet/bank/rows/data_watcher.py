@@ -11,7 +11,11 @@ from typing import Generic, TypeVar
 import structlog
 
 from ringvet.bank.rows.bank_rows import BankRows, StaleRowsError, load_bank_rows
-from ringvet.bank.rows.configured_files import import_configured_files, list_configured_files
+from ringvet.bank.rows.configured_files import (
+    are_files_read_again,
+    import_configured_files,
+    list_configured_files,
+)
 from ringvet.bank.rows.manifest import MANIFEST_FILES, get_row_directory, load_manifest
 from ringvet.bank.rows.requests import ImportResult
 from ringvet.concurrency import ComputeThread
@@ -106,6 +110,10 @@ class DataWatcher(Generic[Loaded]):
     def _import_and_load(self, settled_files: Mapping[str, str] | None) -> list[Exception]:
         """Return the errors. The stored rows are loaded even if a file is rejected."""
         files = self._get_file_statuses()
+        if not self._has_started:
+            with suppress(RingvetError, OSError):  # The import reports the error.
+                if are_files_read_again(self._config, self._schema):
+                    settled_files = {}  # run imports them, while the bank trains and votes.
         has_settled_files = files is not None and settled_files is not None
         self._attempted_files = settled_files if has_settled_files else files
         errors: list[Exception] = []
