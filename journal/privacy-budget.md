@@ -34,6 +34,19 @@ A replacement waits for 2,000
 rows and a quarter of the file. Both numbers are judgement, not measurement. A share of the rows ever
 spent was rejected, because a bank with a rolling window would in time never reach it.
 
+## Counts that a restore loses
+
+A check that leads to no pattern leaves no trace in the ledger, and each row reserves 2% for one lost check. A second loss is still a known issue. No option was built.
+
+| Option | Why not |
+|---|---|
+| Detect the restore on the disk | A restored machine snapshot is the same, bit for bit, as the disk before the check. |
+| Let `bank restore` close all earlier rows | It misses snapshots and copies, and every restore would end the search in rows whose labels arrive later. |
+| Derive the noise from the rows | Only a repeat on exactly the same rows is free. The same noise on other rows reveals their difference exactly. |
+| Reserve more | Any reserve covers a fixed number of losses, and every expert pays for it. |
+| Submit each check | Every backup from before the last import would be incomplete, and its restore would spend all rows. |
+| A counter of checks in the ledger | Sound. It needs a new record before each check, so that no check runs while the ring is down, and a rule that charges the missing ones. |
+
 ## Edited rows
 
 The first record assumed that a recomputed feature cannot be detected without a row identifier, and

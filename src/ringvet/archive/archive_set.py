@@ -11,7 +11,7 @@ from ringvet.archive.connection import TargetConnection
 from ringvet.archive.targets import IDENTITY_NAME, ArchiveTarget
 from ringvet.concurrency import cancel_tasks
 from ringvet.storage.files import Buffer
-from ringvet.storage.objects import ObjectUnavailableError
+from ringvet.storage.objects import AbsentFromArchivesError, ObjectUnavailableError
 
 REQUIRED_COPY_COUNT = 2
 PROBE_INTERVAL_SECONDS = 2.0
@@ -142,28 +142,27 @@ class ArchiveSet:
         queue = sorted(self.connections, key=lambda item: item.has_read_error)
         queue = [item for item in queue if asks_failed_targets or not item.has_read_error]
         tasks: dict[asyncio.Task[Buffer | None], TargetConnection] = {}
+        absent_count = 0
         try:
             while queue or any(not item.has_read_error for item in tasks.values()):
                 if queue:
                     connection = queue.pop(0)
-                    tasks[asyncio.create_task(_try_read_object(connection, digest))] = connection
+                    tasks[asyncio.create_task(_read_object(connection, digest))] = connection
                 done, _ = await asyncio.wait(
                     tasks, timeout=HEDGE_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
                 for task in done:
                     del tasks[task]
-                    if (data := task.result()) is not None:
-                        return data
+                    with suppress(ArchiveError):
+                        if (data := task.result()) is not None:
+                            return data
+                        absent_count += 1
         finally:
             await cancel_tasks(list(tasks))
-        raise ObjectUnavailableError(f"no archive that answers has an intact {digest[:16]}")
+        is_absent = absent_count == len(self.connections) > 0
+        error_type = AbsentFromArchivesError if is_absent else ObjectUnavailableError
+        raise error_type(f"no archive that answers has an intact {digest[:16]}")
 
 
 async def _read_object(item: TargetConnection, digest: str) -> Buffer | None:
     return await item.call(item.target.get, digest, timeout_seconds=TRANSFER_TIMEOUT_SECONDS)
-
-
-async def _try_read_object(item: TargetConnection, digest: str) -> Buffer | None:
-    with suppress(ArchiveError):
-        return await _read_object(item, digest)
-    return None

@@ -1,12 +1,14 @@
 """Named blobs in a directory or an S3-compatible bucket. Every method blocks."""
 
 import errno
+import random
 import re
-from collections.abc import Iterator, Mapping
+import time
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from ringvet.errors import RingvetError
 from ringvet.storage.files import (
@@ -19,7 +21,12 @@ from ringvet.storage.files import (
 )
 from ringvet.storage.locks import create_file_lock
 
+Result = TypeVar("Result")
+
 MAX_ERROR_CHARACTERS = 300
+THROTTLING_TIMEOUT_SECONDS = 30.0
+MAX_BACKOFF_SECONDS = 4.0
+_THROTTLING_PATTERN = re.compile(r"status code: (429|503)\b")
 
 
 class ArchiveError(RingvetError):
@@ -136,26 +143,44 @@ class BucketBackend:
         except BaseException as error:  # The library's panics have no other base class.
             raise ArchiveError(_describe_bucket_error(error)) from error
 
+    def _send_request(
+        self, request: Callable[[], Result], *ignored: type[Exception]
+    ) -> Result | None:
+        """Retry request while the store throttles it. Return None for an error in ignored.
+
+        More retries in the library would also delay the report of a store that is down.
+        """
+        deadline, backoff_seconds = time.monotonic() + THROTTLING_TIMEOUT_SECONDS, 0.25
+        while True:
+            try:
+                with self._convert_errors(), suppress(*ignored):
+                    return request()
+                return None
+            except ArchiveError as error:
+                if not _THROTTLING_PATTERN.search(str(error)) or time.monotonic() >= deadline:
+                    raise
+            time.sleep(random.uniform(0.5, 1) * backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
     def read(self, name: str) -> memoryview | None:
-        with self._convert_errors(), suppress(FileNotFoundError):
-            return memoryview(self._store.get(name).bytes())
-        return None
+        return self._send_request(
+            lambda: memoryview(self._store.get(name).bytes()), FileNotFoundError
+        )
 
     def contains(self, name: str) -> bool:
-        with self._convert_errors(), suppress(FileNotFoundError):
-            return bool(self._store.head(name))
-        return False
+        return bool(self._send_request(lambda: self._store.head(name), FileNotFoundError))
 
     def write(self, name: str, data: Buffer) -> None:
-        with self._convert_errors():  # An interrupted multipart upload would leave its parts.
-            self._store.put(name, data, use_multipart=False)
+        # An interrupted multipart upload would leave its parts.
+        self._send_request(lambda: self._store.put(name, data, use_multipart=False))
 
     def create(self, name: str, data: Buffer) -> None:
         from obstore.exceptions import AlreadyExistsError
 
         try:
-            with self._convert_errors(), suppress(AlreadyExistsError):
-                self._store.put(name, data, mode="create")
+            self._send_request(
+                lambda: self._store.put(name, data, mode="create"), AlreadyExistsError
+            )
         except ArchiveError:  # Some stores have no conditional write.
             if not self.contains(name):
                 self.write(name, data)

@@ -11,7 +11,13 @@ import grpc
 import structlog
 
 from ringvet.bank.duplicates import DuplicateGuard
-from ringvet.bank.witness import WITNESS_FILE, ForkedLedgerError, load_witness
+from ringvet.bank.witness import (
+    WITNESS_FILE,
+    ForkedLedgerError,
+    create_witness_request,
+    is_witness_contradicted,
+    load_witness,
+)
 from ringvet.concurrency import ChangeNotifier, run_for_each, run_until_first_completes
 from ringvet.errors import RingvetError
 from ringvet.protocol import records
@@ -280,14 +286,14 @@ class RingView:
         state = parse_snapshot(snapshot.state)
         last_entry = LedgerEntry.from_bytes(snapshot.last_entry)
         if (witness := self._witness) and witness.epoch >= last_entry.epoch:
-            entry = last_entry
+            is_contradicted = last_entry != witness
             if witness.index < last_entry.index:
-                request = messages.LedgerRange(start=witness.index, limit=1)
+                request = create_witness_request(witness)
                 stub = self._client.get_stub(replica)
                 # The reply can queue behind a later snapshot on the same connection.
                 reply = await stub.ReadLedger(request, timeout=LOAD_TIMEOUT_SECONDS)
-                entry = LedgerEntry.from_bytes(b"".join(reply.entries))
-            if entry != witness:
+                is_contradicted = is_witness_contradicted(witness, reply)
+            if is_contradicted:
                 raise ForkedLedgerError(
                     f"the ledger of {replica} (run {state.run_id}, {state.length} entries) lacks "
                     f"entry {witness.index} of run {witness.run_id} in {self._witness_path}"

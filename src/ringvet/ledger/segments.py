@@ -12,9 +12,13 @@ from ringvet.concurrency import AsyncCache
 from ringvet.ledger.ledger import LedgerUnavailableError
 from ringvet.protocol.document import Digest, Document, compute_digest
 from ringvet.storage.files import Buffer
-from ringvet.storage.objects import ObjectUnavailableError
+from ringvet.storage.objects import AbsentFromArchivesError, ObjectUnavailableError
 
 CACHED_SEGMENT_COUNT = 2
+
+
+class SegmentLostError(LedgerUnavailableError):
+    """Every archive answered, and none has the segment."""
 
 
 class SegmentStore(Protocol):
@@ -53,6 +57,12 @@ class ArchivedPrefix(Document):
     def digests(self) -> list[str]:
         return [segment.digest for segment in self.segments]
 
+    def find_segment_indexes(self, index: int) -> range:
+        """Return the indexes of the entries in the segment with the entry index."""
+        stops = [0, *(segment.stop for segment in self.segments)]
+        position = bisect_right(stops, index)
+        return range(stops[position - 1], stops[position])
+
     def add_segment(self, entries: Sequence[bytes]) -> tuple["ArchivedPrefix", bytes]:
         """Return the prefix that ends with entries, and the content of their segment."""
         data = encode_segment(entries)
@@ -89,6 +99,7 @@ class SegmentReader:
             try:
                 return bytes(await self._archives.fetch(digest)).split(b"\n")[:-1]
             except ObjectUnavailableError as error:
-                raise LedgerUnavailableError(
+                is_lost = isinstance(error, AbsentFromArchivesError)
+                raise (SegmentLostError if is_lost else LedgerUnavailableError)(
                     f"{subject}, and {error}. The next segment starts at entry {stop}"
                 ) from error

@@ -5,9 +5,10 @@ from typing import Any
 
 from pydantic import TypeAdapter
 
-from ringvet.protocol.state import Checkpoint
+from ringvet.protocol.state import Checkpoint, MutableState
 from ringvet.replica.fold_database import FoldDatabase, StoredRows
 from ringvet.replica.history import Decision
+from ringvet.vetting.evidence import VettedUpdate
 
 RAW_DEFLATE_WINDOW_BITS = -12
 CHECKPOINT_DICTIONARY = (
@@ -38,10 +39,23 @@ def _decode_checkpoint(data: bytes) -> Checkpoint:
     return _CHECKPOINT_ADAPTER.validate_json(stream.decompress(data))
 
 
+class _StoredUpdate(MutableState):
+    update: VettedUpdate
+
+
+def _encode_update(update: VettedUpdate) -> bytes:
+    return _StoredUpdate.model_construct(update=update).model_dump_json().encode()
+
+
+def _decode_update(data: bytes) -> VettedUpdate:
+    return _StoredUpdate.model_validate_json(data).update
+
+
 def create_row_sources(database: FoldDatabase) -> list[StoredRows[Any]]:
-    """Return those of the checkpoints, their indexes and the decisions."""
+    """Return those of the checkpoints, their indexes, the decisions and their evidence."""
     return [
         StoredRows(database, _encode_checkpoint, _decode_checkpoint),
         StoredRows(database, str.encode, bytes.decode),
         StoredRows(database, _DECISION_ADAPTER.dump_json, _DECISION_ADAPTER.validate_json),
+        StoredRows(database, _encode_update, _decode_update),
     ]

@@ -115,7 +115,8 @@ def get_snapshot_path(ledger_path: Path) -> Path:
 
 def _list_tables(fold: ReplicaFold) -> list[Tables[Any]]:
     assert fold.state is not None
-    return [fold.state.archive.checkpoints, fold.state.archive.indexes, fold.evidence.decisions]
+    archive, evidence = fold.state.archive, fold.evidence
+    return [archive.checkpoints, archive.indexes, evidence.decisions, evidence.stored_updates]
 
 
 def _attach_database(fold: ReplicaFold, database: FoldDatabase) -> list[StoredRows[Any]]:

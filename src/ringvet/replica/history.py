@@ -1,5 +1,6 @@
 """The evidence of recent decisions, in the form that the vetting policy reads."""
 
+import asyncio
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import replace
@@ -29,6 +30,7 @@ HISTORY_LENGTH = 512
 HISTORY_LAP_COUNT = 1.5
 """A large ring keeps more decisions: the calibration needs a lap of turns besides the releases."""
 DECISION_TABLE = "e"
+UPDATE_TABLE = "u"
 RELEASE_HISTORY_LENGTH = 64
 UPDATE_KINDS: dict[AttemptKind, Literal["train", "replay", "release"]] = {
     AttemptKind.TRAIN: "train",
@@ -104,13 +106,17 @@ class EvidenceLog:
 
     read_entry: Callable[[int], LedgerEntry]
     """With it, build_history reads the evidence that a restart or a rollback left unloaded."""
-    fetch_entry: Callable[[int], Awaitable[LedgerEntry]] | None = None
+    fetch_entry: Callable[[int], Awaitable[LedgerEntry | range]] | None = None
     """A replica sets this instead, and calls load_updates before each build_history."""
 
     def __init__(self) -> None:
         self.head = EvidenceHead()
         self.decisions = Tables[Decision]()
         """Keyed by position."""
+        self.stored_updates = Tables[VettedUpdate]()
+        """The values of _updates by entry index, so that a restart needs no archived entry."""
+        self._lost_decisions: set[Decision] = set()
+        """Those of _updates whose entries are lost from every archive."""
         self._updates: dict[Decision, VettedUpdate | None] = {}
         """A cache of the last _length decisions, oldest first, or empty."""
         self._length = HISTORY_LENGTH
@@ -156,9 +162,10 @@ class EvidenceLog:
         decision = Decision(attempt.id, state.length - 1, is_release, excluded)
         updates = self._get_recent_updates()
         self._append_decision(decision)
-        updates[decision] = update = decision.create_update(attempt.opening, record)
+        self._store_update(decision, update := decision.create_update(attempt.opening, record))
         if len(updates) > self._length:
-            del updates[next(iter(updates))]
+            del updates[oldest := next(iter(updates))]
+            self._delete_stored_update(oldest)
         if is_release and isinstance(record, CheckpointAccepted):
             release = replace(
                 update,
@@ -172,6 +179,14 @@ class EvidenceLog:
                 item.attempt_id: head.panel_seeds.get(item.attempt_id, attempt.panel_seed)
                 for item in head.releases
             }
+
+    def _store_update(self, decision: Decision, update: VettedUpdate) -> None:
+        self._updates[decision] = update
+        self.stored_updates.write_row(UPDATE_TABLE, decision.entry_index, update)
+
+    def _delete_stored_update(self, decision: Decision) -> None:
+        self.stored_updates.write_row(UPDATE_TABLE, decision.entry_index, None)
+        self._lost_decisions.discard(decision)
 
     def _append_decision(self, decision: Decision) -> None:
         self.decisions.write_row(DECISION_TABLE, self.head.decision_count, decision)
@@ -210,6 +225,7 @@ class EvidenceLog:
         return Rewind(start, kept)
 
     def _rewind_decisions(self, rewind: Rewind) -> None:
+        self._get_recent_updates()  # _rebuild_cache deletes the rows of those that it drops.
         self.head.decision_count = rewind.decision_count
         for decision in rewind.kept_decisions:
             self._append_decision(decision)
@@ -218,18 +234,45 @@ class EvidenceLog:
     def _rebuild_cache(self) -> None:
         cached, self._updates = self._updates, {}
         self._updates = {item: cached.get(item) for item in self._get_recent_updates()}
+        for decision in cached.keys() - self._updates.keys():
+            self._delete_stored_update(decision)
+
+    def _list_available_decisions(self) -> list[Decision]:
+        return [item for item in self._get_recent_updates() if item not in self._lost_decisions]
+
+    def _list_unloaded_decisions(self) -> list[Decision]:
+        return [item for item in self._list_available_decisions() if self._updates[item] is None]
 
     def is_loaded(self) -> bool:
-        return self.fetch_entry is None or all(self._get_recent_updates().values())
+        return self.fetch_entry is None or not self._list_unloaded_decisions()
 
     async def load_updates(self) -> None:
-        """Return once build_history needs no entry. Old ones wait for an archive."""
-        while self.fetch_entry and not self.is_loaded():
-            for decision in [key for key, update in self._updates.items() if update is None]:
-                opening = await self.fetch_entry(decision.attempt_id)
-                closing = await self.fetch_entry(decision.entry_index)
-                if decision in self._updates:
-                    self._updates[decision] = decision.create_update(opening.record, closing.record)
+        """Return once build_history needs no entry. After a deep flag, wait for an archive."""
+        while not self.is_loaded():
+            for decision in self._list_unloaded_decisions():
+                if decision not in self._updates or decision in self._lost_decisions:
+                    continue
+                if update := self.stored_updates.read_row(UPDATE_TABLE, decision.entry_index):
+                    self._updates[decision] = update
+                    await asyncio.sleep(0)  # Decoding all rows at once would delay heartbeats.
+                else:
+                    await self._fetch_update(decision)
+
+    async def _fetch_update(self, decision: Decision) -> None:
+        assert self.fetch_entry
+        records = []
+        for index in (decision.attempt_id, decision.entry_index):
+            if isinstance(result := await self.fetch_entry(index), range):
+                self._lost_decisions.update(
+                    item
+                    for item in self._list_unloaded_decisions()
+                    if (item.attempt_id in result or item.entry_index in result)
+                    and not self.stored_updates.read_row(UPDATE_TABLE, item.entry_index)
+                )
+                return
+            records.append(result.record)
+        if decision in self._updates:
+            self._store_update(decision, decision.create_update(*records))
 
     def _load_update(self, decision: Decision) -> VettedUpdate:
         if (update := self._updates[decision]) is None:
@@ -244,7 +287,7 @@ class EvidenceLog:
 
     def build_history(self, state: RingState) -> History:
         lineage = set(state.lineage)
-        updates = list(map(self._load_update, self._get_recent_updates()))
+        updates = list(map(self._load_update, self._list_available_decisions()))
         for index, update in enumerate(updates):
             if update.status == "refused" or update.attempt_id in lineage:
                 continue

@@ -12,6 +12,7 @@ from ringvet.concurrency import SharedCall
 from ringvet.consortium.config import ReplicaConfig
 from ringvet.ledger.entry_log import RepairFailedError
 from ringvet.ledger.ledger import LeadershipLostError, LedgerRewoundError, LedgerUnavailableError
+from ringvet.ledger.segments import SegmentLostError
 from ringvet.protocol.amendments.documents import AmendCharter, Consent, ConsentGiven
 from ringvet.protocol.command_effects import ActionRequest, plan_command
 from ringvet.protocol.commands import Command
@@ -288,7 +289,13 @@ class RingService(ExpertService):
             limit, byte_count = min(request.limit, page_size), 0
             if request.start > self._log.length:
                 return reply
-            for data in await self._ledger.read(request.start, limit):
+            try:
+                entries = await self._ledger.read(request.start, limit)
+            except SegmentLostError:
+                if not request.is_loss_allowed:
+                    raise
+                return messages.LedgerEntries(is_lost=True)
+            for data in entries:
                 if (byte_count := byte_count + len(data)) > MAX_MESSAGE_BYTES // 4:
                     break
                 reply.entries.append(data)

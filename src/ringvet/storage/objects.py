@@ -42,6 +42,10 @@ class ObjectUnavailableError(RingvetError):
     """An object is missing or corrupt."""
 
 
+class AbsentFromArchivesError(ObjectUnavailableError):
+    """Every archive answered, and none has an intact copy. A retry cannot succeed."""
+
+
 def hash_object(data: Buffer) -> str:
     thread_count = blake3.AUTO if len(data) >= PARALLEL_HASH_BYTES else 1
     return blake3(data, max_threads=thread_count).hexdigest()

@@ -149,8 +149,14 @@ class RingClient(ExpertClient):
     ) -> list[LedgerEntry]:
         """Return up to limit entries from index start. The list is empty at the ledger's end."""
         request = messages.LedgerRange(start=start, limit=limit)
+        reply = await self.read_ledger_range(request, timeout_seconds)
+        return [*map(LedgerEntry.from_bytes, reply.entries)]
+
+    async def read_ledger_range(
+        self, request: messages.LedgerRange, timeout_seconds: float = 15.0
+    ) -> messages.LedgerEntries:
         reply = await self._read_large_reply("ReadLedger", request, timeout_seconds)
-        return [*map(LedgerEntry.from_bytes, messages.LedgerEntries.FromString(reply).entries)]
+        return messages.LedgerEntries.FromString(reply)
 
     async def iterate_entries(self, start: int = 0) -> AsyncIterator[LedgerEntry]:
         while entries := await self.read_entries(start):

@@ -12,15 +12,15 @@ import pytest
 
 from ringvet.consortium.archives import open_archives
 from ringvet.ledger.entry_log import iterate_entries, load_prefix, open_entry_log
+from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.replica import history
 from ringvet.replica.archiving.verification import verify_archives
 from ringvet.replica.fold_snapshot import load_fold
-from ringvet.replica.recovery import ledger as ledger_module
 from ringvet.replica.recovery.backup import create_backup
 from ringvet.replica.recovery.backup_files import BackupError, IncompleteBackupError, load_manifest
 from ringvet.replica.recovery.ledger import ReplicaLedger
 from ringvet.replica.recovery.operations import restore_backup
 from ringvet.replica.recovery.stored_ledger import iterate_ledger
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.support.archived_ledger import archive_entries, create_replica, lose_segment
 from tests.support.replica_backup import StoppedReplica
 from tests.support.replica_fold_snapshot import ROOT, advance_snapshot, apply_entries
@@ -265,24 +265,29 @@ def test_restore_from_a_snapshot_keeps_an_old_ledger_with_the_lost_entries(tmp_p
     assert replica.list_stored_entries() == old_entries
 
 
-@BROKEN_PROMISE
 def test_leader_loads_its_vetting_evidence_although_a_segment_is_lost(tmp_path, monkeypatch):
-    """After a deep flag, the evidence of the last 512 decisions is in old segments."""
-    replica, errors = create_replica(tmp_path), []
-    replica.accept_turns(6)
+    """After a deep flag, the evidence of the last decisions is only in old segments."""
+    monkeypatch.setattr(history, "HISTORY_LENGTH", 4)
+    monkeypatch.setattr(history, "HISTORY_LAP_COUNT", 0)
+    replica = create_replica(tmp_path)
+    replica.accept_turns(9)
+    turn_ids = replica.ring.state.lineage[1:]
     archive_entries(replica, 30)
-    lose_segment(tmp_path, replica, 2)
-    evidence = load_fold(replica.layout.ledger_path, ROOT).evidence
-
-    def count_failure(_event, error):
-        errors.append(error)
-        assert len(errors) < 3, "promise: the ring trains after a flag of any age"
+    replica.ring.append(replica.ring.build_command(FlagCheckpoint(checkpoint_id=turn_ids[5])))
+    lose_segment(tmp_path, replica, turn_ids[2] // 5)
+    fold = load_fold(replica.layout.ledger_path, ROOT)
+    apply_entries(fold, replica.ring.entries[fold.length :])
 
     async def load_evidence():
         async with open_entry_log(replica.layout.ledger_path, open_archives(replica.config)) as log:
-            evidence.fetch_entry = partial(ReplicaLedger.fetch_entry, SimpleNamespace(_log=log))
-            await evidence.load_updates()
+            ledger = SimpleNamespace(_log=log)
+            fold.evidence.fetch_entry = partial(ReplicaLedger.fetch_entry, ledger)
+            await asyncio.wait_for(fold.evidence.load_updates(), 20)
 
-    monkeypatch.setattr(ledger_module, "ARCHIVE_RETRY_SECONDS", 0)
-    monkeypatch.setattr(ledger_module, "logger", SimpleNamespace(warning=count_failure))
     asyncio.run(load_evidence())
+
+    loaded_ids = {item.attempt_id for item in fold.evidence.build_history(fold.state).updates}
+    assert turn_ids[4] in loaded_ids
+    assert loaded_ids <= set(turn_ids[1:5]) - {turn_ids[2]}
+    rows = fold.evidence.stored_updates.iterate_rows(history.UPDATE_TABLE)
+    assert {update.attempt_id for _, update in rows} == loaded_ids

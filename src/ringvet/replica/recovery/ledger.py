@@ -16,6 +16,7 @@ from ringvet.ledger.entry_log import (
     get_incomplete_marker_path,
 )
 from ringvet.ledger.ledger import Leadership, Ledger, LedgerUnavailableError
+from ringvet.ledger.segments import SegmentLostError
 from ringvet.protocol.identity import Identity
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.replica_set import ReplicaSet
@@ -109,11 +110,17 @@ class ReplicaLedger(ABC):
     async def read(self, start: int, limit: int) -> list[bytes]:
         return await self._log.read(start, limit, is_for_client=True)
 
-    async def fetch_entry(self, index: int) -> LedgerEntry:
-        """Return an entry that watch has yielded. For an old one, wait until an archive answers."""
+    async def fetch_entry(self, index: int) -> LedgerEntry | range:
+        """Return an entry that watch has yielded. For an old one, wait until an archive answers.
+
+        If its segment is lost from every archive, return the indexes of that segment instead.
+        """
         while True:
             try:
                 return LedgerEntry.from_bytes(b"".join(await self._log.read(index, 1)))
+            except SegmentLostError as error:
+                logger.error("ledger_segment_lost", error=str(error))
+                return self._log.prefix.find_segment_indexes(index)
             except LedgerUnavailableError as error:
                 logger.warning("ledger_segment_unavailable", error=str(error))
                 await asyncio.sleep(ARCHIVE_RETRY_SECONDS)

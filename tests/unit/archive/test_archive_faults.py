@@ -1,11 +1,14 @@
-"""Faults of the archives that stop a ring, a bank or a command."""
+"""Faults of the archives that must stop no ring, bank or command."""
 
 import asyncio
 from contextlib import suppress
-from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
+import pytest
+
+from ringvet.archive import backends
 from ringvet.bank.view import RingView
+from ringvet.bank.witness import require_witnessed_entry
 from ringvet.consortium.archives import open_archives
 from ringvet.consortium.config import ArchiveSettings
 from ringvet.ledger.entry_log import open_entry_log
@@ -14,8 +17,8 @@ from ringvet.protocol.ledger import LedgerEntry
 from ringvet.replica.archiving.verification import verify_archives
 from ringvet.replica.fold_snapshot import load_fold
 from ringvet.replica.ledger_archiving import archive_segments_continuously
+from ringvet.replica.service import RingService
 from ringvet.transport import ring_pb2 as messages
-from tests.known_issues.marks import BROKEN_PROMISE
 from tests.support.archived_ledger import archive_entries, create_replica, lose_segment
 from tests.support.memory_bucket import run_memory_bucket
 from tests.support.replica_fold_snapshot import ROOT, advance_snapshot
@@ -49,7 +52,6 @@ async def archive_until_idle(replica, settings):
             await archive_segments_continuously(log, log.archives, settings, get_snapshot_length)
 
 
-@BROKEN_PROMISE
 def test_restarted_leader_loads_its_vetting_evidence_while_no_archive_answers(tmp_path):
     replica = create_replica(tmp_path)
     replica.accept_turns(6)
@@ -72,10 +74,9 @@ def test_restarted_leader_loads_its_vetting_evidence_while_no_archive_answers(tm
     with unmount_archives(tmp_path):
         error = asyncio.run(load_evidence())
 
-    assert error is None, f"promise: turns continue while no target answers, but {error}"
+    assert error is None
 
 
-@BROKEN_PROMISE
 def test_bank_follows_the_ring_although_the_segment_of_its_newest_entry_is_lost(tmp_path):
     replica, client = create_replica(tmp_path), Mock()
 
@@ -85,13 +86,15 @@ def test_bank_follows_the_ring_although_the_segment_of_its_newest_entry_is_lost(
 
     async def read_ledger(request, **_options):
         async with open_log(replica) as log:
-            return SimpleNamespace(entries=await log.read(request.start, request.limit))
+            service = MagicMock(_ledger=log, _log=log, _replica=Mock(access=AsyncMock()))
+            service._serve.return_value.__aexit__.return_value = False
+            return await RingService.ReadLedger(service, request, None)
 
     async def start_bank():
         view = RingView(client, tmp_path)
         return view, await find_read_error(view._load_snapshot(REPLICAS[0], create_snapshot()))
 
-    client.get_stub().ReadLedger = read_ledger
+    client.get_stub().ReadLedger = client.read_ledger_range = read_ledger
     asyncio.run(asyncio.run(start_bank())[0].store_witness())
     witness_index = replica.ring.entries[-1].index
     replica.accept_turns(6)
@@ -99,12 +102,14 @@ def test_bank_follows_the_ring_although_the_segment_of_its_newest_entry_is_lost(
     assert asyncio.run(start_bank())[1] is None
     lose_segment(tmp_path, replica, witness_index // 5)
 
-    _, error = asyncio.run(start_bank())
+    (offline_path := tmp_path / "archives" / "1").rename(tmp_path / "offline")
+    assert "only in the archives" in str(asyncio.run(start_bank())[1])
+    (tmp_path / "offline").rename(offline_path)
 
-    assert error is None, f"promise: the ring runs on after a segment is lost, but {error}"
+    assert asyncio.run(start_bank())[1] is None
+    asyncio.run(require_witnessed_entry(client, tmp_path))
 
 
-@BROKEN_PROMISE
 def test_verification_outlasts_four_throttled_requests(tmp_path, monkeypatch):
     with run_memory_bucket(monkeypatch) as bucket:
         replica = create_replica(tmp_path)
@@ -117,6 +122,15 @@ def test_verification_outlasts_four_throttled_requests(tmp_path, monkeypatch):
 
         report = verify_archives(replica.config, is_quick=False, repairs=False)
 
-    assert report.is_intact(), (
-        f"promise: intact copies pass, but {report.targets[1].describe(False)}"
-    )
+    assert report.is_intact(), report.targets[1].describe(False)
+
+
+def test_request_fails_once_throttling_outlasts_its_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(backends, "THROTTLING_TIMEOUT_SECONDS", 0)
+    with run_memory_bucket(monkeypatch) as bucket:
+        bucket.throttled_path, bucket.throttled_request_count = "/ring/name", 1000
+        credentials = {"access_key_id": "key", "secret_access_key": "secret", "token": None}
+        backend = backends.BucketBackend(bucket.location.endpoint, "ring", "region", credentials)
+
+        with pytest.raises(backends.ArchiveError, match="503"):
+            backend.read("name")
