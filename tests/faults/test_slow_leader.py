@@ -15,7 +15,7 @@ from ringvet.replica import step_probe
 def probe_every_turn(fast_name_path: Path, role: str, name: str) -> None:
     """Run the real probe of the tiny model, but report a time that the test chooses."""
     step_probe.is_probe_useful = lambda *_: True
-    step_probe.PROBE_INTERVAL_SECONDS = 0.2
+    step_probe.PROBE_INTERVAL_SECONDS = step_probe.MIN_PROBE_INTERVAL_SECONDS = 0.2
 
     @wrap_attribute(step_probe.StepProbe, "_time_step")
     def time_step(original, *arguments):

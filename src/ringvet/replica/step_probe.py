@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from time import monotonic
 
 import numpy as np
@@ -18,16 +17,18 @@ from ringvet.model.schedule import plan_turn
 from ringvet.model.sessions import BackboneTrainer, BankSession, InvalidFrameError
 from ringvet.model.threads import MIN_THREADED_PARAMETER_COUNT
 from ringvet.model.weights import Weights, count_parameters, create_initial_weights
+from ringvet.protocol.state import RingState
 from ringvet.replica.leader.candidates import CandidateBuilder
 from ringvet.replica.leader.coordinator import Coordinator
 from ringvet.replica.log import RingLog
-from ringvet.replica.recovery.speed import SpeedComparison
+from ringvet.replica.recovery.speed import SAMPLE_COUNT, SpeedComparison
 from ringvet.replica.store import CheckpointStore
 from ringvet.settings import LearningSettings
 
 logger = structlog.get_logger()
 
-PROBE_INTERVAL_SECONDS = 30.0
+PROBE_INTERVAL_SECONDS = 60.0
+MIN_PROBE_INTERVAL_SECONDS = 3.0
 STEP_COUNT = 4
 ROW_COUNT = 4096
 
@@ -63,46 +64,68 @@ class StepProbe:
         get_coordinator: Callable[[], Coordinator | None],
         speed: SpeedComparison,
     ) -> None:
-        """Start before any term. A leader probes during a vote, and a follower during a turn.
+        """Start before any term. A leader probes during a vote, and a follower outside one.
 
         A probe ends the trainer's session, so nothing is awaited between is_idle and its start.
         """
 
         def is_idle() -> bool:
             attempt = log.state.attempt if log.length else None
-            if not (attempt and attempt.slot):
-                return False
             if (coordinator := get_coordinator()) is None:
-                return attempt.candidate is None
-            collector = coordinator.find_vote_collector(attempt.id)
-            return bool(attempt.candidate and collector and collector.receipts)
+                return bool(log.length) and not (attempt and attempt.candidate)
+            collector = attempt and attempt.slot and coordinator.find_vote_collector(attempt.id)
+            return bool(attempt and attempt.candidate and collector and collector.receipts)
 
         if not self._is_useful:
             await asyncio.Future()
+        speed.is_between_turns = lambda: (
+            not log.length or all(item.candidate for item in log.state.open_attempts.values())
+        )
         # While turns are local, run_on_trainer does nothing. An amendment may change that.
-        await self._builder.run_on_trainer(self._record_frames)
+        for seconds in await self._builder.run_on_trainer(self._take_first_samples) or ():
+            speed.add_sample(seconds, is_leading=False)
         while True:
             await log.changes.wait_until(is_idle)
-            is_leading = get_coordinator() is not None
-            if (base := store.cache.weights.peek(log.state.tip.digest)) is not None:
-                with suppress(InvalidFrameError):  # Ruined weights can overflow a gradient.
-                    if seconds := await self._builder.run_on_trainer(
-                        partial(self._time_step, base)
-                    ):
-                        logger.info("step_probed", step_seconds=round(seconds, 4))
-                        speed.add_sample(seconds, is_leading)
-            del base
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            await self._take_sample(log.state, store, speed, get_coordinator() is not None)
+            due_time = monotonic() + PROBE_INTERVAL_SECONDS
+            while True:
+                await asyncio.sleep(MIN_PROBE_INTERVAL_SECONDS)
+                if monotonic() >= due_time or speed.is_sample_needed(get_coordinator() is not None):
+                    break
+
+    async def _take_sample(
+        self, state: RingState, store: CheckpointStore, speed: SpeedComparison, is_leading: bool
+    ) -> None:
+        if (base := store.cache.weights.peek(state.tip.digest)) is None:
+            return
+        candidate = state.attempt and state.attempt.candidate
+        next_base = store.cache.weights.peek(candidate.digest) if candidate else None
+
+        def probe(trainer: BackboneTrainer) -> float:
+            seconds = self._time_step(base, trainer)
+            if next_base is not None:  # The probe has replaced the preloaded candidate.
+                trainer.preload_base(next_base)
+            return seconds
+
+        with suppress(InvalidFrameError):  # Ruined weights can overflow a gradient.
+            if seconds := await self._builder.run_on_trainer(probe):
+                logger.info("step_probed", step_seconds=round(seconds, 4))
+                speed.add_sample(seconds, is_leading)
+
+    def _take_first_samples(self, trainer: BackboneTrainer) -> list[float]:
+        """A replica that leads from its start gets no other samples from an idle machine."""
+        base = create_initial_weights(self._settings.model, seed=0)
+        return [self._time_step(base, trainer) for _ in range(SAMPLE_COUNT)]
 
     def _time_step(self, base: Weights, trainer: BackboneTrainer) -> float:
         if not self._frames:
-            self._record_frames(trainer)
+            self._record_frames(base, trainer)
         session, started_at = trainer.start_session(base, self._plan), monotonic()
         for frame in self._frames:
             session.handle_frame(frame)
         return (monotonic() - started_at) / STEP_COUNT
 
-    def _record_frames(self, trainer: BackboneTrainer) -> None:
+    def _record_frames(self, base: Weights, trainer: BackboneTrainer) -> None:
         model, level_counts = self._settings.model, self._settings.data_schema.level_counts
         random, counts = np.random.default_rng(0), np.array(level_counts)
         shape = ROW_COUNT, len(counts)
@@ -110,7 +133,6 @@ class StepProbe:
         rows = np.where(counts, levels, random.normal(size=shape)).astype(np.float32)
         source = LabelledBatchSource(Dataset(rows, rows), self._plan, torch.Generator())
         bank = BankSession(model, EndLayers(model, level_counts, b""), source, self._plan)
-        base = create_initial_weights(model, seed=0)  # A custom backbone may be NaN at zero.
         server, frames = trainer.start_session(base, self._plan), list(bank.start())
         for frame in frames:  # The list grows until the turn is complete.
             for reply in server.handle_frame(frame):
