@@ -44,3 +44,24 @@ An amendment adds a noise column from day 110. Each cell is the range over the b
 
 The goal of a factor of 1.5 holds in 36 of 37 cases. The miss precedes the amendment, with about 30 calibration rows above the threshold. On only the next 45 days the ranges are 0.64 to 1.25 and 0.19 to 1.80,
 since 0.1% of those is 5 to 26 rows.
+
+## A column that is filled mostly for fraud: no fix
+
+If an added column has values in all fraud rows and 2% of the others, every part learns that a value means fraud. That is right while the traffic stays so sparse, and floods the alerts once every row has a value.
+
+**Method.** 20,000 synthetic rows, 6% of them fraud, which only this column reveals. The model has the local trees, three experts trained on the same rows, and an untrained backbone. The alert rate is 1%.
+Fraud's values are those of legitimate rows, or 3 standard deviations higher. "Filling" draws the missing values of legitimate rows from the quantiles of the others, and then empties a quarter of both classes. One seed each.
+
+| Option | False positives, sparse traffic | False positives, filled traffic | Recall, equal values | Recall, higher values |
+|---|---|---|---:|---:|
+| **Read the column as it is** | 1.1% | 45 to 54% | 0.53 | 1.00 |
+| Withhold it | 0.8% | 0.8% | 0.00 | 0.00 |
+| Fill the local model's rows | 0.6 to 0.8% | 14 to 29% | 0.30 | 0.98 |
+| Fill those and the calibration rows | 0.4% | 1.3 to 1.6% | 0.01 | 0.74 |
+
+Filling the local model's rows leaves the flood to the experts. The last option ends it, but on the traffic that the bank has, it misses the alert rate by a factor of 2.5 and loses recall.
+That loss had already been [reported as a bug](bugs/backfilled-column-alerts.md) of an earlier fix.
+
+No scorer of single rows can do both. With equal values, a fraud row of the sparse traffic and a legitimate row of the filled traffic have the same distribution, and the training rows are the same.
+So recall in the first equals the false-positive rate in the second. Only the traffic tells them apart, and the column is withheld once the newest imported rows have it throughout
+(`test_partly_filled_column_is_withheld_once_the_newest_rows_all_have_it`). Scoring by the share of recent requests would make one model ID several functions.

@@ -26,7 +26,9 @@ The same lookup finds ids that only may be equal (`007` and `7`, `7.1` and `7.10
 A first version took trailing zeros for padding from four decimals on. An independent test then lost 201 of 3,000 rows with the ids `DAY.1` to `DAY.3000`, so that now needs nine.
 Holding only if the values were equal too was rejected: an erased row has no values, and a correction has others.
 
-**Limits.** A rare spelling that few ids of a large file share with the store can be missed. Before schema version 5, an instant is found only in its own offset and in UTC.
+Sampling missed a few ids among many new ones, so it [now applies only to those possibly equal ids](bugs/id-spelling-undid-removals.md).
+
+**Limits.** Before schema version 5, an instant is found only in its own offset and in UTC.
 
 **Checked on 0.5.0's files.** That release stored 3,000 rows with Parquet UUIDs as ids and codes, trained an expert on them, and erased 10. Its export then gave 400 identical scores.
 A CSV file that repeated 100 of the ids in upper case added only its 200 new rows, and a list with hyphens erased 10 of 10. The other 2,980 rows kept their keys and stayed spent.

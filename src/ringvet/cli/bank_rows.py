@@ -163,7 +163,8 @@ def withdraw_batch(
     with open_bank_store(config) as store:
         batch, moved_count = removal.withdraw_batch(store, number)
         store.commit()
-    print(f"Withdrew batch {number}: {batch.row_count:,} {batch.kind} from {batch.source_name}")
+    count = batch.reported_count
+    print(f"Withdrew batch {number}: {count:,} {batch.kind} from {batch.source_name}")
     if moved_count:
         print(f"{moved_count:,} rows stay, because later files repeat them.")
 

@@ -50,15 +50,20 @@ def classify_ids(canonical: pl.Expr) -> pl.Expr:
 
 
 @cache
-def list_spellings(kind: str, has_canonical_keys: bool) -> list[Spelling]:
+def list_spellings(kind: str, has_canonical_keys: bool, is_store_canonical: bool) -> list[Spelling]:
     """The first is the text that a new id is hashed in."""
     if has_canonical_keys:
         return [Spelling(CANONICAL, is_common=True), *_iterate_similar_texts(kind)]
-    return [
-        Spelling(strip_ids(WRITTEN), is_common=True),
-        *_iterate_equal_texts(kind),
-        *_iterate_similar_texts(kind),
-    ]
+    equal = list_equal_spellings(kind)
+    if is_store_canonical:
+        equal = [equal[0], Spelling(CANONICAL, is_common=True)]
+    return [*equal, *_iterate_similar_texts(kind)]
+
+
+@cache
+def list_equal_spellings(kind: str) -> list[Spelling]:
+    """Return the text as written, and the others that no different id has among its spellings."""
+    return [Spelling(strip_ids(WRITTEN), is_common=True), *_iterate_equal_texts(kind)]
 
 
 def _iterate_equal_texts(kind: str) -> Iterator[Spelling]:

@@ -5,6 +5,7 @@ from decimal import Decimal
 from itertools import product
 from uuid import NAMESPACE_OID, UUID, uuid5
 
+import numpy as np
 import polars as pl
 import pyarrow
 import pytest
@@ -92,6 +93,9 @@ def test_id_has_its_stored_key_in_every_spelling(tmp_path, version, kind):
         assert resolver.resolve_keys(ids).tolist() == keys, (stored_ids, ids)
         assert resolver.find_all_keys(ids).tolist() == sorted(keys)
         assert resolver.list_hold_reasons() == []
+        canonical_keys = resolver.compute_canonical_keys(stored_ids, np.array(keys, np.uint64))
+        resolver = IdResolver(ID_KEY, version, pl.Series(canonical_keys), is_store_canonical=True)
+        assert resolver.resolve_keys(ids).tolist() == canonical_keys.tolist()
 
 
 @pytest.mark.parametrize("version", [4, 5])

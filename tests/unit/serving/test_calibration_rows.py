@@ -136,6 +136,18 @@ def test_column_that_few_legitimate_rows_have_is_read(bank):
     assert list_read_columns(assemble_release(bank)) == [RISK_INDEX]
 
 
+def test_partly_filled_column_is_withheld_once_the_newest_rows_all_have_it(bank):
+    has_value = (pl.col("fraud") == 1) | (pl.int_range(pl.len()) % 50 == 0)
+    bank.import_rows(
+        add_risk(generate_days(0, 30)).with_columns(risk=pl.when(has_value).then("risk"))
+    )
+    assert list_read_columns(assemble_release(bank)) == [RISK_INDEX]
+
+    import_late_labels(bank, add_risk(generate_days(30)))
+
+    assert list_read_columns(assemble_release(bank)) == []
+
+
 def test_added_level_is_read_only_if_the_calibration_rows_have_it(bank):
     import_late_labels(bank, rename_shop(generate_days(0, 30), a="d"))
     assert list_read_columns(assemble_release(bank)) == [SHOP_INDEX]

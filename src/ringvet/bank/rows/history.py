@@ -26,6 +26,9 @@ _ORDER_NAME = "\0order"
 """No column of a schema has this name."""
 _KINDS = ("rows", "labels", "deletion")
 IS_ROW, IS_LABEL, IS_DELETION = (pl.col("kind") == index for index in range(len(_KINDS)))
+ALIAS_VALUE_HASH = 1
+IS_ALIAS = IS_DELETION & pl.col("value_hash").eq_missing(ALIAS_VALUE_HASH)
+"""The key of a deleted id in another spelling. It erases restored rows, and resolves no id."""
 
 
 @dataclass(frozen=True)

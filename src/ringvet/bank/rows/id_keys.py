@@ -1,6 +1,7 @@
 """Gives each id of a file its key, which is the stored one if the id had another spelling."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from itertools import product
 
 import numpy as np
@@ -10,12 +11,16 @@ from numpy.typing import NDArray
 from ringvet.bank.rows.hashing import hash_ids
 from ringvet.data.canonical_text import CANONICAL_SCHEMA_VERSION
 from ringvet.data.errors import quote_text
-from ringvet.data.id_spellings import Spelling, classify_ids, list_spellings
+from ringvet.data.id_spellings import Spelling, classify_ids, list_equal_spellings, list_spellings
 from ringvet.data.parsing.ids import canonicalize_ids, strip_ids
 
-# Hashes for each call and kind of id. A spelling that matches any sampled id is tried on all.
+# Hashes of ambiguous spellings for each call and kind of id. One that matches any sampled id is
+# tried on all, as each unambiguous one is.
 _MAX_COMMON_PROBE_COUNT, _MAX_RARE_PROBE_COUNT = 200_000, 30_000
 _DELETION_PROBE_FACTOR = 50
+_CHUNK_PROBE_COUNT = 500_000
+_MAX_RARE_ALIAS_COUNT = 200_000
+"""For each call and kind of id. The store keeps these keys for ever."""
 _MAX_COMBINATION_COUNT = 64
 """With more combinations of common spellings, a rare one is tried only beside the first."""
 
@@ -28,11 +33,23 @@ class IdResolver:
 
     Before CANONICAL_SCHEMA_VERSION, a new id is hashed as it is written. A file then keeps the
     keys that any backup or budget record has for it, even if the store has lost them.
+    is_store_canonical says that all known_keys are of canonical texts, which saves most hashes.
     """
 
-    def __init__(self, id_key: bytes, schema_version: int, known_keys: pl.Series) -> None:
+    def __init__(
+        self,
+        id_key: bytes,
+        schema_version: int,
+        known_keys: pl.Series,
+        is_store_canonical: bool = False,
+    ) -> None:
         self._id_key = id_key
         self._has_canonical_keys = schema_version >= CANONICAL_SCHEMA_VERSION
+        self._get_spellings = partial(
+            list_spellings,
+            has_canonical_keys=self._has_canonical_keys,
+            is_store_canonical=is_store_canonical,
+        )
         self._known_keys = known_keys.cast(pl.UInt64)
         self._matched_spellings: set[_IdSpelling] = set()
         self._ambiguous_count = 0
@@ -66,6 +83,30 @@ class IdResolver:
             has_other_key[indexes] |= ~is_found[indexes]
             is_found[indexes] = True
         return np.unique(np.concatenate([keys[~has_other_key], *results]))
+
+    def compute_canonical_keys(
+        self, ids: pl.DataFrame, keys: NDArray[np.uint64]
+    ) -> NDArray[np.uint64]:
+        """Return keys that depend on no spelling and no store. keys are those of resolve_keys."""
+        return keys if self._has_canonical_keys else hash_ids(canonicalize_ids(ids), self._id_key)
+
+    def compute_alias_keys(self, ids: pl.DataFrame) -> NDArray[np.uint64]:
+        """Return the keys that a backup may have for ids, if this store has lost their spelling.
+
+        The rare spellings are left out for an id that the store has, and for a long list.
+        """
+        results = [np.empty(0, np.uint64)]
+        if self._has_canonical_keys:
+            return results[0]
+        canonical = canonicalize_ids(ids)
+        is_found = self._mask_known_keys(self._hash_new_ids(ids, canonical))
+        groups = _group_spellings(ids, canonical, np.arange(ids.height), list_equal_spellings)
+        for indexes, (common, rare) in groups:
+            results.append(self._hash_spellings(ids, canonical, indexes, common)[0])
+            unknown = indexes[~is_found[indexes]]
+            if len(unknown) * len(rare) <= _MAX_RARE_ALIAS_COUNT:
+                results.append(self._hash_spellings(ids, canonical, unknown, rare)[0])
+        return np.concatenate(results)
 
     def list_hold_reasons(self) -> list[str]:
         """Return why the ids so far need a confirmation that they are not the stored ones."""
@@ -116,31 +157,22 @@ class IdResolver:
         """Return the result of _match_spellings for each spelling that the store has."""
         if not (len(indexes) and len(self._known_keys)):
             return []
-        kinds = canonical[indexes].select(
-            classify_ids(pl.col(name)).alias(name) for name in ids.columns
-        )
-        rows = pl.DataFrame({"index": indexes, "kinds": kinds.to_struct()})
         matches: list[pl.DataFrame] = []
-        for _, group in rows.group_by("kinds", maintain_order=True):
-            group_indexes = group["index"].to_numpy()
-            tiers = _combine_spellings(
-                [
-                    _drop_repeated_spellings(
-                        list_spellings(kind, self._has_canonical_keys),
-                        _create_source(ids[name], canonical[name], group_indexes),
-                    )
-                    for name, kind in group["kinds"][0].items()
-                ]
-            )
+        for group, tiers in _group_spellings(ids, canonical, indexes, self._get_spellings):
             limits = _MAX_COMMON_PROBE_COUNT, _MAX_RARE_PROBE_COUNT
             for spellings, limit in zip(tiers, limits, strict=True):
-                step = 1 + len(group_indexes) * len(spellings) // (limit * probe_factor)
-                sample = self._match_spellings(ids, canonical, group_indexes[::step], spellings)
-                self._matched_spellings.update(sample)
+                ambiguous = list(filter(_is_ambiguous, spellings))
+                step = 1 + len(group) * len(ambiguous) // (limit * probe_factor)
                 if step > 1:
-                    matched = [item for item in spellings if item in self._matched_spellings]
-                    sample = self._match_spellings(ids, canonical, group_indexes, matched)
-                matches += sample.values()
+                    sample = self._match_spellings(ids, canonical, group[::step], ambiguous)
+                    self._matched_spellings.update(sample)
+                    skipped = set(ambiguous) - self._matched_spellings
+                    spellings = [item for item in spellings if item not in skipped]
+                chunk_count = 1 + len(group) * len(spellings) // _CHUNK_PROBE_COUNT
+                for chunk in np.array_split(group, chunk_count):
+                    found = self._match_spellings(ids, canonical, chunk, spellings)
+                    self._matched_spellings.update(found)
+                    matches += found.values()
         return matches
 
     def _match_spellings(
@@ -151,8 +183,37 @@ class IdResolver:
         spellings: Sequence[_IdSpelling],
     ) -> dict[_IdSpelling, pl.DataFrame]:
         """Return the index, stored key and stored id of the rows that match, for each spelling."""
-        if not spellings:
+        keys, offsets, candidates = self._hash_spellings(ids, canonical, indexes, spellings)
+        if not len(keys):
             return {}
+        is_known = self._mask_known_keys(keys)
+        spelling_indexes, row_indexes = np.divmod(offsets[is_known], len(indexes))
+        frame = pl.DataFrame(
+            {
+                "spelling": spelling_indexes,
+                "index": indexes[row_indexes],
+                "key": keys[is_known],
+                "id": candidates[offsets[is_known]].to_struct(),
+            }
+        )
+        return {
+            spellings[index]: group.with_columns(is_ambiguous=_is_ambiguous(spellings[index]))
+            for (index,), group in frame.group_by("spelling", maintain_order=True)
+        }
+
+    def _hash_spellings(
+        self,
+        ids: pl.DataFrame,
+        canonical: pl.DataFrame,
+        indexes: NDArray[np.intp],
+        spellings: Sequence[_IdSpelling],
+    ) -> tuple[NDArray[np.uint64], NDArray[np.intp], pl.DataFrame]:
+        """Return the keys and offsets of the texts that differ from a new id's, and all texts.
+
+        The texts are those of indexes in the first spelling, then in the second, and so on.
+        """
+        if not (spellings and len(indexes)):
+            return np.empty(0, np.uint64), np.empty(0, np.intp), ids.clear()
         own_ids, texts = self._spell_new_ids(ids[indexes], canonical[indexes]), []
         for column_index, (written, text) in enumerate(zip(ids, canonical, strict=True)):
             distinct = list(dict.fromkeys(item[column_index] for item in spellings))
@@ -166,23 +227,33 @@ class IdResolver:
             pl.any_horizontal(pl.all()) & pl.all_horizontal(pl.all().is_not_null())
         )
         offsets = is_other.to_series().arg_true().to_numpy()
-        keys = hash_ids(candidates[offsets], self._id_key)
-        is_known = self._mask_known_keys(keys)
-        spelling_indexes, row_indexes = np.divmod(offsets[is_known], len(indexes))
-        frame = pl.DataFrame(
-            {
-                "spelling": spelling_indexes,
-                "index": indexes[row_indexes],
-                "key": keys[is_known],
-                "id": candidates[offsets[is_known]].to_struct(),
-            }
-        )
-        return {
-            spellings[index]: group.with_columns(
-                is_ambiguous=any(item.is_ambiguous for item in spellings[index])
+        return hash_ids(candidates[offsets], self._id_key), offsets, candidates
+
+
+def _is_ambiguous(spelling: _IdSpelling) -> bool:
+    return any(item.is_ambiguous for item in spelling)
+
+
+def _group_spellings(
+    ids: pl.DataFrame,
+    canonical: pl.DataFrame,
+    indexes: NDArray[np.intp],
+    get_spellings: Callable[[str], list[Spelling]],
+) -> Iterator[tuple[NDArray[np.intp], tuple[list[_IdSpelling], list[_IdSpelling]]]]:
+    """Yield the indexes of each kind of id, with the result of _combine_spellings."""
+    kinds = canonical[indexes].select(
+        classify_ids(pl.col(name)).alias(name) for name in ids.columns
+    )
+    rows = pl.DataFrame({"index": indexes, "kinds": kinds.to_struct()})
+    for _, group in rows.group_by("kinds", maintain_order=True):
+        group_indexes = group["index"].to_numpy()
+        columns = [
+            _drop_repeated_spellings(
+                get_spellings(kind), _create_source(ids[name], canonical[name], group_indexes)
             )
-            for (index,), group in frame.group_by("spelling", maintain_order=True)
-        }
+            for name, kind in group["kinds"][0].items()
+        ]
+        yield group_indexes, _combine_spellings(columns)
 
 
 def _create_source(

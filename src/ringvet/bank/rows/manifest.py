@@ -53,6 +53,10 @@ class BatchExtension(Document):
     """How many rows or labels the last reading with a change added or changed."""
     table_digest: Digest | None = None
     """Of the content of all columns, unread ones included, in any order and any file format."""
+    canonical_digest: Digest | None = None
+    """table_digest with the keys of the canonical ids. None if the two are equal."""
+    id_count: int | None = None
+    """Of a deletion, whose row_count also has aliases."""
     added_digest: Digest | None = None
     """Of the values of the added columns. None if the file has none."""
     has_label_column: bool | None = None
@@ -92,6 +96,10 @@ class Batch(BatchExtension):
         return bool(self.input.id_columns)
 
     @property
+    def reported_count(self) -> int:
+        return self.id_count or self.row_count
+
+    @property
     def claimed_revision(self) -> int:
         """The last revision in which the batch brought values or labels to train on."""
         return self.change_revision or self.number
@@ -104,6 +112,9 @@ class Batch(BatchExtension):
     def has_same_content(self, other: "Batch") -> bool:
         """0.5.0 did not hash the unread columns, so for its batches the read ones decide."""
         if self.table_digest and other.table_digest:
+            if self.is_withdrawn or other.is_withdrawn:  # The store has lost its ids' spelling.
+                digests = {item.canonical_digest or item.table_digest for item in (self, other)}
+                return len(digests) == 1
             return self.table_digest == other.table_digest
         has_added_values = self.added_digest or other.added_digest
         is_comparable = not has_added_values or self.is_withdrawn or other.is_withdrawn

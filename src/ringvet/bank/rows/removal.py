@@ -3,6 +3,8 @@
 from pathlib import Path
 
 from ringvet.bank.rows.history import (
+    ALIAS_VALUE_HASH,
+    IS_ALIAS,
     IS_ROW,
     KEY,
     History,
@@ -38,11 +40,12 @@ def delete_rows(store: RowStore, path: Path) -> ImportResult:
         )
     resolver = store.create_id_resolver()
     with convert_unexpected_errors(path):
-        parsed = parse_id_file(path, store.schema, options, resolver)
+        parsed = parse_id_file(path, store.schema, options, resolver, has_aliases=True)
     batch = describe_batch(
         store.schema, "deletion", path, compute_input_digest(path), options, parsed
     )
-    keys = parsed.index["key"]
+    keys = parsed.index["key"].filter(parsed.index["value_hash"].ne_missing(ALIAS_VALUE_HASH))
+    batch = batch.model_copy(update={"id_count": len(keys)})
     erased_count = store.history.events.filter(IS_ROW & is_in(KEY, keys))["key"].n_unique()
     store.erase_rows(keys)
     batch = store.add_batch(store.write_batch_files(batch, parsed.index))
@@ -81,7 +84,7 @@ def withdraw_batch(store: RowStore, number: int) -> tuple[Batch, int]:
         raise StoreError(f"batch {number} is the bank's only one. Replace data_path instead.")
     if batch.kind == "deletion":
         # The rows stay erased in the earlier batches, even if a backup has them.
-        keys = store.history.events.filter(batch=store.find_offset(batch))["key"]
+        keys = store.history.events.filter(~IS_ALIAS, batch=store.find_offset(batch))["key"]
         store.keep_erased_keys(keys, is_expired=False)
     store.update_batch(batch.withdraw())
     store.update_manifest(summary=None, confirmed_profile=None)

@@ -61,7 +61,7 @@ def create_store_report(config: BankConfig, schema: Schema) -> StoreReport:
             kind=batch.kind,
             file=batch.source_name,
             import_time=datetime.fromtimestamp(batch.import_unix_nanoseconds // 10**9, UTC),
-            row_count=batch.row_count,
+            row_count=batch.reported_count,
             state="withdrawn"
             if batch.is_withdrawn
             else "damaged"

@@ -14,7 +14,7 @@ from ringvet.bank.rows import batch_files
 from ringvet.bank.rows.added_values import hash_added_values
 from ringvet.bank.rows.clock import MAX_OUTLIER_SHARE, find_newest_time, has_time_column
 from ringvet.bank.rows.hashing import hash_values, normalize_codes
-from ringvet.bank.rows.history import KEY, LABEL
+from ringvet.bank.rows.history import ALIAS_VALUE_HASH, KEY, LABEL
 from ringvet.bank.rows.id_keys import IdResolver
 from ringvet.bank.rows.manifest import SECONDS_PER_DAY, Batch, BatchKind
 from ringvet.bank.rows.unread_columns import digest_other_columns
@@ -30,6 +30,7 @@ from ringvet.data.tables import open_table
 from ringvet.protocol.document import compute_digest
 
 _HASH_TYPES = {"added_hash": pl.UInt32(), "code_hash": pl.UInt64()}
+_CANONICAL_KEY_TYPE = {"canonical_key": pl.UInt64()}
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,7 @@ class ParsedFile:
     """index has the columns of batch_files.INDEX_SCHEMA, with nulls in split_hash.
 
     For rows, it also has added_hash, and code_hash: the value_hash of the normalized codes.
+    For rows and labels, it has canonical_key, which is null without ids.
     """
 
     index: pl.DataFrame
@@ -46,6 +48,16 @@ class ParsedFile:
     """None unless the file has transaction times."""
     has_label_column: bool = True
     hold_reasons: Sequence[str] = ()
+
+
+def _resolve_ids(
+    resolver: IdResolver | None, ids: pl.DataFrame
+) -> tuple[pl.Series | None, pl.Expr]:
+    """Return the key and the canonical_key of each of ids."""
+    if resolver is None:
+        return None, pl.lit(None, pl.UInt64)
+    keys = resolver.resolve_keys(ids)
+    return pl.Series(keys), pl.lit(pl.Series(resolver.compute_canonical_keys(ids, keys)))
 
 
 def parse_row_file(
@@ -59,7 +71,7 @@ def parse_row_file(
         {name: SOURCE_TYPES[kinds[name]] for name in names + schema.optional_source_names}
     )
     time_names = [name for name in names if types[name].is_temporal()]
-    index_types = pl.Schema(batch_files.INDEX_SCHEMA | _HASH_TYPES)
+    index_types = pl.Schema(batch_files.INDEX_SCHEMA | _HASH_TYPES | _CANONICAL_KEY_TYPE)
     indexes, label_columns = [pl.DataFrame(schema=index_types)], []
     times = [pl.DataFrame(schema=dict.fromkeys(time_names, pl.Int64))]
 
@@ -75,8 +87,9 @@ def parse_row_file(
         yield pl.DataFrame(schema=types)
         for batch in iterate_batches():
             features = pl.DataFrame([batch.features[name].cast(types[name]) for name in types])
+            keys, canonical_keys = _resolve_ids(resolver, batch.ids)
             columns = {
-                "key": resolver.resolve_keys(batch.ids) if resolver else None,
+                "key": keys,
                 "label": batch.labels,
                 "value_hash": hash_values(features[list(names)]),
                 "encoded_hash": hash_rows(encode_features(batch.features, founding)),
@@ -85,7 +98,11 @@ def parse_row_file(
             codes = normalize_codes(features[list(names)], schema) if resolver else None
             code_hashes = index["value_hash"] if codes is None else pl.Series(hash_values(codes))
             added_hashes = hash_added_values(features.drop(names), features.height)
-            indexes.append(index.with_columns(added_hashes, code_hash=code_hashes))
+            indexes.append(
+                index.with_columns(
+                    added_hashes, code_hash=code_hashes, canonical_key=canonical_keys
+                )
+            )
             times.append(pl.DataFrame([features[name].dt.epoch("s") for name in time_names]))
             yield features
 
@@ -102,23 +119,32 @@ def parse_label_file(
     path: Path, schema: Schema, options: InputOptions, resolver: IdResolver
 ) -> ParsedFile:
     """A row with an empty label says nothing, and is left out."""
-    frames = [pl.DataFrame(schema=batch_files.INDEX_SCHEMA)]
+    frames = [pl.DataFrame(schema=batch_files.INDEX_SCHEMA | _CANONICAL_KEY_TYPE)]
     for batch in iterate_label_batches(path, schema.label, options, schema.version):
-        frame = pl.DataFrame({"key": resolver.resolve_keys(batch.ids), "label": batch.labels})
-        frames.append(batch_files.complete_index(frame))
+        keys, canonical_keys = _resolve_ids(resolver, batch.ids)
+        frame = batch_files.complete_index(pl.DataFrame({"key": keys, "label": batch.labels}))
+        frames.append(frame.with_columns(canonical_key=canonical_keys))
     reject_conflicting_ids(path, index := pl.concat(frames), options)
     return ParsedFile(index.drop_nulls("label"))
 
 
 def parse_id_file(
-    path: Path, schema: Schema, options: InputOptions, resolver: IdResolver
+    path: Path,
+    schema: Schema,
+    options: InputOptions,
+    resolver: IdResolver,
+    has_aliases: bool = False,
 ) -> ParsedFile:
-    """The result has the key of each stored spelling of an id."""
-    names, keys = options.id_columns, [np.empty(0, np.uint64)]
+    """The result has the key of each stored spelling of an id, and then any aliases."""
+    names, keys, aliases = options.id_columns, [np.empty(0, np.uint64)], [np.empty(0, np.uint64)]
     for batch in open_table(path, options, names, schema.version).iterate_batches(names):
-        keys.append(resolver.find_all_keys(parse_ids(batch, names)))
+        keys.append(resolver.find_all_keys(ids := parse_ids(batch, names)))
+        if has_aliases:
+            aliases.append(resolver.compute_alias_keys(ids))
     index = pl.DataFrame({"key": np.unique(np.concatenate(keys))})
-    return ParsedFile(batch_files.complete_index(index))
+    others = pl.DataFrame({"key": np.setdiff1d(np.concatenate(aliases), index["key"].to_numpy())})
+    others = others.with_columns(value_hash=ALIAS_VALUE_HASH)
+    return ParsedFile(pl.concat(map(batch_files.complete_index, (index, others))))
 
 
 def _choose_transaction_times(times: pl.DataFrame) -> tuple[pl.Series | None, int | None]:
@@ -149,15 +175,23 @@ def _digest_index(index: pl.DataFrame, hash_name: str) -> str:
     return compute_digest(content.unique("key").sort("key").to_numpy(order="c").tobytes())
 
 
-def _digest_table(
+def _compute_table_digests(
     schema: Schema, kind: BatchKind, path: Path, options: InputOptions, index: pl.DataFrame
-) -> str | None:
+) -> tuple[str | None, str | None]:
+    """Return the table_digest and the canonical_digest."""
     if kind == "deletion" or not options.id_columns:
-        return None
+        return None, None
     feature_names = schema.required_source_names if kind == "rows" else ()
     names = [*options.id_columns, *feature_names, schema.label]
-    digest = _digest_index(index, "code_hash" if kind == "rows" else "value_hash")
-    return compute_digest((digest + digest_other_columns(path, options, names)).encode())
+    hash_name = "code_hash" if kind == "rows" else "value_hash"
+    other_digest = digest_other_columns(path, options, names)
+    digest, canonical_digest = (
+        compute_digest(
+            (_digest_index(index.with_columns(key=name), hash_name) + other_digest).encode()
+        )
+        for name in ("key", "canonical_key")
+    )
+    return digest, None if canonical_digest == digest else canonical_digest
 
 
 def get_source_name(path: Path) -> str:
@@ -174,12 +208,14 @@ def describe_batch(
 ) -> Batch:
     index, has_times = parsed.index, has_time_column(schema)
     has_added_values = kind == "rows" and (index["added_hash"] != 0).any()
+    table_digest, canonical_digest = _compute_table_digests(schema, kind, path, options, index)
     return Batch(
         kind=kind,
         source_name=get_source_name(path),
         source_digest=source_digest,
         content_digest=_digest_index(index, "value_hash"),
-        table_digest=_digest_table(schema, kind, path, options, index),
+        table_digest=table_digest,
+        canonical_digest=canonical_digest,
         added_digest=_digest_index(index, "added_hash") if has_added_values else None,
         has_label_column=parsed.has_label_column,
         input=options,

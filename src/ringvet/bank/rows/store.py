@@ -21,6 +21,7 @@ from ringvet.bank.rows.erased_keys import (
 )
 from ringvet.bank.rows.hashing import load_id_key
 from ringvet.bank.rows.history import (
+    IS_ALIAS,
     IS_DELETION,
     IS_ROW,
     KEY,
@@ -99,8 +100,12 @@ class RowStore:
         return self._erased_keys
 
     def create_id_resolver(self) -> IdResolver:
-        keys = pl.concat([self.history.events["key"], self.erased_keys["key"]])
-        return IdResolver(load_id_key(self.config.kit_directory), self.schema.version, keys)
+        events = self.history.events.select(KEY.filter(~IS_ALIAS))
+        keys = pl.concat([events["key"], self.erased_keys["key"]])
+        batches = (batch for batch in self.manifest.batches if batch.has_ids)
+        is_canonical = all(batch.table_digest and not batch.canonical_digest for batch in batches)
+        id_key = load_id_key(self.config.kit_directory)
+        return IdResolver(id_key, self.schema.version, keys, is_canonical)
 
     def verify_damaged_batches(self) -> None:
         """Call after their files may have been repaired."""
