@@ -23,6 +23,7 @@ UNEVEN_CONFIG = CONFIG.model_copy(
 ROUTED_CONFIG = MODEL_PRESETS["routed"].model_copy(
     update={"branch_count": 2, "branch_hidden_width": 32}
 )
+SCREENED_ROW_COUNT = 8000
 
 
 @pytest.fixture(autouse=True)
@@ -31,8 +32,9 @@ def restore_thread_count(request):
     torch.manual_seed(0)
 
 
-def start_trainer(config=CONFIG):
-    trainer, plan = BackboneTrainer(config), plan_turn(TrainingConfig(), 0, None, 0)
+def start_trainer(config=CONFIG, batch_row_count=128, trainer=None):
+    trainer = trainer or BackboneTrainer(config)
+    plan = plan_turn(TrainingConfig(batch_row_count=batch_row_count), 0, None, 0)
     trainer.start_session(create_initial_weights(config, seed=0), plan)
     return trainer
 
@@ -68,11 +70,24 @@ def test_backbone_matches_float64(config, row_counts, scale):
         assert (actual - expected).norm() <= 1e-5 * scale * expected.norm()
 
 
-def test_results_do_not_depend_on_the_thread_count():
-    trainer, results = start_trainer(), []
-    rows, gradient = torch.randn(300, CONFIG.input_width), torch.randn(300, CONFIG.output_width)
+@pytest.mark.parametrize("config", [CONFIG, ROUTED_CONFIG])
+def test_results_do_not_depend_on_the_thread_count(config):
+    trainer, results = start_trainer(config, SCREENED_ROW_COUNT), []
+    rows, gradient = torch.randn(300, config.cut_width), torch.randn(300, config.output_cut_width)
     for thread_count in (1, 3):
         torch.set_num_threads(thread_count)
+        results.append(run_passes(trainer, [rows], [gradient]))
+
+    torch.testing.assert_close(*results, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("batch_row_count", [128, SCREENED_ROW_COUNT])
+def test_record_that_bypasses_the_cache_gives_the_same_results(batch_row_count, monkeypatch):
+    trainer, results = start_trainer(ROUTED_CONFIG, batch_row_count), []
+    rows = torch.randn(301, ROUTED_CONFIG.cut_width)
+    gradient = torch.randn(len(rows), ROUTED_CONFIG.output_cut_width)
+    for max_bytes in (0, 1 << 30):
+        monkeypatch.setattr("ringvet.model.kernels.dense.MAX_CACHED_BYTES", max_bytes)
         results.append(run_passes(trainer, [rows], [gradient]))
 
     torch.testing.assert_close(*results, rtol=0, atol=0)
@@ -87,6 +102,24 @@ def test_pass_without_gradient_approximates_the_outputs_in_int8(config):
 
     error = outputs - trainer.backbone(rows)
     assert 1e-4 < error.norm() / (outputs - outputs.mean()).norm() < 4 / MAX_CODE
+
+
+@pytest.mark.parametrize("config", [CONFIG, UNEVEN_CONFIG])
+@pytest.mark.parametrize("pipeline_depth", [1, 2])
+def test_update_matches_pytorchs_adam(config, pipeline_depth):
+    training, results = TrainingConfig(pipeline_depth=pipeline_depth, weight_decay=0.1), []
+    for has_kernel in (True, False):
+        trainer, generator = BackboneTrainer(config), torch.Generator().manual_seed(0)
+        trainer.start_session(create_initial_weights(config, 0), plan_turn(training, 0, None, 0))
+        optimizer, vector = trainer.optimizer, trainer.backbone.vector
+        optimizer.apply_flat_gradient = optimizer.apply_flat_gradient if has_kernel else None
+        for scale in (1e-3, 1, 1e-2):
+            optimizer.add_gradients([scale * torch.randn(len(vector), generator=generator)])
+            optimizer.take_step(learning_rate=0.5, micro_batch_count=1)
+        results.append([vector, *optimizer._adam.moments.view(2, -1)])
+
+    for actual, expected in zip(*results, strict=True):
+        assert (actual - expected).abs().max() <= 1e-6 * expected.abs().max()
 
 
 @pytest.mark.parametrize("has_gradient", [False, True])
@@ -108,8 +141,9 @@ def test_passes_follow_a_step_and_a_new_base(has_gradient):
 
 @pytest.mark.parametrize("has_gradient", [False, True])
 @pytest.mark.parametrize("value", [torch.nan, torch.inf])
-def test_non_finite_input_reaches_the_outputs_of_its_row(value, has_gradient):
-    trainer, rows = start_trainer(), torch.ones(3, CONFIG.input_width)
+@pytest.mark.parametrize("config", [CONFIG, ROUTED_CONFIG])
+def test_non_finite_input_reaches_the_outputs_of_its_row(config, value, has_gradient):
+    trainer, rows = start_trainer(config, SCREENED_ROW_COUNT), torch.ones(3, config.cut_width)
     rows[1, 5] = value
 
     with torch.set_grad_enabled(has_gradient):

@@ -1,5 +1,6 @@
 """Both passes of a built-in backbone on the kernels, without autograd."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -9,12 +10,16 @@ import torch
 from torch import Tensor
 
 from ringvet.model.config import ModelConfig
-from ringvet.model.kernels.dense import NO_RECORD, NO_ROWS, DenseLayers
+from ringvet.model.kernels.dense import NO_ROWS, DenseLayers
+from ringvet.model.kernels.dense_blocks import Record
+from ringvet.model.kernels.dense_weights import DenseAdamStep
 from ringvet.model.kernels.perceptrons import PassRecord, QuantizedPerceptrons
+from ringvet.model.schedule import TurnPlan
+from ringvet.model.sessions.optimizer import AdamStep
 
 
 class KernelBackbone:
-    """Has the interface of SmallBackbone. A pass without a gradient runs wholly in int8."""
+    """Has the passes of SmallBackbone. A pass without a gradient runs wholly in int8."""
 
     def __init__(
         self,
@@ -30,17 +35,19 @@ class KernelBackbone:
         self._shared_span, self._routed_span = slice(len(shapes)), slice(len(shapes), None)
         self._config, self._branches = config, branches
         self._output_width = config.output_cut_width
-        self._get_version, self._loaded_versions = get_version, dict[bool, int]()
-        self._open_steps: deque[tuple[Any, list[PassRecord]]] = deque()
+        self._get_version, self._loaded_version, self._has_codes = get_version, -1, False
+        self._open_steps: deque[tuple[Record, list[PassRecord]]] = deque()
 
-    def discard_open_steps(self) -> None:
+    def start_turn(self, plan: TurnPlan) -> None:
+        """Discard the open steps."""
         self._open_steps.clear()
+        self._loaded_version, self._has_codes = -1, False
 
     def compute_outputs(self, activations: Tensor, is_recorded: bool = True) -> Tensor:
         """With is_recorded, open a step for compute_gradients."""
         inputs, dense = _convert_rows(activations, self._config.cut_width), self._dense
         self._load_weights(is_int8=not is_recorded)
-        record = dense.allocate_record(len(inputs)) if is_recorded else NO_RECORD
+        record = dense.allocate_record(len(inputs)) if is_recorded else None
         outputs = np.empty((len(inputs), self._output_width), np.float32)
         stream, branch_records = self._allocate_stream(len(inputs)), []
         dense.run_forward(self._shared_span, inputs, outputs, stream, record)
@@ -51,7 +58,7 @@ class KernelBackbone:
                 values, item = layer.run_forward(values, layer.group_rows(routes), is_recorded)
                 branch_records.append(item)
             dense.run_forward(self._routed_span, values.numpy(), outputs, NO_ROWS, record)
-        if is_recorded:
+        if record:
             self._open_steps.append((record, branch_records))
         return torch.from_numpy(outputs)
 
@@ -60,8 +67,8 @@ class KernelBackbone:
         parameters. Each routed layer keeps the factors of its own."""
         (record, branch_records), dense = self._open_steps.popleft(), self._dense
         outputs = _convert_rows(output_gradient, self._output_width)
-        if len(outputs) != record.shape[1]:
-            raise ValueError(f"output_gradient has {len(outputs)} rows, expected {record.shape[1]}")
+        if len(outputs) != (row_count := len(record.derivatives)):
+            raise ValueError(f"output_gradient has {len(outputs)} rows, expected {row_count}")
         self._load_weights(is_int8=False)
         stream = self._allocate_stream(len(outputs))
         if self._branches:
@@ -72,10 +79,23 @@ class KernelBackbone:
         dense.run_backward(self._shared_span, gradient, outputs, stream, record)
         return torch.from_numpy(gradient), dense.compute_weight_gradient(record)
 
+    def apply_gradient(self, gradient: Tensor, moments: Tensor, step: AdamStep) -> None:
+        """Update the shared parameters and their moments. get_version must have changed before."""
+        (beta, variance_beta), rate = step.betas, step.learning_rate
+        constants = [step.divisor, 1 - beta, variance_beta, 1 - variance_beta]
+        constants += [math.sqrt(1 - variance_beta**step.number), step.epsilon]
+        constants += [rate / (1 - beta**step.number), 1 - rate * step.weight_decay]
+        arrays = gradient.numpy(), moments.numpy().reshape(2, -1)
+        dense_step = DenseAdamStep(*arrays, *np.array(constants, np.float32))
+        self._dense.load_weights(self._has_codes, dense_step)
+        self._loaded_version = self._get_version()
+
     def _load_weights(self, is_int8: bool) -> None:
-        if self._loaded_versions.get(is_int8) != (version := self._get_version()):
-            self._dense.load_weights(is_int8)
-            self._loaded_versions[is_int8] = version
+        """A turn packs codes from its first pass in int8 on."""
+        if self._loaded_version != (version := self._get_version()) or is_int8 > self._has_codes:
+            self._has_codes |= is_int8
+            self._dense.load_weights(self._has_codes)
+            self._loaded_version = version
 
     def _allocate_stream(self, row_count: int) -> Any:
         return torch.empty(row_count, self._config.width).numpy() if self._branches else NO_ROWS

@@ -62,8 +62,10 @@ def load_int8_kernels() -> None:
 @cache
 def load_dense_kernels() -> None:
     shapes = [torch.Size([2 * PANEL_WIDTH] * 2)] * 2
-    dense, rows = DenseLayers(torch.zeros(1 << 14), shapes, 1), torch.zeros(shapes[0])[:1].numpy()
-    dense.load_weights(is_int8=False)
+    dense = DenseLayers(torch.zeros(1 << 14), shapes, path_count=1)
+    rows = torch.zeros(shapes[0])[:1].numpy()
+    dense.load_weights(has_codes=True)
+    dense.run_forward(slice(None), rows, rows, NO_ROWS, None)
     dense.run_forward(slice(None), rows, rows, NO_ROWS, record := dense.allocate_record(1))
     dense.run_backward(slice(None), rows, rows, NO_ROWS, record)
     dense.compute_weight_gradient(record)

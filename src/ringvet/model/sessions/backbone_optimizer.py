@@ -5,7 +5,7 @@ layer therefore sums the gradients of several steps, and each step updates only 
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate, groupby, pairwise, product
 
 import numpy as np
@@ -17,7 +17,7 @@ from ringvet.model.buffers import allocate_vector
 from ringvet.model.routed_layer import RoutedLayer, find_branch_parameters
 from ringvet.model.sessions.branch_adam import BranchAdam, FloatBranchAdam
 from ringvet.model.sessions.frames import InvalidFrameError
-from ringvet.model.sessions.optimizer import BETAS, Adam
+from ringvet.model.sessions.optimizer import BETAS, Adam, AdamStep
 from ringvet.model.weights import Weights
 
 MAX_GRADIENT_NORM = 1.0
@@ -69,6 +69,8 @@ class BackboneOptimizer:
         self._loaded_base: Weights | None = None
         self.version = 0
         """Counts the changes of shared_parameters."""
+        self.apply_flat_gradient: Callable[[Tensor, Tensor, AdamStep], None] | None = None
+        """If set, it replaces Adam for a gradient that is the only bucket, and gets the moments."""
         self._is_quantized = is_quantized
         self.has_one_bucket = len(self._buckets) == 1 and not routed
         self._update = self._adam.moments[: len(vector)]
@@ -127,14 +129,19 @@ class BackboneOptimizer:
         if not math.isfinite(norm := float(torch.linalg.vector_norm(terms))):
             raise InvalidFrameError("non_finite", "the backbone's gradient overflowed")
         self.gradient_divisor = divisor = max(norm / MAX_GRADIENT_NORM, micro_batch_count)
-        buckets = [terms] if is_bucket else _fill_buffers(sums, self._gradient_views)
-        arguments = learning_rate, terms.new_full((), divisor), self._weight_decay
         self.version += 1
-        for index, bucket in enumerate(buckets):
-            self._adam.apply_gradients([bucket], *arguments, index, self._betas)
-            master, working = self._buckets[index]
-            if working.dtype != master.dtype:
-                working.copy_(master)
+        if is_bucket and self.apply_flat_gradient:
+            settings = learning_rate, divisor, self._weight_decay, self._betas, self._epsilon
+            step = AdamStep(len(self._learning_rates) + 1, *settings)
+            self.apply_flat_gradient(terms, self._adam.moments, step)
+        else:
+            buckets = [terms] if is_bucket else _fill_buffers(sums, self._gradient_views)
+            arguments = learning_rate, terms.new_full((), divisor), self._weight_decay
+            for index, bucket in enumerate(buckets):
+                self._adam.apply_gradients([bucket], *arguments, index, self._betas)
+                master, working = self._buckets[index]
+                if working.dtype != master.dtype:
+                    working.copy_(master)
         self.update_branches()  # In case the caller has left it out.
         divisor *= math.sqrt(BRANCH_UPDATE_INTERVAL)  # Keeps the ratio of the noise to epsilon.
         factors = [

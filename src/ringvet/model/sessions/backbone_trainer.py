@@ -72,7 +72,7 @@ class BackboneTrainer:
             self._open_row_counts.clear()
             self._small_backbone = None
             if self._kernel_backbone:
-                self._kernel_backbone.discard_open_steps()
+                self._kernel_backbone.start_turn(plan)
             elif optimizer.has_one_bucket and supports_turn(
                 self.config, plan, self.backbone.vector
             ):
@@ -90,13 +90,15 @@ class BackboneTrainer:
 
         optimizer, adams = self.optimizer, self.optimizer.branch_adams.values()
         branches = [adam.perceptrons for adam in adams if isinstance(adam, QuantizedAdam)]
-        return KernelBackbone(
+        backbone = KernelBackbone(
             self.config,
             self.backbone.vector,
             optimizer.shared_parameters,
             branches,
             lambda: optimizer.version,
         )
+        optimizer.apply_flat_gradient = backbone.apply_gradient
+        return backbone
 
     def compute_outputs(self, activations: Sequence[Tensor]) -> tuple[Tensor, ...]:
         """Return the outputs of each micro-batch, from one forward pass."""

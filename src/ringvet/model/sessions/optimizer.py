@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
@@ -16,6 +17,18 @@ STALE_BETAS = (0.5, BETAS[1])
 
 def choose_betas(pipeline_depth: int) -> tuple[float, float]:
     return STALE_BETAS if pipeline_depth > 1 else BETAS
+
+
+class AdamStep(NamedTuple):
+    """For a kernel that replaces Adam.apply_gradients."""
+
+    number: int
+    """The first step's is 1."""
+    learning_rate: float
+    divisor: float
+    weight_decay: float
+    betas: tuple[float, float]
+    epsilon: float
 
 
 class Adam:
