@@ -28,6 +28,15 @@ class Timeouts(Document):
     straggler_wait_fraction: PositiveFloat = 0.25
     """Once a vote is decided, the wait for the other verdicts, relative to the time it took."""
 
+    @property
+    def total_turn_wait_seconds(self) -> float:
+        """The limit on all waits in all attempts of a turn.
+
+        A turn_timeout_seconds that the first step could use up covers only the later steps.
+        """
+        first_seconds, turn_seconds = self.first_step_timeout_seconds, self.turn_timeout_seconds
+        return turn_seconds if first_seconds < turn_seconds else first_seconds + turn_seconds
+
     @model_validator(mode="after")
     def check_consistency(self) -> Self:
         if self.heartbeat_timeout_seconds < 2 * self.heartbeat_interval_seconds:

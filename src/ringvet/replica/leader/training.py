@@ -199,6 +199,9 @@ class TurnTrainer:
 
     async def _receive(self, subject: str, timeout_seconds: float) -> messages.TrainRequest:
         stream, started_at = self._stream, monotonic()
+        spent_seconds = self._term.get_waited_seconds(self._turn)
+        remaining_seconds = self._term.timeouts.total_turn_wait_seconds - spent_seconds
+        timeout_seconds = min(timeout_seconds, max(0.0, remaining_seconds))
         self._term.set_activity(f"{subject} of a turn", [stream.bank], started_at + timeout_seconds)
         try:
             async with asyncio.timeout(timeout_seconds):
