@@ -54,6 +54,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 
 - [Detecting a poisoned turn](poison-detection.md)
 - [The leader checks the training stream](stream-check.md)
+- [Refusing poison before the reference can be trusted](opening-refusals.md)
 - [Repairing poison that passes every check](backdoor-repair.md)
 - [Repair only on evidence](repair-on-evidence.md)
 - [Exceptions stay private](private-exceptions.md)

@@ -45,6 +45,15 @@ def add_turn(state, moments, bank=None):
     return state.add_turn(bank, stored, moments.uniform), measurement
 
 
+def repeat_turn(state, moments, banks):
+    """Return the state after a turn of each of banks with these moments, measured only once."""
+    _, summary = state.measure_turn(banks[0], moments)
+    for bank in banks:
+        summary = replace(summary, turn_index=state.turn_count, reference=None)
+        state = state.add_turn(bank, summary, moments.uniform)
+    return state
+
+
 def add_honest_turns(state, turn_count):
     for _ in range(turn_count):
         state, _ = add_turn(state, create_moments(state.turn_count))

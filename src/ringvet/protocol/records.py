@@ -184,7 +184,8 @@ class StreamMeasurement(Document):
     concentrations: tuple[NonNegativeFloat, NonNegativeFloat, NonNegativeFloat, NonNegativeFloat]
     limits: tuple[PositiveFloat, PositiveFloat, PositiveFloat, PositiveFloat]
     net_concentration: NonNegativeFloat
-    """Along the direction of the first metric, the downward concentration less the upward one."""
+    """Along the direction of the first metric, the downward concentration less the upward one.
+    0 if it exceeds a provisional limit, but relative to the turn's own rows is only noise."""
     net_row_gradient: NonNegativeFloat
     """The same, divided by 1 plus the whitened second moment of the turn's rows along it."""
     min_factor: Annotated[float, Field(ge=0, le=1)]

@@ -1,5 +1,6 @@
 """The triggers that verifiers measure in every candidate, and those of them that banks repair."""
 
+import heapq
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -25,6 +26,7 @@ MIN_REPAIR_DECAY = 0.25
 MAX_WATCHLIST_LENGTH = 64
 MAX_UPDATE_AGE = 512
 """Eight default half-lives. Older evidence of a large ring would only lengthen the hand-off."""
+MAX_CLAIM_AGE = 256
 
 
 @dataclass(frozen=True)
@@ -69,12 +71,17 @@ def build_watchlist(
     suspects, effect_limits = [], calibration.compute_effect_limits(0)
     # Honest short turns come closer to their lowered limits, and repairing them costs PR-AUC.
     limit_offset = calibration.compute_base_limit() - min(effect_limits)
+    top_strengths = [0.0] * max(1, config.suspect_turn_count)
     for age, (update, observation) in enumerate(reversed(updates)):
-        scores = score_findings(update, observation, effect_limits, limit_offset)
         decay = math.exp2(-age / config.suspicion_half_life_turns)
+        if update.status != "refused" and decay <= top_strengths[0]:
+            continue  # No score could give it an entry.
+        scores = score_findings(update, observation, effect_limits, limit_offset)
         strength = decay * min(1.0, max(scores) / config.full_suspicion_score)
         if strength > 0:
             suspects.append(_Suspect(update, observation, scores, strength, decay))
+        if update.status != "refused":
+            heapq.heappushpop(top_strengths, strength)
     suspects.sort(key=lambda suspect: -suspect.strength)
     refused = [item for item in suspects if item.is_refused_turn][:REFUSED_TURN_COUNT]
     others = [item for item in suspects if not item.is_refused_turn][: config.suspect_turn_count]
@@ -98,7 +105,7 @@ def _list_unconfirmed_triggers(
     entry rotates through as many further claims as include an honest one.
     """
     claims: dict[str, tuple[float, Trigger]] = {}
-    for age, (update, observation) in enumerate(reversed(updates)):
+    for age, (update, observation) in enumerate(reversed(updates[-MAX_CLAIM_AGE:])):
         if update.kind == "release" or update.status == "refused":
             continue
         decay = math.exp2(-age / config.suspicion_half_life_turns)

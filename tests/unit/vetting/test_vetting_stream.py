@@ -24,6 +24,7 @@ from tests.support.stream_moments import (
     compute_best_similarity,
     create_moments,
     create_sparse_moments,
+    repeat_turn,
 )
 
 WEAK_POISON_WEIGHT = 0.05
@@ -141,6 +142,25 @@ def test_colluders_who_open_the_ring_do_not_set_its_limits(changes):
 
     assert state.limits == pytest.approx(honest_state.limits, rel=0.3)
     assert add_turn(state, create_moments(100, poison_weight=1.0))[1].factor < 0.1
+
+
+@pytest.mark.parametrize("bank_count", [4, 240, 2400])
+def test_adjacent_colluders_after_the_opening_set_neither_the_limits_nor_the_reference(bank_count):
+    """They end one lap and start the next, with tiny gradients and an inflated direction."""
+    state, colluder_count = StreamState(VettingConfig(), bank_count), max(1, bank_count // 10)
+    banks = [f"bank-{index % bank_count}" for index in range(count_opening_turns(bank_count))]
+    state = add_honest_turns(repeat_turn(state, create_moments(0), banks), 24)
+    state = honest_state = replace(state, turn_count=2 * max(32, bank_count))
+
+    moments = create_moments(0, 1.0, 100 * TRIGGERS[:1], gradient_scale=1e-12)
+    state = repeat_turn(state, moments, 2 * [f"colluder-{i}" for i in range(colluder_count)])
+
+    assert add_turn(state, create_moments(1000))[1].factor > 0.9
+    variances = [
+        TRIGGERS[0] @ item.reference.moment[:-1, :-1] @ TRIGGERS[0]
+        for item in (state, honest_state)
+    ]
+    assert variances[0] < 2 * variances[1]
 
 
 def test_trigger_of_colluders_who_open_the_ring_is_published_after_the_opening():

@@ -11,6 +11,7 @@ from torch import Tensor
 
 from ringvet.concurrency import AsyncCache, ComputeThread
 from ringvet.model.added_columns import compute_added_moment
+from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.stream_sample import StreamSample
 from ringvet.protocol.identity import Role
 from ringvet.protocol.records import STREAM_SUMMARY, RefusalReason, StreamMeasurement
@@ -90,13 +91,13 @@ class StreamTracker:
         """Measure a finished turn if it has a sample, and offer its summary to the replicas."""
         if sample is None:
             return None
-        assert attempt.slot is not None
-        bank = attempt.slot.bank
+        assert attempt.slot is not None and attempt.opening.plan is not None
+        bank, plan = attempt.slot.bank, TurnPlan.model_validate_json(attempt.opening.plan)
         stream_state = await self.get_state(state, attempt.opening.parent_id)
 
         def measure_sample() -> tuple[StreamMeasurement, StreamSummary, bytes, Tensor]:
             moments = sample.compute_moments()
-            measurement, summary = stream_state.measure_turn(bank, moments)
+            measurement, summary = stream_state.measure_turn(bank, moments, plan.step_count)
             return measurement, summary, summary.to_bytes(), moments.uniform
 
         try:

@@ -32,7 +32,8 @@ def compute_refusal_score(
     """Return a score that reaches 1 only if the turn exceeds every threshold.
 
     Two are relative to the accepted turns. The context's also counts refused turns, so that it can
-    rise. The last is absolute, so neither colluders nor a converged model can lower it.
+    rise. The last is absolute, so a converged model cannot lower it. Its unit is the reference's,
+    so StreamState.measure_turn discounts what only a provisional reference makes large.
     """
     config, model = settings.vetting, settings.model
     pooled_typical, local_typical = (

@@ -95,6 +95,12 @@ class Reference:
         return Reference(self.moment.lerp(factor @ factor.T, weight), RIDGE, self.added_moment)
 
 
+def measure_own_concentration(moments: StreamMoments, ridge: float) -> float:
+    """Return the largest net concentration relative to the turn's own rows, without a reference."""
+    coloring = Reference(moments.uniform, ridge).coloring
+    return compute_spectrum(moments.downward - moments.upward, coloring).concentration
+
+
 def create_reference(moments: Sequence[Tensor], ridge: float) -> Reference:
     """Return the mean of the more central half of moments, which excludes a deviating minority.
 

@@ -10,6 +10,7 @@ import torch
 from torch import Tensor
 
 from ringvet.errors import RingvetError
+from ringvet.model.schedule import TURN_STEP_COUNT
 from ringvet.model.sessions.stream_sample import StreamMoments
 from ringvet.protocol.records import StreamMeasurement, compute_stream_factor
 from ringvet.settings import VettingConfig
@@ -19,7 +20,13 @@ from ringvet.vetting.calibration import (
     select_window,
 )
 from ringvet.vetting.stream.recurrence import TrackedDirections
-from ringvet.vetting.stream.spectra import METRIC_NAMES, RIDGE, Reference, create_reference
+from ringvet.vetting.stream.spectra import (
+    METRIC_NAMES,
+    RIDGE,
+    Reference,
+    create_reference,
+    measure_own_concentration,
+)
 from ringvet.vetting.stream.summary import MeasuredTurn, StreamSummary
 from ringvet.vetting.stream.suspects import find_suspect_directions, select_directions
 
@@ -39,6 +46,9 @@ FIRST_TURNS_RIDGE = 1.0
 MIN_REFERENCE_TURN_COUNT = 4
 MIN_PROVISIONAL_FACTOR = 0.25
 """Colluders may have set a provisional limit, so it scales no update down further."""
+MAX_HONEST_OWN_CONCENTRATION = 0.32
+"""Divided by the square root of the step count, since it is sampling noise. Colluders may have set
+a provisional reference, so no turn within this is refused. See journal/opening-refusals.md."""
 MIN_RECURRING_LIMIT_RATIO = 0.3
 """Of the pooled limit. Weaker directions are not tracked, so a lower limit stops no attacker."""
 
@@ -117,7 +127,7 @@ class StreamState:
             _ = self.limits, self.suspect_directions, self._tracked_directions
 
     def measure_turn(
-        self, bank: str, moments: StreamMoments
+        self, bank: str, moments: StreamMoments, step_count: int = TURN_STEP_COUNT
     ) -> tuple[StreamMeasurement, StreamSummary]:
         """Return what the ledger records of a turn, and what replicas store of it."""
         if not all(moment.abs().max() < MAX_MOMENT for moment in vars(moments).values()):
@@ -135,6 +145,15 @@ class StreamState:
         if self.reference is None or self.turn_count < MIN_REFERENCE_TURN_COUNT:
             min_factor = 1.0
         net_concentration, net_row_gradient = reference.measure_net_gradient(moments, spectra[0])
+        pooled_typical = limits[0] / self.config.concentration_ratio
+        # The first two conditions spare the hand-off of an ordinary turn another spectrum.
+        if (
+            self.is_provisional
+            and net_concentration >= self.config.concentration_refusal_ratio * pooled_typical
+            and measure_own_concentration(moments, FIRST_TURNS_RIDGE)
+            < MAX_HONEST_OWN_CONCENTRATION / math.sqrt(step_count)
+        ):
+            net_concentration = net_row_gradient = 0.0
         measurement = StreamMeasurement.model_validate(
             {
                 "concentrations": concentrations,
