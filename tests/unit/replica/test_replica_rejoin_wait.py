@@ -64,3 +64,41 @@ async def test_startup_timeout_applies_only_before_the_first_checkpoint(is_rolle
 
     assert ring.state.tip.id == 0
     assert (ring.entries[-1].record == TurnSkipped(bank=bank)) == is_rolled_back
+
+
+@pytest.mark.parametrize(
+    ("reconnection_seconds", "skip_seconds"), [(48, []), (1000, [54])], ids=["late", "dead"]
+)
+@run_in_event_loop
+async def test_bank_may_reconnect_after_the_majority_of_a_long_partition(
+    monkeypatch, reconnection_seconds, skip_seconds
+):
+    ring, clock, partition_seconds = RingDriver(8), SimpleNamespace(seconds=0), 45
+    ring.accept_attempts(1)
+    bank, length = ring.state.slots[0].bank, len(ring.entries)
+
+    def is_alive(name):
+        return clock.seconds >= (reconnection_seconds if name == bank else partition_seconds)
+
+    async def advance_clock(_timeout_seconds):
+        clock.seconds += 1
+
+    sessions = SimpleNamespace(
+        is_alive=is_alive,
+        has_link_outage=lambda: False,
+        get_absence_seconds=lambda _: clock.seconds,
+        list_non_voting_banks=lambda: [name for name in ring.banks if not is_alive(name)],
+    )
+    monkeypatch.setattr(coordinator, "monotonic", lambda: clock.seconds)
+    log = MemoryLog(ring)
+    log.changes.wait = advance_clock
+    leader = coordinator.Coordinator(
+        LeaderContext(log, None, sessions, Timeouts(), 0), *[Mock()] * 4
+    )
+
+    while len(ring.entries) == length and not is_alive(bank):
+        await leader.run_step()
+
+    assert [(entry.record, clock.seconds) for entry in ring.entries[length:]] == [
+        (TurnSkipped(bank=bank), seconds) for seconds in skip_seconds
+    ]

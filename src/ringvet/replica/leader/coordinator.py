@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import replace
+from math import inf
 from time import monotonic
 
 import structlog
@@ -27,6 +28,7 @@ from ringvet.replica.leader.lap_starter import LapStarter
 from ringvet.replica.leader.next_record import choose_next_record, consult_policy
 from ringvet.replica.leader.requeueing import Requeuer
 from ringvet.replica.leader.vote_collector import VoteCollector
+from ringvet.replica.sessions import LINK_OUTAGE_TIMEOUT_FACTOR
 from ringvet.replica.store import CheckpointStore
 from ringvet.vetting.policy import Policy
 
@@ -56,6 +58,7 @@ class Coordinator:
         self.requeuer = Requeuer(term)
         self.lap_starter = LapStarter(term)
         self._started_at = self._proposed_at = monotonic()
+        self._majority_absent_at = -inf
         self._rejoin_tip_id = 0
         self._rejoin_seconds: dict[str, float] = {}
         """By bank, how long the end of the run has waited for it at that tip."""
@@ -170,6 +173,7 @@ class Coordinator:
     def _list_awaited_banks(self) -> list[str]:
         state, sessions = self.term.state, self.term.sessions
         if len(banks := sessions.list_non_voting_banks()) > get_max_unavailable_count(state):
+            self._majority_absent_at = monotonic()
             return banks
         is_starting = (
             len(state.checkpoints) == 1  # A rollback also makes checkpoint 0 the tip.
@@ -225,7 +229,9 @@ class Coordinator:
     async def _skip_turn(self, slot: Slot) -> None:
         """Skip a dead bank at once, unless that would end the run while it may be restarting."""
         state, sessions = self.term.state, self.term.sessions
-        if sessions.has_link_outage():
+        # Banks reconnect one by one, so nearly half are absent when the majority has returned.
+        outage_seconds = LINK_OUTAGE_TIMEOUT_FACTOR * self.term.timeouts.heartbeat_timeout_seconds
+        if sessions.has_link_outage() or monotonic() < self._majority_absent_at + outage_seconds:
             await self._wait("a reconnection, after a link outage", [slot.bank])
             return
         is_ending = state.is_scheduled(slot) and not any(
