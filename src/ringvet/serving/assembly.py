@@ -1,6 +1,7 @@
 """A bank's model from the live cluster: a release, the experts, and the bank's own parts."""
 
 import asyncio
+import random
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -120,6 +121,7 @@ async def load_release(
     is_exported also reads the release's audit, for the model card.
     """
     async with create_client(config) as client:
+        client.prefer_replica(random.choice(client.replica_names))  # All banks download at once.
         state = await client.get_state()
         await require_witnessed_entry(client, config.state_directory)
         while True:  # Downloading and calibrating may take minutes, so the check follows them.

@@ -12,12 +12,17 @@ from ringvet.replica.log import RingLog
 from ringvet.replica.store import CheckpointStore
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
 
+MAX_SHARED_BYTES = 64 << 20
+"""Of the experts that concurrent downloads keep in memory for each other."""
+
 
 class ExpertFiles:
     def __init__(self, log: RingLog, objects: ObjectStore, store: CheckpointStore) -> None:
         self._log, self._objects, self._store = log, objects, store
         # Hundreds of experts at once would otherwise fill the thread pool that turns use.
         self._thread = ComputeThread("expert-files")
+        self._shared_experts: dict[str, bytes] = {}
+        self._reader_count = 0
         log.observers.append(self._observe_experts)
 
     def _observe_experts(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
@@ -44,18 +49,33 @@ class ExpertFiles:
         await self._store.store_upload(data, self._thread)
 
     async def read_experts(self, digests: Sequence[str], page_bytes: int) -> list[bytes]:
-        """Return the first of digests from this disk, until page_bytes or an unreadable one."""
+        """Return the first of digests from this disk, until page_bytes or an unreadable one.
+
+        Overlapping calls read each file once: every system call waits for the interpreter's lock.
+        """
+        shared = self._shared_experts
 
         def read_files() -> list[bytes]:
             experts, byte_count = [], 0
+            free_bytes = MAX_SHARED_BYTES - sum(map(len, shared.values()))
             with suppress(ObjectUnavailableError):
                 for digest in digests:
-                    experts.append(bytes(self._objects.get(digest)))
-                    if (byte_count := byte_count + len(experts[-1])) >= page_bytes:
+                    if (data := shared.get(digest)) is None:
+                        data = bytes(self._objects.get(digest))
+                        if (free_bytes := free_bytes - len(data)) >= 0:
+                            shared[digest] = data
+                    experts.append(data)
+                    if (byte_count := byte_count + len(data)) >= page_bytes:
                         break
             return experts
 
-        experts = await self._thread.run(read_files)
+        self._reader_count += 1
+        try:
+            experts = await self._thread.run(read_files)
+        finally:
+            self._reader_count -= 1
+            if not self._reader_count:
+                self._shared_experts = {}
         return experts or [
             bytes(await self._store.read_from_disk(digest)) for digest in digests[:1]
         ]
