@@ -132,6 +132,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 
 - [Where the time goes](where-the-time-goes.md)
 - [The ring at full size](full-size-lap.md)
+- [Releases, rollbacks and scorers in a ring of 1,000 banks](thousand-banks.md)
 - [The speed of a backbone step on a CPU](backbone-speed.md)
 - [A selective backward pass](selective-backward.md)
 - [Hiding the round trips of a training step](pipelining.md)
