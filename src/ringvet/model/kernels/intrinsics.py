@@ -79,10 +79,9 @@ def read_clock(typing_context: Any) -> Any:
 def bind_call(typing_context: Any, function: Any, values: Any) -> Any:
     """Return the two addresses with which call_address runs function(*values).
 
-    function returns None or a bool. The addresses are valid until bind_call's caller returns.
+    They are valid until the function that calls bind_call returns.
     """
     function_signature = typing_context.resolve_function_type(function, values.types, {})
-    assert function_signature.return_type in (types.none, types.boolean)
 
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         pointer = cgutils.alloca_once_value(builder, arguments[1])
@@ -94,17 +93,15 @@ def bind_call(typing_context: Any, function: Any, values: Any) -> Any:
 
         # A call of function must be in one with Numba's calling convention, unlike entry.
         convention = context.call_conv
-        caller_type = convention.get_function_type(types.boolean, [values])
+        caller_type = convention.get_function_type(types.none, [values])
         caller, inner = define_function("call_function", caller_type)
         (packed,) = convention.decode_arguments(inner, [values], caller)
         implementation = context.get_function(function, function_signature)
-        result = implementation(inner, cgutils.unpack_tuple(inner, packed))
-        result = cgutils.false_bit if function_signature.return_type == types.none else result
-        convention.return_value(inner, context.get_return_value(inner, types.boolean, result))
-        entry, inner = define_function("enter", ir.FunctionType(_INT32, [pointer.type]))
-        loaded = [inner.load(entry.args[0])]
-        _, result = convention.call_function(inner, caller, types.boolean, [values], loaded)
-        inner.ret(inner.zext(result, _INT32))
+        implementation(inner, cgutils.unpack_tuple(inner, packed))
+        convention.return_native_none(inner)
+        entry, inner = define_function("enter", ir.FunctionType(ir.VoidType(), [pointer.type]))
+        convention.call_function(inner, caller, types.none, [values], [inner.load(entry.args[0])])
+        inner.ret_void()
         addresses = [builder.ptrtoint(item, _INT64) for item in (entry, pointer)]
         return context.make_tuple(builder, signature.return_type, addresses)
 
@@ -113,14 +110,14 @@ def bind_call(typing_context: Any, function: Any, values: Any) -> Any:
 
 @intrinsic  # type: ignore[untyped-decorator]
 def call_address(typing_context: Any, function: Any, arguments: Any) -> Any:
-    """Make the call for which bind_call returned these addresses. Return 1 if it returns True."""
+    """Make the call for which bind_call returned these addresses."""
 
-    def emit(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        function_type = ir.FunctionType(_INT32, [cgutils.voidptr_t])
+    def emit(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t])
         entry = builder.inttoptr(values[0], function_type.as_pointer())
-        return builder.call(entry, [builder.inttoptr(values[1], cgutils.voidptr_t)])
+        builder.call(entry, [builder.inttoptr(values[1], cgutils.voidptr_t)])
 
-    return types.int32(types.int64, types.int64), emit
+    return types.void(types.int64, types.int64), emit
 
 
 @intrinsic  # type: ignore[untyped-decorator]

@@ -18,7 +18,6 @@ from ringvet.model.kernels.products import (
     quantize_row,
     stage_values,
 )
-from ringvet.model.kernels.revocation import begin_revocable_section, end_revocable_section
 from ringvet.model.kernels.simd import LANE_COUNT
 from ringvet.model.kernels.team import (
     compile_function,
@@ -215,7 +214,7 @@ def _apply_tiles(
     all_codes: Any,
     offsets: Any,
     scales: Any,
-) -> bool:
+) -> None:
     thread = increment_counter(counters, 0)
     sums, codes, inputs, rows = (
         all_sums[thread],
@@ -227,13 +226,12 @@ def _apply_tiles(
     while True:
         task = increment_counter(counters, 1)
         if task >= len(tiles):
-            return False
+            return
         index, slot, row_count = tiles[task, 0], tiles[task, 1], tiles[task, 2]
         hidden_slot = slot if is_recorded else thread * TILE_ROW_COUNTS[1]
         # The whole tile passes one matrix before the other, since the cache holds only one.
         for start in range(0, row_count, PRODUCT_ROW_COUNT):
             count = min(PRODUCT_ROW_COUNT, row_count - start)
-            begin_revocable_section(counters, thread, task)
             for row in range(count):
                 source, magnitudes = rows[slot + start + row], zeros
                 next_source = rows[min(slot + start + row + 2, len(rows) - 1)]
@@ -246,8 +244,6 @@ def _apply_tiles(
                 scales[thread, start + row], offsets[thread, start + row] = scale, offset
             address = simd.get_address(offsets, (thread, start))
             _multiply_rows(codes, 0, count, address, operands.first_panels, index, sums)
-            if end_revocable_section(counters, thread):
-                return True
             for row in range(start, start + count):
                 scale, magnitudes = scales[thread, row], zeros
                 for column in range(0, hidden.shape[1], LANE_COUNT):
@@ -268,10 +264,7 @@ def _apply_tiles(
         for start in range(0, row_count, PRODUCT_ROW_COUNT):
             count = min(PRODUCT_ROW_COUNT, row_count - start)
             address, panels = simd.get_address(offsets, (thread, start)), operands.second_panels
-            begin_revocable_section(counters, thread, task)
             _multiply_rows(hidden, hidden_slot + start, count, address, panels, index, sums)
-            if end_revocable_section(counters, thread):
-                return True
             for row in range(start, start + count):
                 source, scale = rows[slot + row], record.hidden_scales[hidden_slot + row]
                 next_source = rows[min(slot + row + 2, len(rows) - 1)]

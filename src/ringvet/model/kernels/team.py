@@ -11,11 +11,9 @@ import torch
 from numba.extending import register_jitable
 
 from ringvet.model.compilation import compile_kernel
-from ringvet.model.kernels.intrinsics import KERNEL_OPTIONS, bind_call, call_openmp
+from ringvet.model.kernels.intrinsics import KERNEL_OPTIONS, add_atomically, bind_call, call_openmp
 from ringvet.model.kernels.intrinsics import compile_function as compile_function
-from ringvet.model.kernels.revocation import create_counters, create_repetition_counters
-from ringvet.model.kernels.revocation import increment_counter as increment_counter
-from ringvet.model.kernels.workers import get_pool_state, retain_arguments, run_launch
+from ringvet.model.kernels.workers import get_pool_state, run_launch
 from ringvet.model.thread_team import (
     get_dedicated_thread_count,
     get_kernel_thread_count,
@@ -25,7 +23,7 @@ from ringvet.model.thread_team import (
 _thread_state = threading.local()
 
 
-def compile_team_kernel(kernel: Callable[..., bool | None]) -> Callable[..., None]:
+def compile_team_kernel(kernel: Callable[..., None]) -> Callable[..., None]:
     """Return a function that runs kernel(counters, *arguments) on several threads: from 1 to
     get_kernel_thread_count(), depending on how many arrive in time.
 
@@ -44,12 +42,7 @@ def compile_team_kernel(kernel: Callable[..., bool | None]) -> Callable[..., Non
         thread_count = get_kernel_thread_count()
         openmp_address = 0 if get_dedicated_thread_count() else get_team_entry_address()
         state = get_pool_state(0 if openmp_address else thread_count - 1)
-        counters = create_counters(thread_count)
-        if dispatcher(openmp_address, state, thread_count, (counters, *arguments)):
-            retain_arguments((counters, *arguments))
-            vars(_thread_state).clear()  # The revoked workers keep the scratch arrays.
-            for repetition in create_repetition_counters(counters):
-                dispatcher(0, state, 1, (repetition, *arguments))
+        dispatcher(openmp_address, state, thread_count, (np.zeros(2, np.int64), *arguments))
 
     return run_kernel
 
@@ -68,12 +61,18 @@ def get_scratch_array(name: str, shape: tuple[int, ...], dtype: Any) -> Any:
         return np.ndarray(shape, dtype, buffers[name])
 
 
-def _define_launch(kernel: Callable[..., bool | None]) -> Any:
-    def launch(openmp_address: int, state: Any, thread_count: int, arguments: Any) -> int:
+@compile_function
+def increment_counter(counters: Any, index: int) -> Any:
+    """Atomically add 1 to counters[index], and return its previous value."""
+    return add_atomically(counters, index, 1)
+
+
+def _define_launch(kernel: Callable[..., None]) -> Any:
+    def launch(openmp_address: int, state: Any, thread_count: int, arguments: Any) -> None:
         function, data = bind_call(kernel, arguments)
         if openmp_address:
             call_openmp(openmp_address, function, data, thread_count)
-            return 0
-        return run_launch(state, thread_count - 1, function, data, arguments[0])
+        else:
+            run_launch(state, thread_count - 1, function, data)
 
     return launch

@@ -24,17 +24,11 @@ from ringvet.model.kernels.intrinsics import (
     load_atomically,
     read_clock,
 )
-from ringvet.model.kernels.revocation import (
-    estimate_task_nanoseconds,
-    has_revoked_worker,
-    revoke_sections,
-)
 
 WORKER_SPIN_NANOSECONDS = 1_000_000
 """An idle worker polls this long before it sleeps. It yields its core to any other thread."""
 CALLER_SPIN_NANOSECONDS = 200_000
 """Then the caller sleeps, and the scheduler can move a preempted worker to its core."""
-MIN_REVOCATION_NANOSECONDS = 200_000
 
 # Indexes of a pool's state. Each group has its own cache line.
 _ADMISSION, _FUNCTION, _ARGUMENTS, _IS_STOPPED = range(4)
@@ -56,7 +50,6 @@ class _WorkerPool:
     def __init__(self, worker_count: int) -> None:
         self.worker_count, self.process_id = worker_count, os.getpid()
         self.state = np.zeros(_STATE_LENGTH, np.int64)
-        self.retained_arguments: list[tuple[Any, ...]] = []
         for index in _WORKER_SEMAPHORE, _CALLER_SEMAPHORE:
             _LIBC.sem_init(ctypes.c_void_p(self.state[index:].ctypes.data), 0, 0)
         # At exit the workers stay in compiled code, and their frames keep the state alive.
@@ -64,13 +57,7 @@ class _WorkerPool:
         if worker_count:
             _serve_launches.compile((types.int64[::1],))  # type: ignore[attr-defined]
         for _ in range(worker_count):
-            arguments = self.state, self.retained_arguments
-            threading.Thread(None, _run_worker, "kernel", arguments, daemon=True).start()
-
-
-def _run_worker(state: Any, retained_arguments: object) -> None:
-    """This frame keeps both arguments alive for a revoked worker, even after the pool's end."""
-    _serve_launches(state)
+            threading.Thread(None, _serve_launches, "kernel", [self.state], daemon=True).start()
 
 
 def get_pool_state(worker_count: int) -> Any:
@@ -83,13 +70,6 @@ def get_pool_state(worker_count: int) -> Any:
     ):
         pool = _thread_state.pool = _WorkerPool(worker_count)
     return pool.state
-
-
-def retain_arguments(arguments: tuple[Any, ...]) -> None:
-    """Keep the arguments of this thread's last launch, which start with its counters, for its
-    revoked workers. Release those of earlier launches that no worker uses any more."""
-    retained = _thread_state.pool.retained_arguments
-    retained[:] = [item for item in (*retained, arguments) if has_revoked_worker(item[0])]
 
 
 def _stop_workers(state: Any, worker_count: int) -> None:
@@ -119,10 +99,10 @@ def _leave_launch(state: Any, joined_count: int) -> int:
 
 
 @compile_function
-def run_launch(state: Any, worker_count: int, function: int, arguments: int, counters: Any) -> int:
+def run_launch(state: Any, worker_count: int, function: int, arguments: int) -> None:
     """Call function(arguments), and let up to worker_count workers call it too until one returns.
 
-    Wait until each of these calls has returned or been revoked, and count the revoked ones.
+    Return once all these calls have returned.
     """
     if worker_count:
         state[_FUNCTION], state[_ARGUMENTS] = function, arguments
@@ -131,25 +111,15 @@ def run_launch(state: Any, worker_count: int, function: int, arguments: int, cou
         add_atomically(state, _SLEEPER_COUNT, -sleeper_count)
         for _ in range(sleeper_count):
             _post_semaphore(state, _WORKER_SEMAPHORE)
-    start_time = read_clock()
     call_address(function, arguments)
-    word, now, total_revoked_count = _leave_launch(state, 0), read_clock(), 0
-    # Waiting for as long as a repetition takes at most doubles the delay.
-    timeout = max(MIN_REVOCATION_NANOSECONDS, estimate_task_nanoseconds(counters, now - start_time))
-    deadline = now + CALLER_SPIN_NANOSECONDS
+    word, deadline = _leave_launch(state, 0), read_clock() + CALLER_SPIN_NANOSECONDS
     while word:
-        revoked_count, open_count = revoke_sections(counters, now - timeout)
-        if revoked_count:
-            total_revoked_count += revoked_count
-            add_atomically(state, _ADMISSION, -revoked_count)
-        elif open_count or now < deadline:
-            deadline = now + CALLER_SPIN_NANOSECONDS if open_count else deadline
+        if read_clock() < deadline:
             _sched_yield()
         elif compare_and_swap(state, _ADMISSION, word, word + _CALLER_SLEEPS):
             _wait_for_semaphore(state, _CALLER_SEMAPHORE)
             add_atomically(state, _ADMISSION, -_CALLER_SLEEPS)
-        word, now = load_atomically(state, _ADMISSION), read_clock()
-    return total_revoked_count
+        word = load_atomically(state, _ADMISSION)
 
 
 @compile_kernel()
@@ -159,8 +129,8 @@ def _serve_launches(state: Any) -> None:
         word = load_atomically(state, _ADMISSION)
         if word >= _VACANCY:
             if compare_and_swap(state, _ADMISSION, word, word - _VACANCY + 1):
-                is_revoked = call_address(state[_FUNCTION], state[_ARGUMENTS])
-                if not is_revoked and _leave_launch(state, 1) == _CALLER_SLEEPS:
+                call_address(state[_FUNCTION], state[_ARGUMENTS])
+                if _leave_launch(state, 1) == _CALLER_SLEEPS:
                     _post_semaphore(state, _CALLER_SEMAPHORE)
                 deadline = read_clock() + WORKER_SPIN_NANOSECONDS
         elif read_clock() < deadline:
