@@ -5,6 +5,8 @@ import subprocess
 import sys
 from functools import partial
 
+import numba
+import numpy as np
 import pytest
 import torch
 from torch.nn.utils import parameters_to_vector
@@ -12,8 +14,16 @@ from torch.nn.utils import parameters_to_vector
 from ringvet.model.backbone import Backbone
 from ringvet.model.config import MODEL_PRESETS
 from ringvet.model.kernels import team
-from ringvet.model.kernels.perceptrons import QuantizedPerceptrons
-from ringvet.model.kernels.products import MAX_CODE, find_instruction_set
+from ringvet.model.kernels.matrices import allocate_matrices, quantize_matrices
+from ringvet.model.kernels.paired_products import pair_row
+from ringvet.model.kernels.perceptrons import QuantizedPerceptrons, _multiply_chunk
+from ringvet.model.kernels.products import (
+    HAS_PAIRED_PRODUCTS,
+    MAX_CODE,
+    ZERO_CODE,
+    find_instruction_set,
+)
+from ringvet.model.kernels.row_groups import MAX_TILE_ROW_COUNT, group_rows
 from ringvet.model.kernels.subtraction import TASK_LENGTH, subtract_base
 from ringvet.model.kernels.updates import QuantizedAdam
 from ringvet.model.sessions import BackboneTrainer, InvalidFrameError
@@ -70,6 +80,51 @@ def get_gates(perceptrons):
 
 def compute_error(actual, expected):
     return float(((actual - expected).norm() / expected.norm()).detach() / ERROR_UNIT)
+
+
+@numba.njit
+def multiply_codes(codes, row_count, offsets, panels, column_terms, is_first_chunk, sums):
+    if HAS_PAIRED_PRODUCTS:
+        for row in range(row_count):
+            offsets[row] += pair_row(codes, row)
+    _multiply_chunk(codes[:row_count], offsets, panels, 0, column_terms, is_first_chunk, sums)
+
+
+@pytest.mark.parametrize("depth", [32, 64, 96, 256, 1824])
+def test_products_of_extreme_codes_are_exact_in_both_layouts(depth):
+    choices = np.array([-MAX_CODE, -1, 0, 17, MAX_CODE], np.int64)
+    random = np.random.default_rng(0)
+    weights = random.choice(choices, (depth, depth))
+    weights[:, 0], weights[1], weights[2] = MAX_CODE, MAX_CODE, -MAX_CODE  # Every scale is 1.
+    quantize_matrices(torch.from_numpy(weights), matrices := allocate_matrices(1, depth, depth))
+    terms, sums = np.empty((depth // 32, 32), np.int32), np.empty((24, depth), np.int32)
+
+    for panels, right in (matrices.forward_panels, weights.T), (matrices.backward_panels, weights):
+        for row_count in 3, 12, 13, 24:
+            left = random.choice(choices, (32, depth))
+            left[0], left[1] = MAX_CODE, -MAX_CODE
+            codes, offsets = left.astype(np.int8), (-ZERO_CODE * left.sum(1)).astype(np.int32)
+            multiply_codes(codes, row_count, offsets, panels, terms, row_count == 3, sums)
+            assert np.array_equal(sums[:row_count], left[:row_count] @ right.astype(float))
+            assert np.array_equal(codes[row_count:], left[row_count:])
+
+
+@pytest.mark.parametrize("thread_count", [1, 7, 64])
+@pytest.mark.parametrize("row_count", [0, 1, 33, 257, 8000])
+def test_tiles_cover_each_row_once(row_count, thread_count, monkeypatch):
+    monkeypatch.setattr(
+        "ringvet.model.kernels.row_groups.get_kernel_thread_count", lambda: thread_count
+    )
+    routes = create_rows(row_count)[1].numpy()
+
+    rows, starts, tiles = group_rows(routes, COUNT)
+
+    assert np.array_equal(rows, (routes % COUNT).argsort(kind="stable"))
+    assert np.array_equal(np.diff(starts), np.bincount(routes % COUNT, minlength=COUNT))
+    slots = [slot for _, start, size in tiles for slot in range(start, start + size)]
+    assert sorted(slots) == list(range(row_count))
+    assert np.array_equal(routes[rows[slots]] % COUNT, tiles[:, 0].repeat(tiles[:, 2]))
+    assert all(0 < size <= MAX_TILE_ROW_COUNT for size in tiles[:, 2])
 
 
 @pytest.mark.parametrize("row_count", [1, 7, 1500])

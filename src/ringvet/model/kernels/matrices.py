@@ -11,7 +11,6 @@ from ringvet.model.kernels import simd
 from ringvet.model.kernels.products import (
     PANEL_WIDTH,
     add_zero_code,
-    interleave_codes,
     quantize_row,
     stage_values,
 )
@@ -62,20 +61,21 @@ def get_panel_scratch(column_count: int) -> tuple[Any, Any]:
 def store_panel(codes: Any, matrices: QuantizedMatrices, matrix: int, start: int) -> None:
     """Store the codes of PANEL_WIDTH rows from row start in both layouts."""
     forward, backward = matrices.forward_panels, matrices.backward_panels
-    for word in range(forward.shape[2]):
+    stride = codes.shape[1]
+    for word in range(0, forward.shape[2], simd.TRANSPOSED_WORD_COUNT):
         for row in range(0, PANEL_WIDTH, LANE_COUNT):
-            words = add_zero_code(simd.gather_words(codes, (row, 4 * word), codes.shape[1]))
-            simd.store_vector(forward, (matrix, start // PANEL_WIDTH, word, row), words)
-    for column in range(0, codes.shape[1], LANE_COUNT):
+            vectors = simd.transpose_words(simd.get_address(codes, (row, 4 * word)), stride)
+            for offset, words in enumerate(vectors):
+                index = matrix, start // PANEL_WIDTH, word + offset, row
+                simd.stream_vector(forward, index, add_zero_code(words))
+    for column in range(0, stride, LANE_COUNT):
         for row in range(0, PANEL_WIDTH, 4):
-            words = interleave_codes(
-                simd.load_vector(codes, (row, column)),
-                simd.load_vector(codes, (row + 1, column)),
-                simd.load_vector(codes, (row + 2, column)),
-                simd.load_vector(codes, (row + 3, column)),
+            first = simd.get_address(codes, (row, column))
+            words = simd.interleave_bytes(
+                (first, first + stride, first + 2 * stride, first + 3 * stride)
             )
             index = matrix, column // PANEL_WIDTH, (start + row) // 4, column % PANEL_WIDTH
-            simd.store_vector(backward, index, add_zero_code(words))
+            simd.stream_vector(backward, index, add_zero_code(words))
 
 
 @compile_team_kernel

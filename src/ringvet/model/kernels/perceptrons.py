@@ -12,37 +12,28 @@ from torch import Tensor
 
 from ringvet.model.kernels import simd
 from ringvet.model.kernels.matrices import allocate_matrices, quantize_matrices
+from ringvet.model.kernels.paired_products import multiply_paired_block, pair_row
 from ringvet.model.kernels.products import (
     BLOCK_ROW_COUNT,
-    multiply_panels,
+    HAS_PAIRED_PRODUCTS,
+    PANEL_WIDTH,
+    multiply_block,
     quantize_row,
     stage_values,
 )
+from ringvet.model.kernels.row_groups import MAX_TILE_ROW_COUNT, RowGroups, group_rows
 from ringvet.model.kernels.simd import LANE_COUNT
 from ringvet.model.kernels.team import (
     compile_function,
     compile_team_kernel,
-    get_scratch_array,
     increment_counter,
 )
 from ringvet.model.thread_team import get_kernel_thread_count
 
-TILE_ROW_COUNTS = (64, 256)
-"""The range of the limit on a tile: the rows of one perceptron that a thread takes at a time."""
-TILES_PER_THREAD = 4
-PRODUCT_ROW_COUNT = 32
-"""The sums of this many rows fit into a core's cache beside a matrix."""
-
-
-class RowGroups(NamedTuple):
-    """Rows sorted by perceptron. A slot is a position in that order."""
-
-    rows: Any
-    """The row of each slot."""
-    starts: Any
-    """The first slot of each perceptron, followed by the row count."""
-    tiles: Any
-    """The perceptron, the first slot and the row count of each tile, largest first."""
+MAX_CHUNK_ROW_COUNT = 64
+"""A product takes a tile in chunks, whose sums fit into a core's cache beside a matrix."""
+PREFETCH_ROW_COUNT = 4
+_NO_GATES = np.empty((0, 0), np.int8)
 
 
 class PassRecord(NamedTuple):
@@ -67,8 +58,17 @@ class _Operands(NamedTuple):
     second_panels: Any
     output_factors: Any
     output_biases: Any
-    gates: Any
-    """A backward pass has the forward pass's hidden codes. Without any rows, the gate is a ReLU."""
+
+
+class _Scratch(NamedTuple):
+    """The first index of each array is a thread."""
+
+    sums: Any
+    input_codes: Any
+    hidden_codes: Any
+    offsets: Any
+    scales: Any
+    column_terms: Any
 
 
 class QuantizedPerceptrons:
@@ -82,7 +82,29 @@ class QuantizedPerceptrons:
         self.last_records: tuple[PassRecord, PassRecord] | None = None
         """Of the last backward pass, and of its forward pass."""
         self._biases = np.zeros(hidden_width, np.float32), np.zeros(width, np.float32)
-        self._ones = np.ones((count, width), np.float32)
+        self._count, self._widths = count, (width, hidden_width)
+        self._scratch = _allocate_scratch(1, *self._widths)
+        first, second, ones = self.first, self.second, np.ones((count, width), np.float32)
+        self._gained_scales = scales = np.empty_like(second.scales)
+        biases, zeros = self._biases, [np.zeros_like(item) for item in self._biases]
+        self._forward_operands = _Operands(
+            ones,
+            first.forward_panels,
+            first.scales,
+            biases[0],
+            second.forward_panels,
+            scales,
+            biases[1],
+        )
+        self._backward_operands = _Operands(
+            scales,
+            second.backward_panels,
+            first.scales,
+            zeros[0],
+            first.backward_panels,
+            ones,
+            zeros[1],
+        )
 
     def load_weights(self, first: Tensor, second: Tensor, *biases: Tensor) -> None:
         quantize_matrices(first, self.first)
@@ -92,11 +114,11 @@ class QuantizedPerceptrons:
 
     def compute_outputs(self, inputs: Tensor, routes: Tensor | None = None) -> Tensor:
         """Apply perceptron routes[row] % count, or the first. Autograd reaches only inputs."""
-        width = self._ones.shape[1]
+        width = self._widths[0]
         if inputs.shape[1:] != (width,) or (routes is not None and len(routes) != len(inputs)):
             raise ValueError(f"inputs has shape {tuple(inputs.shape)}, expected [routes, {width}]")
         if routes is None:
-            groups = _group_rows(np.arange(len(inputs)), np.array([len(inputs)]))
+            groups = group_rows(np.zeros(len(inputs), np.int64), 1)
         else:
             groups = self.group_rows(routes)
         if inputs.requires_grad and torch.is_grad_enabled():
@@ -105,39 +127,35 @@ class QuantizedPerceptrons:
         return self.run_forward(inputs, groups, is_recorded=False)[0]
 
     def group_rows(self, routes: Tensor) -> RowGroups:
-        count = len(self._ones)
-        indexes = (routes.numpy() % count).astype(np.uint8)  # NumPy sorts bytes in linear time.
-        return _group_rows(indexes.argsort(kind="stable"), np.bincount(indexes, None, count))
+        return group_rows(routes.numpy(), self._count)
 
     def run_forward(
         self, inputs: Tensor, groups: RowGroups, is_recorded: bool
     ) -> tuple[Tensor, PassRecord]:
-        operands = _Operands(
-            self._ones,
-            self.first.forward_panels,
-            self.first.scales,
-            self._biases[0],
-            self.second.forward_panels,
-            self.second.scales * self.gain,
-            self._biases[1],
-            np.empty((0, 0), np.int8),
-        )
-        return _run_pass(inputs, groups, operands, is_recorded)
+        return self._run_pass(inputs, groups, self._forward_operands, _NO_GATES, is_recorded)
 
     def run_backward(self, output_gradient: Tensor, forward_record: PassRecord) -> Tensor:
-        operands = _Operands(
-            self.second.scales * self.gain,
-            self.second.backward_panels,
-            self.first.scales,
-            np.zeros_like(self._biases[0]),
-            self.first.backward_panels,
-            self._ones,
-            np.zeros_like(self._biases[1]),
-            forward_record.hidden_codes,
+        groups, _, gates, _ = forward_record
+        gradient, record = self._run_pass(
+            output_gradient, groups, self._backward_operands, gates, is_recorded=True
         )
-        gradient, record = _run_pass(output_gradient, forward_record.groups, operands, True)
         self.last_records = record, forward_record
         return gradient
+
+    def _run_pass(
+        self, inputs: Tensor, groups: RowGroups, operands: _Operands, gates: Any, is_recorded: bool
+    ) -> tuple[Tensor, PassRecord]:
+        """gates are the forward pass's hidden codes in a backward pass, and otherwise _NO_GATES."""
+        if len(self._scratch.sums) < (thread_count := get_kernel_thread_count()):
+            self._scratch = _allocate_scratch(thread_count, *self._widths)
+        values = np.ascontiguousarray(inputs.float().numpy(force=True))
+        slot_count = len(values) if is_recorded else 0
+        hidden = np.empty((slot_count, self._widths[1]), np.int8)
+        record = PassRecord(groups, values, hidden, np.empty(slot_count, np.float32))
+        outputs = torch.empty(values.shape)  # Unlike NumPy's arrays, it is aligned to a cache line.
+        np.multiply(self.second.scales, self.gain, out=self._gained_scales)
+        _apply_tiles(operands, record, gates, outputs.numpy(), self._scratch)
+        return outputs, record
 
 
 class _Passes(torch.autograd.Function):
@@ -155,124 +173,128 @@ class _Passes(torch.autograd.Function):
         return context.perceptrons.run_backward(output_gradients[0], context.record), None, None
 
 
-def _group_rows(rows: Any, counts: Any) -> RowGroups:
-    tile_count, row_count = TILES_PER_THREAD * get_kernel_thread_count(), len(rows)
-    limit = row_count // (tile_count * PRODUCT_ROW_COUNT) * PRODUCT_ROW_COUNT
-    limit = min(max(limit, TILE_ROW_COUNTS[0]), TILE_ROW_COUNTS[1])
-    starts = np.concatenate([[0], counts.cumsum()])
-    remaining = counts[:, None] - np.arange(0, counts.max(), limit)
-    indexes, positions = (remaining > 0).nonzero()
-    sizes = np.minimum(remaining[indexes, positions], limit)
-    tiles = np.array([indexes, starts[indexes] + limit * positions, sizes])
-    return RowGroups(rows, starts, tiles.T[(-sizes).argsort(kind="stable")].copy())
-
-
-def _run_pass(
-    inputs: Tensor, groups: RowGroups, operands: _Operands, is_recorded: bool
-) -> tuple[Tensor, PassRecord]:
-    thread_count, values = get_kernel_thread_count(), inputs.detach().float().contiguous()
-    (row_count, width), hidden_width = values.shape, len(operands.hidden_biases)
-    if is_recorded:
-        hidden = torch.empty(row_count + BLOCK_ROW_COUNT, hidden_width, dtype=torch.int8).numpy()
-    else:
-        shape = thread_count * TILE_ROW_COUNTS[1], hidden_width
-        hidden = get_scratch_array("hidden", shape, np.int8)
-    record = PassRecord(groups, values.numpy(), hidden, np.empty(len(hidden), np.float32))
-    outputs, shape = torch.empty_like(values), (thread_count, PRODUCT_ROW_COUNT)
-    _apply_tiles(
-        groups.tiles,
-        operands,
-        record,
-        is_recorded,
-        outputs.numpy(),
-        get_scratch_array("sums", (*shape, max(width, hidden_width)), np.int32),
-        get_scratch_array("codes", (*shape, width), np.int8),
-        get_scratch_array("offsets", (thread_count, TILE_ROW_COUNTS[1]), np.int32),
-        get_scratch_array("scales", (thread_count, TILE_ROW_COUNTS[1]), np.float32),
+def _allocate_scratch(count: int, width: int, hidden_width: int) -> _Scratch:
+    """The codes have spare rows, since pair_row touches bytes beyond a row."""
+    max_width = max(width, hidden_width)
+    arrays = (
+        torch.empty(count, MAX_CHUNK_ROW_COUNT, max_width, dtype=torch.int32),
+        torch.empty(count, MAX_CHUNK_ROW_COUNT + BLOCK_ROW_COUNT, width, dtype=torch.int8),
+        torch.empty(count, MAX_TILE_ROW_COUNT + BLOCK_ROW_COUNT, hidden_width, dtype=torch.int8),
+        torch.empty(count, MAX_TILE_ROW_COUNT, dtype=torch.int32),
+        torch.empty(count, MAX_TILE_ROW_COUNT, dtype=torch.float32),
+        torch.empty(count, max_width // PANEL_WIDTH, PANEL_WIDTH, dtype=torch.int32),
     )
-    return outputs, record
+    return _Scratch(*(array.numpy() for array in arrays))
 
 
 @compile_function
-def _multiply_rows(
-    codes: Any, start: int, count: int, offsets: int, panels: Any, index: int, sums: Any
+def _multiply_chunk(
+    codes: Any,
+    offsets: Any,
+    panels: Any,
+    index: int,
+    column_terms: Any,
+    is_first_chunk: bool,
+    sums: Any,
 ) -> None:
-    left, right = simd.get_address(codes, (start, 0)), simd.get_address(panels, (index, 0, 0, 0))
-    column_count, word_count = panels.shape[1] * panels.shape[3], panels.shape[2]
-    multiply_panels(left, word_count, 1, count, offsets, right, column_count, word_count, sums)
+    """Set sums to codes @ panels[index]. A later chunk reuses the first one's column_terms.
+
+    With HAS_PAIRED_PRODUCTS, codes and offsets must have passed pair_row.
+    """
+    count, word_count = len(codes), panels.shape[2]
+    panel_size, strides = 4 * PANEL_WIDTH * word_count, (word_count, 1, sums.shape[1])
+    prefetch_step = panel_size // -(-count // BLOCK_ROW_COUNT)
+    for panel in range(panels.shape[1]):
+        right = simd.get_address(panels, (index, panel, 0, 0))
+        for row in range(0, count, BLOCK_ROW_COUNT):
+            addresses = (
+                simd.get_address(codes, (row, 0)),
+                right,
+                simd.get_address(offsets, row),
+                simd.get_address(sums, (row, panel * PANEL_WIDTH)),
+                right + panel_size + row // BLOCK_ROW_COUNT * prefetch_step,
+            )
+            if HAS_PAIRED_PRODUCTS:
+                address = simd.get_address(column_terms, (panel, 0))
+                sizes, is_first = (count - row, word_count, strides[2]), is_first_chunk and row == 0
+                multiply_paired_block((*addresses, address), *sizes, is_first)
+            else:
+                multiply_block(addresses, strides, word_count, sums)
 
 
 @compile_team_kernel
 def _apply_tiles(
     counters: Any,
-    tiles: Any,
     operands: _Operands,
     record: PassRecord,
-    is_recorded: bool,
+    gates: Any,
     outputs: Any,
-    all_sums: Any,
-    all_codes: Any,
-    offsets: Any,
-    scales: Any,
+    scratch: _Scratch,
 ) -> None:
-    thread = increment_counter(counters, 0)
-    sums, codes, inputs, rows = (
-        all_sums[thread],
-        all_codes[thread],
-        record.inputs,
-        record.groups.rows,
-    )
-    hidden, gates, zeros = record.hidden_codes, operands.gates, simd.broadcast_integer(0)
+    thread, inputs, tiles = increment_counter(counters, 0), record.inputs, record.groups.tiles
+    sums, columns = scratch.sums[thread], scratch.column_terms[thread]
+    codes, hidden = scratch.input_codes[thread], scratch.hidden_codes[thread]
+    scales, offsets = scratch.scales[thread], scratch.offsets[thread]
+    zeros = simd.broadcast_integer(0)
     while True:
         task = increment_counter(counters, 1)
         if task >= len(tiles):
             return
         index, slot, row_count = tiles[task, 0], tiles[task, 1], tiles[task, 2]
-        hidden_slot = slot if is_recorded else thread * TILE_ROW_COUNTS[1]
+        rows = record.groups.rows[slot : slot + row_count]
+        chunk_count = -(-row_count // MAX_CHUNK_ROW_COUNT)
+        step = -(-row_count // (chunk_count * BLOCK_ROW_COUNT)) * BLOCK_ROW_COUNT
         # The whole tile passes one matrix before the other, since the cache holds only one.
-        for start in range(0, row_count, PRODUCT_ROW_COUNT):
-            count = min(PRODUCT_ROW_COUNT, row_count - start)
-            for row in range(count):
-                source, magnitudes = rows[slot + start + row], zeros
-                next_source = rows[min(slot + start + row + 2, len(rows) - 1)]
+        for start in range(0, row_count, step):
+            stop = min(start + step, row_count)
+            for row in range(start, stop):
+                magnitudes, source = zeros, rows[row]
+                next_source = rows[min(row + PREFETCH_ROW_COUNT, row_count - 1)]
                 for column in range(0, inputs.shape[1], LANE_COUNT):
                     simd.prefetch_vector(inputs, (next_source, column))
                     values = simd.load_vector(inputs, (source, column))
                     values = values * simd.load_vector(operands.input_factors, (index, column))
                     magnitudes = stage_values(sums, 0, column, values, magnitudes)
-                scale, offset = quantize_row(sums, 0, magnitudes, codes, row)
-                scales[thread, start + row], offsets[thread, start + row] = scale, offset
-            address = simd.get_address(offsets, (thread, start))
-            _multiply_rows(codes, 0, count, address, operands.first_panels, index, sums)
-            for row in range(start, start + count):
-                scale, magnitudes = scales[thread, row], zeros
+                scales[row], offsets[row] = quantize_row(sums, 0, magnitudes, codes, row - start)
+            if HAS_PAIRED_PRODUCTS:
+                for row in range(start, stop):
+                    offsets[row] += pair_row(codes, row - start)
+            factors = codes[: stop - start], offsets[start:], operands.first_panels, index
+            _multiply_chunk(*factors, columns, start == 0, sums)
+            for row in range(start, stop):
+                scale, magnitudes = scales[row], zeros
                 for column in range(0, hidden.shape[1], LANE_COUNT):
                     totals = simd.load_vector(sums, (row - start, column))
-                    factors = simd.load_vector(operands.hidden_factors, (index, column)) * scale
+                    weights = simd.load_vector(operands.hidden_factors, (index, column)) * scale
                     if len(gates):
                         totals = (
                             totals & (zeros - simd.load_vector(gates, (slot + row, column))) >> 31
                         )
-                        values = simd.convert_to_floats(totals) * factors
+                        values = simd.convert_to_floats(totals) * weights
                     else:
                         biases = simd.load_vector(operands.hidden_biases, column)
-                        values = simd.convert_to_floats(totals) * factors + biases
+                        values = simd.convert_to_floats(totals) * weights + biases
                         values = simd.select_maximum(values, 0)
                     magnitudes = stage_values(sums, 0, column, values, magnitudes)
-                scale, offset = quantize_row(sums, 0, magnitudes, hidden, hidden_slot + row)
-                record.hidden_scales[hidden_slot + row], offsets[thread, row] = scale, offset
-        for start in range(0, row_count, PRODUCT_ROW_COUNT):
-            count = min(PRODUCT_ROW_COUNT, row_count - start)
-            address, panels = simd.get_address(offsets, (thread, start)), operands.second_panels
-            _multiply_rows(hidden, hidden_slot + start, count, address, panels, index, sums)
-            for row in range(start, start + count):
-                source, scale = rows[slot + row], record.hidden_scales[hidden_slot + row]
-                next_source = rows[min(slot + row + 2, len(rows) - 1)]
+                scales[row], offsets[row] = quantize_row(sums, 0, magnitudes, hidden, row)
+                if len(record.hidden_scales):
+                    record.hidden_scales[slot + row] = scales[row]
+                    for column in range(hidden.shape[1]):
+                        record.hidden_codes[slot + row, column] = hidden[row, column]
+                if HAS_PAIRED_PRODUCTS:
+                    offsets[row] += pair_row(hidden, row)
+        for start in range(0, row_count, step):
+            stop = min(start + step, row_count)
+            factors = hidden[start:stop], offsets[start:], operands.second_panels, index
+            _multiply_chunk(*factors, columns, start == 0, sums)
+            for row in range(start, stop):
+                source, scale = rows[row], scales[row]
+                next_source = rows[min(row + PREFETCH_ROW_COUNT, row_count - 1)]
                 for column in range(0, inputs.shape[1], LANE_COUNT):
                     simd.prefetch_vector(inputs, (next_source, column))
                     simd.prefetch_vector(outputs, (next_source, column))
                     values = simd.convert_to_floats(simd.load_vector(sums, (row - start, column)))
-                    factors = simd.load_vector(operands.output_factors, (index, column)) * scale
-                    values = values * factors + simd.load_vector(operands.output_biases, column)
+                    weights = simd.load_vector(operands.output_factors, (index, column)) * scale
+                    values = values * weights + simd.load_vector(operands.output_biases, column)
                     values = values + simd.load_vector(inputs, (source, column))
                     simd.store_vector(outputs, (source, column), values)

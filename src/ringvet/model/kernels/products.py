@@ -46,8 +46,11 @@ def find_instruction_set() -> str | None:
     return names[0] if names and "+f16c" in _FEATURES else None
 
 
-ZERO_CODE = 64 if find_instruction_set() == "avx2" else 128
-"""With 7-bit codes, AVX2 sums four products in 16 bits, which is 1.4 times as fast."""
+HAS_PAIRED_PRODUCTS = find_instruction_set() == "avx512vnni" and "+sse4a" in _FEATURES
+"""Whether paired_products.py is faster than multiply_block. Intel's cores have no spare pipes."""
+ZERO_CODE = 64 if find_instruction_set() == "avx2" or HAS_PAIRED_PRODUCTS else 128
+"""With 7-bit codes, AVX2 sums four products in 16 bits, which is 1.4 times as fast. Paired products
+need them too, and give the same sums."""
 MAX_CODE = np.float32(ZERO_CODE - 1)
 _SIGN_BITS = np.uint32(0x01010101 * ZERO_CODE).view(np.int32)
 _CODE_BITS = np.uint32(0x01010101 * (2 * ZERO_CODE - 1)).view(np.int32)

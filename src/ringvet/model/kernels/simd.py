@@ -4,7 +4,7 @@ Numba's own vectorisation takes longer to compile, and uses half of an AVX-512 r
 """
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from llvmlite import ir
@@ -14,6 +14,7 @@ from numba.extending import intrinsic, lower_builtin, models, register_model, ty
 from numba.np.arrayobj import populate_array
 
 LANE_COUNT = 16
+TRANSPOSED_WORD_COUNT = 8
 WORD = ir.IntType(32)
 WORDS = ir.VectorType(WORD, LANE_COUNT)
 FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
@@ -168,6 +169,99 @@ def store_vector(typing_context: Any, array: Any, index: Any, vector: Any) -> An
         builder.store(value, pointer, align=1)
 
     return types.void(array, index, vector), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def load_words(typing_context: Any, array: Any, index: Any) -> Any:
+    """Return the 64 bytes from array[index], whatever its dtype."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pointer = _emit_pointer(context, builder, signature, arguments)
+        return builder.load(builder.bitcast(pointer, WORDS.as_pointer()), align=1)
+
+    return INTEGER_VECTOR(array, index), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def store_words(typing_context: Any, array: Any, index: Any, words: Any) -> Any:
+    """Overwrite the 64 bytes from array[index], whatever its dtype."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = _emit_pointer(context, builder, signature, arguments)
+        builder.store(arguments[2], builder.bitcast(pointer, WORDS.as_pointer()), align=1)
+
+    return types.void(array, index, INTEGER_VECTOR), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def stream_vector(typing_context: Any, array: Any, index: Any, vector: Any) -> Any:
+    """Like store_vector, but bypass the caches. array[index] must start a cache line.
+
+    Other threads see the values after this thread's next atomic update.
+    """
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = _emit_pointer(context, builder, signature, arguments)
+        store = builder.store(arguments[2], pointer, align=4 * LANE_COUNT)
+        store.set_metadata("nontemporal", builder.module.add_metadata([WORD(1)]))
+
+    return types.void(array, index, vector), emit
+
+
+def _emit_shuffle(builder: Any, first: Any, second: Any, lanes: Sequence[int]) -> Any:
+    return builder.shuffle_vector(first, second, ir.VectorType(WORD, len(lanes))(list(lanes)))
+
+
+def _emit_joined_loads(builder: Any, addresses: Sequence[Any], part_type: Any) -> Any:
+    """Return the concatenation of the vectors at a power of two of addresses."""
+    if len(addresses) == 1:
+        return builder.load(builder.inttoptr(addresses[0], part_type.as_pointer()), align=1)
+    middle = len(addresses) // 2
+    halves = [
+        _emit_joined_loads(builder, a, part_type) for a in (addresses[:middle], addresses[middle:])
+    ]
+    return _emit_shuffle(builder, halves[0], halves[1], range(len(addresses) * part_type.count))
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def interleave_bytes(typing_context: Any, addresses: Any) -> Any:
+    """Return words that hold a byte from each of four addresses."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        part_type = ir.VectorType(ir.IntType(8), LANE_COUNT)
+        parts = _emit_joined_loads(builder, cgutils.unpack_tuple(builder, arguments[0]), part_type)
+        # Two steps, since only VBMI moves single bytes between the quarters of a register.
+        order = [4 * (lane % 4) + lane // 4 for lane in range(LANE_COUNT)]
+        words = builder.bitcast(parts, WORDS)
+        parts = builder.bitcast(_emit_shuffle(builder, words, words, order), parts.type)
+        lanes = [start + lane for start in range(0, 4 * LANE_COUNT, LANE_COUNT) for lane in order]
+        return builder.bitcast(_emit_shuffle(builder, parts, parts, lanes), WORDS)
+
+    return INTEGER_VECTOR(types.UniTuple(types.intp, 4)), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def transpose_words(typing_context: Any, address: Any, stride: Any) -> Any:
+    """Return the first TRANSPOSED_WORD_COUNT columns of the rows of int32 that start at address
+    and follow at intervals of stride bytes."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        start, stride = arguments
+        rows = [builder.add(start, builder.mul(stride, stride.type(r))) for r in range(LANE_COUNT)]
+        part_type = ir.VectorType(WORD, TRANSPOSED_WORD_COUNT)
+        vectors = [
+            _emit_joined_loads(builder, rows[row : row + 2], part_type)
+            for row in range(0, LANE_COUNT, 2)
+        ]
+        for _ in range(3):  # Each round moves the lowest bit of a word's index to the top.
+            vectors = [
+                _emit_shuffle(builder, first, second, range(parity, 2 * LANE_COUNT, 2))
+                for parity in (0, 1)
+                for first, second in zip(vectors[::2], vectors[1::2], strict=True)
+            ]
+        return context.make_tuple(builder, signature.return_type, vectors)
+
+    return types.UniTuple(INTEGER_VECTOR, TRANSPOSED_WORD_COUNT)(types.intp, types.intp), emit
 
 
 @intrinsic  # type: ignore[untyped-decorator]

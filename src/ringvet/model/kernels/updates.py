@@ -1,6 +1,6 @@
 """Kernels that multiply a matrix's gradient factors, apply AdamW and quantise the result.
 
-The gradient exists only in a core's cache, PANEL_WIDTH rows at a time.
+The gradient exists only in a core's cache, BLOCK_ROW_COUNT rows at a time.
 """
 
 from collections.abc import Sequence
@@ -14,6 +14,7 @@ from ringvet.model.kernels import simd
 from ringvet.model.kernels.matrices import QuantizedMatrices, get_panel_scratch, store_panel
 from ringvet.model.kernels.perceptrons import QuantizedPerceptrons
 from ringvet.model.kernels.products import (
+    BLOCK_ROW_COUNT,
     MAGNITUDE_BITS,
     MAX_CODE,
     MIN_MAGNITUDE,
@@ -21,7 +22,7 @@ from ringvet.model.kernels.products import (
     ZERO_CODE,
     add_zero_code,
     interleave_codes,
-    multiply_panels,
+    multiply_block,
     quantize_row,
     round_to_codes,
     stage_values,
@@ -40,6 +41,7 @@ DITHER_OFFSET_COUNT = 4093
 PACKED_COLUMN_COUNT = 512
 TASKS_PER_MATRIX = 4
 """With whole matrices as tasks, the fullest branch and the last round leave threads idle."""
+_PREFETCHED_VALUE_COUNT = 2 * BLOCK_ROW_COUNT * PANEL_WIDTH
 _HIGH_HALF = -0x10000
 
 
@@ -159,7 +161,9 @@ def _find_value_scales(passes: Any, matrix: int, scales: Any, targets: Any, star
         item = passes[index]
         for slot in range(item.starts[matrix], item.starts[matrix + 1]):
             row, factor = item.rows[slot], item.scales[slot] / (MAX_CODE - np.float32(1))
+            next_row = item.rows[min(slot + 4, len(item.rows) - 1)]
             for target in targets:
+                simd.prefetch_vector(item.values, (next_row, target - start))
                 values = simd.load_vector(item.values, (row, target - start)) * factor
                 magnitudes = simd.view_as_floats(simd.view_as_integers(values) & MAGNITUDE_BITS)
                 magnitudes = simd.select_maximum(magnitudes, simd.load_vector(scales, target))
@@ -204,6 +208,8 @@ def _pack_factor(
             for target in targets:
                 column = target - first_target
                 if has_codes:  # The codes beyond stop meet values of 0.
+                    # Four vectors share a cache line, so each prefetches for another slot.
+                    simd.prefetch_vector(item.codes, (slot + 8 + column // LANE_COUNT % 4, column))
                     first = simd.load_vector(item.codes, (min(slot, stop - 1), column))
                     second = simd.load_vector(item.codes, (min(slot + 1, stop - 1), column))
                     third = simd.load_vector(item.codes, (min(slot + 2, stop - 1), column))
@@ -225,13 +231,15 @@ def _pack_factor(
                 else:
                     packed = add_zero_code(packed)
                 position = (target // PANEL_WIDTH * word_count + word) * PANEL_WIDTH
-                simd.store_vector(words, position + target % PANEL_WIDTH, packed)
+                simd.stream_vector(words, position + target % PANEL_WIDTH, packed)
             word += 1
 
 
 @compile_function
 def _apply_adam(step: _AdamStep, gradients: Any, weights: Any, moments: Any, index: Any) -> Any:
     """Update weights[index] and moments[index]. Return the new weights."""
+    # After the store of moments, whose address has the same low bits, this load would stall.
+    values = simd.load_vector(weights, index)
     bits, one = simd.load_vector(moments, index) & step.moment_mask, np.float32(1)
     means = simd.view_as_floats(bits << 16) * step.beta1 + gradients * (one - step.beta1)
     variances = simd.view_as_floats(bits & _HIGH_HALF) * step.beta2
@@ -239,8 +247,7 @@ def _apply_adam(step: _AdamStep, gradients: Any, weights: Any, moments: Any, ind
     high = (simd.view_as_integers(variances) + 0x8000) & _HIGH_HALF
     simd.store_vector(moments, index, high | (simd.view_as_integers(means) + 0x8000) >> 16 & 0xFFFF)
     divisors = simd.compute_roots(variances) * step.root_correction + step.epsilon
-    values = simd.load_vector(weights, index) * step.weight_factor
-    values = values - means * step.step_size / divisors
+    values = values * step.weight_factor - means * step.step_size / divisors
     simd.store_vector(weights, index, values)
     return values
 
@@ -310,25 +317,33 @@ def _update_matrices(
         first = panel_count * part // TASKS_PER_MATRIX * PANEL_WIDTH
         stop = panel_count * (part + 1) // TASKS_PER_MATRIX * PANEL_WIDTH
         for start in range(first, stop, PANEL_WIDTH):
-            left, address = (
-                simd.get_address(words, start * word_count),
-                simd.get_address(offsets, start),
-            )
-            multiply_panels(
-                left, 1, PANEL_WIDTH, PANEL_WIDTH, address, right, column_count, word_count, sums
-            )
-            for row in range(PANEL_WIDTH):
-                magnitudes, row_scale = simd.broadcast_integer(0), scales[start + row]
-                for column in range(0, column_count, LANE_COUNT):
-                    ahead = matrix, start + row, column + 32 * LANE_COUNT
-                    simd.prefetch_vector(weights, ahead)
-                    simd.prefetch_vector(moments, ahead)
-                    totals = simd.convert_to_floats(simd.load_vector(sums, (row, column)))
-                    gradients = totals * simd.load_vector(scales, row_count + column) * row_scale
-                    index = matrix, start + row, column
-                    values = _apply_adam(step, gradients, weights, moments, index)
-                    magnitudes = stage_values(sums, row, column, values, magnitudes)
-                matrices.scales[matrix, start + row], _ = quantize_row(
-                    sums, row, magnitudes, codes, row
-                )
+            for block in range(start, start + PANEL_WIDTH, BLOCK_ROW_COUNT):
+                left = simd.get_address(words, start * word_count + block - start)
+                for column in range(0, column_count, PANEL_WIDTH):
+                    # The products prefetch these rows' weights and moments alternately.
+                    ahead = matrix, block, column // (2 * PANEL_WIDTH) * _PREFETCHED_VALUE_COUNT
+                    addresses = (
+                        left,
+                        right + 4 * column * word_count,
+                        simd.get_address(offsets, block),
+                        simd.get_address(sums, (0, column)),
+                        simd.get_address(moments, ahead)
+                        if column & PANEL_WIDTH
+                        else simd.get_address(weights, ahead),
+                    )
+                    multiply_block(addresses, (1, PANEL_WIDTH, column_count), word_count, sums)
+                for row in range(block, block + BLOCK_ROW_COUNT):
+                    magnitudes, row_scale = simd.broadcast_integer(0), scales[row]
+                    for column in range(0, column_count, LANE_COUNT):
+                        ahead = matrix, row, column + 32 * LANE_COUNT
+                        simd.prefetch_vector(weights, ahead)
+                        simd.prefetch_vector(moments, ahead)
+                        totals = simd.load_vector(sums, (row - block, column))
+                        factors = simd.load_vector(scales, row_count + column)
+                        gradients = simd.convert_to_floats(totals) * factors * row_scale
+                        index = matrix, row, column
+                        values = _apply_adam(step, gradients, weights, moments, index)
+                        magnitudes = stage_values(sums, 0, column, values, magnitudes)
+                    scale, _ = quantize_row(sums, 0, magnitudes, codes, row - start)
+                    matrices.scales[matrix, row] = scale
             store_panel(codes, matrices, matrix, start)
