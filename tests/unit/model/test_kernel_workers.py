@@ -35,7 +35,7 @@ def use_several_threads(request):
     torch.set_num_threads(THREAD_COUNT)
 
 
-def check_launches(launch_count, max_idle_seconds=0.0, seed=0):
+def check_launches(launch_count, is_parking=False, seed=0):
     """Each result must be complete at once, and no worker may write to it afterwards."""
     random, released = np.random.default_rng(seed), np.zeros(0)
     codes = random.integers(1, 100, (12 * TILE_ROW_COUNT, 32), np.int8)
@@ -47,8 +47,9 @@ def check_launches(launch_count, max_idle_seconds=0.0, seed=0):
             assert np.array_equal(values, codes[:row_count] * scales[:, None])
             assert not released.any()
             values[:], released = 0, values
-            if max_idle_seconds:
-                time.sleep(random.uniform(0, max_idle_seconds))
+            if is_parking:  # The next launch races with workers that are going to sleep.
+                workers.park_workers()
+                time.sleep(random.uniform(0, 1e-4))
 
 
 def list_workers():
@@ -69,14 +70,14 @@ def run_in_new_process(function):
     subprocess.run(command, env=environment, timeout=TIMEOUT_SECONDS, check=True)
 
 
-@pytest.mark.parametrize("max_idle_seconds", [0, 2e-9 * workers.WORKER_SPIN_NANOSECONDS])
-def test_concurrent_callers_get_their_results_and_their_workers_end_with_them(max_idle_seconds):
+@pytest.mark.parametrize("is_parking", [False, True])
+def test_concurrent_callers_get_their_results_and_their_workers_end_with_them(is_parking):
     earlier_workers = list_workers()
 
     def call_kernels(seed):
         for thread_count in THREAD_COUNT, 2, 1, THREAD_COUNT:
             torch.set_num_threads(thread_count)
-            check_launches(100, max_idle_seconds, seed)
+            check_launches(100, is_parking, seed)
         return list_workers() - earlier_workers
 
     with ThreadPoolExecutor(3) as executor:
@@ -154,6 +155,9 @@ def test_session_makes_tensor_operations_serial_only_while_it_computes(monkeypat
     record_counts()
 
     assert counts == [(1, THREAD_COUNT), *[(THREAD_COUNT, THREAD_COUNT)] * 2]
+    assert not workers.get_pool_state(0)[workers._IS_PARKED]
+    session.get_update()
+    assert workers.get_pool_state(0)[workers._IS_PARKED]
 
 
 def test_no_kernel_allocates_scratch_memory_for_the_serial_thread_count():

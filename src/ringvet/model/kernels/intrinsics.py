@@ -1,8 +1,9 @@
-"""Atomic operations, a clock and indirect calls for compiled code, and its compiler options.
+"""Atomic operations, system calls and indirect calls for compiled code, and its compiler options.
 
 The atomic operations take int64 arrays, and are sequentially consistent.
 """
 
+import resource
 import time
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
@@ -17,6 +18,7 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 # Without Numba's runtime, kernels cannot allocate, and threads share no reference counts.
 KERNEL_OPTIONS = {"error_model": "numpy", "fastmath": {"contract"}, "_nrt": False}
 _INT32, _INT64 = ir.IntType(32), ir.IntType(64)
+_RUSAGE_WORD_COUNT = 18
 
 
 def compile_function(function: Function) -> Function:
@@ -71,6 +73,20 @@ def read_clock(typing_context: Any) -> Any:
         builder.call(function, [_INT32(time.CLOCK_MONOTONIC), timespec])
         seconds, nanoseconds = cgutils.unpack_tuple(builder, builder.load(timespec), 2)
         return builder.add(builder.mul(seconds, _INT64(10**9)), nanoseconds)
+
+    return types.int64(), emit
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def count_preemptions(typing_context: Any) -> Any:
+    """Return the calling thread's ru_nivcsw, which is the last field of struct rusage."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        usage = cgutils.alloca_once(builder, ir.ArrayType(_INT64, _RUSAGE_WORD_COUNT))
+        function_type = ir.FunctionType(_INT32, [_INT32, usage.type])
+        function = cgutils.get_or_insert_function(builder.module, function_type, "getrusage")
+        builder.call(function, [_INT32(resource.RUSAGE_THREAD), usage])
+        return builder.extract_value(builder.load(usage), _RUSAGE_WORD_COUNT - 1)
 
     return types.int64(), emit
 

@@ -21,17 +21,21 @@ from ringvet.model.kernels.intrinsics import (
     call_address,
     compare_and_swap,
     compile_function,
+    count_preemptions,
     load_atomically,
     read_clock,
 )
 
-WORKER_SPIN_NANOSECONDS = 1_000_000
-"""An idle worker polls this long before it sleeps. It yields its core to any other thread."""
-CALLER_SPIN_NANOSECONDS = 200_000
-"""Then the caller sleeps, and the scheduler can move a preempted worker to its core."""
+SPIN_NANOSECONDS = 100_000_000
+"""A waiting thread polls this long before it sleeps, which covers a step's round trip. A virtual
+core that has slept waits for its host: on a busy one, polling for 1 ms doubled a step's time."""
+MAX_YIELDED_NANOSECONDS = 1_000_000
+"""It sleeps sooner once other threads have had its core for this long."""
+MIN_SWITCH_NANOSECONDS = 20_000
+"""A poll that takes less has not yielded the core."""
 
 # Indexes of a pool's state. Each group has its own cache line.
-_ADMISSION, _FUNCTION, _ARGUMENTS, _IS_STOPPED = range(4)
+_ADMISSION, _FUNCTION, _ARGUMENTS, _IS_PARKED, _IS_STOPPED = range(5)
 _SLEEPER_COUNT, _WORKER_SEMAPHORE, _CALLER_SEMAPHORE, _STATE_LENGTH = 16, 32, 48, 64
 # The admission word has the number of workers that have joined and not left, a flag that the
 # caller sleeps, and the number of workers that may still join.
@@ -72,8 +76,13 @@ def get_pool_state(worker_count: int) -> Any:
     return pool.state
 
 
+def park_workers() -> None:
+    """Let the calling thread's workers sleep until its next launch, instead of polling."""
+    get_pool_state(0)[_IS_PARKED] = 1
+
+
 def _stop_workers(state: Any, worker_count: int) -> None:
-    state[_IS_STOPPED] = 1
+    state[_IS_PARKED] = state[_IS_STOPPED] = 1
     for _ in range(worker_count):
         _LIBC.sem_post(ctypes.c_void_p(state[_WORKER_SEMAPHORE:].ctypes.data))
 
@@ -87,6 +96,28 @@ def _post_semaphore(state: Any, index: int) -> None:
 def _wait_for_semaphore(state: Any, index: int) -> None:
     while _sem_wait(state[index:].ctypes.data):  # A signal has interrupted it.
         pass
+
+
+@compile_function
+def _poll_admission(state: Any, is_worker: bool) -> bool:
+    """Wait until a launch has a vacancy for a worker, or has ended for the caller.
+
+    Return False if this thread should sleep instead.
+    """
+    start_time = now = read_clock()
+    switch_count, yielded_time = count_preemptions(), 0
+    while now - start_time < SPIN_NANOSECONDS and yielded_time < MAX_YIELDED_NANOSECONDS:
+        word = load_atomically(state, _ADMISSION)
+        if word >= _VACANCY if is_worker else word == 0:
+            return True
+        if load_atomically(state, _IS_PARKED):
+            break
+        _sched_yield()
+        previous_time, now = now, read_clock()
+        if now - previous_time > MIN_SWITCH_NANOSECONDS:  # The host may have taken that time.
+            previous_count, switch_count = switch_count, count_preemptions()
+            yielded_time += now - previous_time if switch_count > previous_count else 0
+    return False
 
 
 @compile_function
@@ -105,18 +136,16 @@ def run_launch(state: Any, worker_count: int, function: int, arguments: int) -> 
     Return once all these calls have returned.
     """
     if worker_count:
-        state[_FUNCTION], state[_ARGUMENTS] = function, arguments
+        state[_FUNCTION], state[_ARGUMENTS], state[_IS_PARKED] = function, arguments, 0
         add_atomically(state, _ADMISSION, worker_count * _VACANCY)
         sleeper_count = load_atomically(state, _SLEEPER_COUNT)
         add_atomically(state, _SLEEPER_COUNT, -sleeper_count)
         for _ in range(sleeper_count):
             _post_semaphore(state, _WORKER_SEMAPHORE)
     call_address(function, arguments)
-    word, deadline = _leave_launch(state, 0), read_clock() + CALLER_SPIN_NANOSECONDS
-    while word:
-        if read_clock() < deadline:
-            _sched_yield()
-        elif compare_and_swap(state, _ADMISSION, word, word + _CALLER_SLEEPS):
+    word = _leave_launch(state, 0)
+    while word and not _poll_admission(state, False):
+        if compare_and_swap(state, _ADMISSION, word, word + _CALLER_SLEEPS):
             _wait_for_semaphore(state, _CALLER_SEMAPHORE)
             add_atomically(state, _ADMISSION, -_CALLER_SLEEPS)
         word = load_atomically(state, _ADMISSION)
@@ -124,7 +153,6 @@ def run_launch(state: Any, worker_count: int, function: int, arguments: int) -> 
 
 @compile_kernel()
 def _serve_launches(state: Any) -> None:
-    deadline = read_clock() + WORKER_SPIN_NANOSECONDS
     while not load_atomically(state, _IS_STOPPED):
         word = load_atomically(state, _ADMISSION)
         if word >= _VACANCY:
@@ -132,10 +160,7 @@ def _serve_launches(state: Any) -> None:
                 call_address(state[_FUNCTION], state[_ARGUMENTS])
                 if _leave_launch(state, 1) == _CALLER_SLEEPS:
                     _post_semaphore(state, _CALLER_SEMAPHORE)
-                deadline = read_clock() + WORKER_SPIN_NANOSECONDS
-        elif read_clock() < deadline:
-            _sched_yield()
-        else:  # A launch that starts just now runs without this worker, and the next one wakes it.
+        elif not _poll_admission(state, True):
+            # A launch that starts just now runs without this worker, and the next one wakes it.
             add_atomically(state, _SLEEPER_COUNT, 1)
             _wait_for_semaphore(state, _WORKER_SEMAPHORE)
-            deadline = read_clock() + WORKER_SPIN_NANOSECONDS

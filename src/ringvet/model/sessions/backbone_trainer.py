@@ -84,6 +84,16 @@ class BackboneTrainer:
         """Return the context in which to compute a step."""
         return dedicate_threads_to_kernels() if self._kernel_backbone else nullcontext()
 
+    def compute_update(self, base: Weights) -> Tensor:
+        """Return the optimizer's update, and leave the cores to the threads that encode it."""
+        with self.assign_threads():
+            update = self.optimizer.compute_update(base)
+        if self._kernel_backbone:
+            from ringvet.model.kernels.workers import park_workers
+
+            park_workers()
+        return update
+
     def _create_kernel_backbone(self) -> "KernelBackbone":
         from ringvet.model.kernels.backbone import KernelBackbone
         from ringvet.model.kernels.updates import QuantizedAdam

@@ -116,7 +116,7 @@ class ServerSession:
         The trainer's next session overwrites the result.
         """
         with self._use_trainer() as trainer:
-            return trainer.optimizer.compute_update(self._base)
+            return trainer.compute_update(self._base)
 
     @contextmanager
     def _use_trainer(self) -> Iterator["BackboneTrainer"]:
