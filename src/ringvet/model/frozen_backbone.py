@@ -1,5 +1,6 @@
 """A backbone for a trigger search: small batches, input gradients, and new weights every turn."""
 
+from contextlib import AbstractContextManager, nullcontext
 from itertools import accumulate
 from typing import Any, NamedTuple, Self
 
@@ -13,6 +14,7 @@ from ringvet.model.codec.delta import has_compiled_kernels
 from ringvet.model.config import ModelConfig
 from ringvet.model.devices import parse_device
 from ringvet.model.layers import ResidualBlock, RoutedBackbone
+from ringvet.model.thread_team import dedicate_threads_to_kernels, get_kernel_thread_count
 from ringvet.model.weights import Weights, count_parameters
 
 WIDTH_MULTIPLE = 32
@@ -60,7 +62,8 @@ class FrozenBackbone:
         if weights is not self._weights:
             self._weights = weights
             if self._vector is None:
-                self._assign_parameters()
+                with self.dedicate_threads():
+                    self._assign_parameters()
             else:
                 copy_vector(weights, self._vector)
         return self
@@ -77,6 +80,10 @@ class FrozenBackbone:
     def __call__(self, activations: Tensor) -> Tensor:
         outputs: Tensor = self._layers(activations)
         return outputs
+
+    def dedicate_threads(self) -> AbstractContextManager[None]:
+        """Enclose a search, whose small tensor operations would each wait for every thread."""
+        return dedicate_threads_to_kernels() if self.reads_checkpoint else nullcontext()
 
     @property
     def reads_checkpoint(self) -> bool:
@@ -162,7 +169,7 @@ def _apply_perceptrons(rows: Tensor, perceptrons: _Perceptrons, branches: Any) -
 def _run_kernel(
     kernel: Any, perceptrons: _Perceptrons, grouping: _Grouping, rows: Tensor
 ) -> Tensor:
-    shape = torch.get_num_threads(), MAX_GROUP_ROW_COUNT
+    shape = get_kernel_thread_count(), MAX_GROUP_ROW_COUNT
     widths = len(perceptrons.second_bias), len(perceptrons.first_bias)
     scratch = tuple(torch.empty(*shape, width).numpy() for width in widths)  # These are aligned.
     outputs = torch.empty(rows.shape)

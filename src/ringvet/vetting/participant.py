@@ -25,7 +25,7 @@ from ringvet.model.privacy import RowNoise
 from ringvet.model.routing import RoutingHead
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
-from ringvet.model.thread_team import run_beside_team
+from ringvet.model.thread_team import dedicate_threads_to_kernels, run_beside_team
 from ringvet.model.weights import Weights, count_active_parameters
 from ringvet.protocol.document import compute_digest
 from ringvet.settings import LearningSettings
@@ -158,14 +158,15 @@ class Participant:
     def prepare_verdict(self, context: bytes, end_layers: EndLayers, attempt_id: int) -> None:
         """Do the part of a search that needs only the parent. Call it after prepare_parent."""
         if (parent := self._parent) and parent.search_key != (end_layers, attempt_id):
-            parent.objectives = [
-                precompute_parent(
-                    self._create_search(end_layers, "verify", attempt_id),
-                    parse_context(context) if parent.backbone.reads_checkpoint else None,
-                    _create_objective(parent.backbone, end_layers, path),
-                )
-                for path in self.settings.model.list_paths()
-            ]
+            with parent.backbone.dedicate_threads():
+                parent.objectives = [
+                    precompute_parent(
+                        self._create_search(end_layers, "verify", attempt_id),
+                        parse_context(context) if parent.backbone.reads_checkpoint else None,
+                        _create_objective(parent.backbone, end_layers, path),
+                    )
+                    for path in self.settings.model.list_paths()
+                ]
             parent.search_key = end_layers, attempt_id
 
     def balance_branches(self, end_layers: EndLayers) -> None:
@@ -202,12 +203,13 @@ class Participant:
         backbone = self._load_candidate(base)
         search = self._create_search(end_layers, "repair", attempt_id)
         objectives = _create_path_objectives(backbone, end_layers, self.settings.model)
-        if directions:
-            decoder = self._get_decoder(end_layers)
-            entries += select_decoded_entries(directions, decoder, search, objectives, config)
-        if not entries:
-            return labelled
-        repair = RepairBatchSource(labelled, search, objectives, entries, config)
+        decoder = self._get_decoder(end_layers) if directions else None
+        with backbone.dedicate_threads():
+            if decoder:
+                entries += select_decoded_entries(directions, decoder, search, objectives, config)
+            if not entries:
+                return labelled
+            repair = RepairBatchSource(labelled, search, objectives, entries, config)
         if not repair.is_needed:
             return labelled
         return widen_labelled_rows(repair, labelled, profile, [item.trigger for item in entries])
@@ -260,7 +262,10 @@ class Participant:
             for path, parent in zip(paths, self._parent.objectives, strict=True)
         ]
         if backbone.reads_checkpoint:  # The shared path's search is mostly serial.
-            return _select_worst_report(run_beside_team(*tasks))
+            shared, routed = tasks
+            return _select_worst_report(
+                run_beside_team(shared, dedicate_threads_to_kernels()(routed))
+            )
         return _select_worst_report(task() for task in tasks)
 
     def prepare_audit(self, reference: tuple[EndLayers, Weights] | None) -> None:
