@@ -15,11 +15,14 @@ import numpy as np
 import pytest
 import torch
 
+from ringvet.data.dataset import Dataset
 from ringvet.model import kernels
+from ringvet.model.batches import LabelledBatchSource
 from ringvet.model.config import MODEL_PRESETS
+from ringvet.model.end_layers import EndLayers
 from ringvet.model.kernels import workers
 from ringvet.model.schedule import TrainingConfig, plan_turn
-from ringvet.model.sessions import BackboneTrainer, InvalidFrameError
+from ringvet.model.sessions import BackboneTrainer, BankSession, InvalidFrameError
 from ringvet.model.sessions.frame_kernels import TILE_ROW_COUNT, dequantize_rows
 from ringvet.model.sessions.frames import FrameCodec, FrameKind
 from ringvet.model.thread_team import dedicate_threads_to_kernels, get_kernel_thread_count
@@ -158,6 +161,24 @@ def test_session_makes_tensor_operations_serial_only_while_it_computes(monkeypat
     assert not workers.get_pool_state(0)[workers._IS_PARKED]
     session.get_update()
     assert workers.get_pool_state(0)[workers._IS_PARKED]
+
+
+def test_routed_turn_has_the_same_bits_on_workers_and_on_the_openmp_team():
+    config = MODEL_PRESETS["routed"].model_copy(update={"branch_hidden_width": 64})
+    training = TrainingConfig(min_step_count=6, max_step_count=6, batch_row_count=4096)
+    plan, base = plan_turn(training, 0, None, 0), create_initial_weights(config, seed=0)
+    rows = np.random.default_rng(0).normal(size=(2, 1000, 8)).astype(np.float32)
+    source = LabelledBatchSource(Dataset(*rows), plan, torch.Generator())
+    bank = BankSession(config, EndLayers(config, [0] * 8, b""), source, plan)
+    expected, actual = (BackboneTrainer(config).start_session(base, plan) for _ in range(2))
+    frames = bank.start()
+    for frame in frames:  # The list grows until the turn is complete.
+        replies = list(expected.compute_replies(frame))
+        assert actual.handle_frame(frame) == replies
+        for reply in replies:
+            frames += bank.handle_frame(reply)
+
+    assert actual.is_complete and torch.equal(actual.get_update(), expected.get_update())
 
 
 def test_no_kernel_allocates_scratch_memory_for_the_serial_thread_count():

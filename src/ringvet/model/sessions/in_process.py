@@ -20,6 +20,6 @@ def iterate_training_steps(
     frames = deque(bank_session.start())
     while frames:
         step = server_session.completed_step_count
-        for reply in server_session.handle_frame(frames.popleft()):
+        for reply in list(server_session.compute_replies(frames.popleft())):
             frames.extend(bank_session.handle_frame(reply))
         yield from range(step, server_session.completed_step_count)

@@ -81,7 +81,7 @@ class ServerSession:
 
     def iterate_replies(self, frame: bytes) -> Iterator[bytes]:
         """Like handle_frame, but yield each reply before computing the next one."""
-        replies = self._compute_replies(frame)
+        replies = self.compute_replies(frame)
         while True:
             with self._trainer.assign_threads():  # It must not span a yield.
                 reply = next(replies, None)
@@ -89,7 +89,8 @@ class ServerSession:
                 return
             yield reply
 
-    def _compute_replies(self, frame: bytes) -> Iterator[bytes]:
+    def compute_replies(self, frame: bytes) -> Iterator[bytes]:
+        """Like iterate_replies, but on the OpenMP team, for a thread that also runs the bank."""
         decoded = self._codec.decode(frame, self._frame_kinds)
         gradients: Sequence[Tensor] = ()
         if decoded.kind is FrameKind.ACTIVATIONS:
