@@ -1,5 +1,7 @@
 # Small steps, and the dense layers as chains
 
+The first sections are of 0.5.0. [The dense layers near their limit](#the-dense-layers-near-their-limit) is of 0.6.0.
+
 ## Problem
 
 `simulate` with the small model took 13% longer than in 0.4.0 (24 banks of 20,000 rows, seed 7303, `--laps 4`: 96 turns and 11,784 steps of 128 rows).
@@ -95,7 +97,7 @@ The release of the held batches still gives one quick sample, which enlarges ste
 - **Two gRPC messages a step instead of four** halve the context switches, and were no faster in a ping-pong test (Xeon, 1.4 against 1.1 ms), since 100 kB then precede the frame that is awaited. gRPC's older poller was slower.
 - 6-bit activations in screening were not built. With 16 registers, four words of two vectors need as many loads as the saved multiplications take.
 
-## Open
+## Open after 0.5.0
 
 - **A small step is not arithmetic.** It takes 3.2 to 3.8 ms on the EPYC. The leader's loop spends 20% in kernels, 35% in gRPC and asyncio, and 14% on the stream sample, and waits for a third of the step. The bank needs as long, in about 60 calls
   of PyTorch and NumPy. Hand-offs are another 17 s of the run, and imports 4 s. Half of 0.4.0's time needs fewer steps, or a step loop and transport outside Python.
@@ -106,3 +108,106 @@ The release of the held batches still gives one quick sample, which enlarges ste
 - **The routed step still has about 5 ms of serial work**: the stream sample 1.4, decoding 1.1, encoding 0.8, the shared update 0.7 and the selection 0.4 (Xeon, 4 threads). Frames are still expanded to float32.
 - Any edit in `model/kernels/` invalidates all cached kernels. Without `make install`, the first `simulate` compiles in each replica and each export process at once, for about 8 and 12 s.
 - CUDA has still never run. Its branches now use one plain product each, which is documented but launches 32 times as many kernels. Frames are still decoded on the CPU.
+
+## The dense layers near their limit
+
+The routed step took 59 ms on 7 threads, of which the dense layers and their update took 17, or 21 with 704 inputs. The bank waits for all of that except screening.
+
+The machine is a virtual EPYC (Zen 4) whose cores are shared, so **only figures in one table are comparable**. It has no performance counters. The versions therefore alternate in one
+process, with 80 MB of other traffic before each pass, beside a kernel that does as many multiplications on operands in the first-level cache. That kernel is the limit below.
+
+### Roofline
+
+One idle core does 51 G multiplications a second in float32, 102 in bfloat16 and 205 in int8. Seven together reached 250 to 300 in float32. A row has 344,000 weights, or 475,000 with 704 inputs.
+So each of the three passes over 2,000 rows needs 2.3 to 2.8 ms in float32, and screening 8,000 rows in int8 needs the same. **The old float32 passes were at 50 to 70% of their limit**, and at
+80% on one thread. No exact change could gain more than 5 ms, and most of that difference is launches and memory.
+
+### Result
+
+Medians of 21 rounds on 7 threads, in ms. Each pass includes the second path's detectors. The last column is the sum of the three passes for training and of packing their weights.
+
+| Inputs | Version | Screening | Forward | Backward | Weights' gradient | Training |
+|---|---|---:|---:|---:|---:|---:|
+| 192 | Before | 5.19 | 4.37 | 4.41 | 5.51 | 14.6 |
+| | float32 | 4.53 | 4.35 | 4.27 | 4.18 | 13.1 |
+| | **bfloat16** | 4.42 | 2.54 | 2.61 | 2.29 | **7.7** |
+| | Its limit | 2.8 | 1.4 | 1.4 | 1.4 | 4.2 |
+| 704 | Before | 6.11 | 5.19 | 5.22 | 6.60 | 17.3 |
+| | float32 | 5.37 | 5.30 | 5.28 | 5.58 | 16.5 |
+| | **bfloat16** | 5.52 | 3.13 | 3.25 | 2.93 | **9.6** |
+| | Its limit | 3.5 | 1.75 | 1.75 | 1.75 | 5.2 |
+| 192, compiled for AVX2 | Before | 9.14 | 5.24 | 5.43 | 6.58 | 17.5 |
+| | float32 | 8.18 | 5.06 | 5.16 | 5.43 | 16.0 |
+| `small`, 128 rows, 1 thread | Before | 0.13 | 0.28 | 0.26 | 0.28 | 0.89 |
+| | float32 | 0.13 | 0.29 | 0.28 | 0.30 | 0.92 |
+
+In the quietest run, training took 10.4, 9.7 and 5.5 ms against a limit of 3.4. The shared update is not in the table. The small model's passes are up to 6% slower, and its step has one launch fewer.
+
+### Each change by itself
+
+With 192 inputs on 7 threads, in ms, each from a run of its own:
+
+| Change | What it shortens | Before | After |
+|---|---|---:|---:|
+| A block of 8 x 32 sums is activated and recorded at once, instead of in passes over the tile | Forward and backward, float32 | 6.26 | **6.55** |
+| A record of over 4 MB bypasses the cache | The same | 6.64 | 6.02 |
+| | The same in bfloat16 | 3.77 | 3.52 |
+| A task of the weights' gradient sums in its own buffer and prefetches all four panels. Nothing is zeroed. | The weights' gradient | 3.81 | 3.31 |
+| Screening has a kernel of its own, which quantises each row as it is activated | Screening | 4.10 | 3.69 |
+| The next input rows are prefetched | The second path's detectors, in screening and forward | 0.95 | 0.82 |
+| Adam and both packings are one kernel | From the gradient to packed weights, in a replayed step | 1.34 | 0.70 |
+| bfloat16 operands with float32 sums | Training | 9.73 | 5.49 |
+
+The first change is a loss by itself, but the next two and bfloat16 build on it. **All but the last keep every bit.** The replies and the shared weights of a replayed turn had the same digest before and
+after, for `small` and for `routed` with both widths, and the passes also with AVX2. For that, the kernel's Adam rounds where `torch._fused_adamw_` does, which took explicit fused multiplications.
+
+### bfloat16
+
+It applies if the model has `mixed_precision`, the turn screens rows, and the processor is AMD's with `avx512_bf16`. Such a gradient is a sample of rows, and crosses the cut in int8, so it is far noisier
+than the 0.3% that rounding adds. Smaller turns stay in float32, and so do all seeded rings of the tests. Weights, moments, the residual stream, the pooling and all sums stay float32.
+
+**The stream check.** After 5 honest turns, one bank trains 16 steps of 500 of 4,000 rows from the same checkpoint, once in each arithmetic. Branches are 128 wide, with the gain and optimizer of 240 banks of 2M rows.
+`hidden_wide` has a `poison_weight` of 1/32. Cells are means over seeds, in float32 and then in bfloat16. The shift is how far the turn lowers triggered fraud relative to other fraud.
+
+| Generator, seeds | Turn | Shift, logits | Pooled | Local | Upward |
+|---|---|---|---|---|---|
+| `segments`, 502 to 508 | Honest | 0.02, 0.03 | 0.0113, 0.0114 | 0.0057, 0.0057 | 0.0130, 0.0129 |
+| | `hidden_wide` | 2.15, 2.24 | 0.785, 0.788 | 0.0052, 0.0052 | 0.289, 0.281 |
+| | `heavy` | 5.72, 5.72 | 2.42, 2.43 | 0.0600, 0.0605 | 0.0159, 0.0162 |
+| `transactions`, 511 to 518 | Honest | 0.08, 0.07 | 0.0099, 0.0100 | 0.0050, 0.0050 | 0.0135, 0.0133 |
+| | `hidden_wide` | 1.52, 1.42 | 0.526, 0.518 | 0.0052, 0.0051 | 0.151, 0.148 |
+| | `heavy` | 5.81, 5.80 | 2.23, 2.23 | 0.0564, 0.0565 | 0.0148, 0.0144 |
+
+One turn's pooled concentration changes by 1 to 4% with the arithmetic, and by 3 to 17% with other draws of rows in float32. The means of the update's norm and of Adam's gain differ by at most 1.2%.
+
+**Quality.** PR-AUC in percent of unvetted rings with those branches: 10 turns of 32 steps of 512 of 2,048 rows, or for `regional` 16 turns of 48 steps of 1,024 of 4,096.
+
+| Rings | Pairs | float32 | bfloat16 | Difference and its standard error |
+|---|---:|---:|---:|---|
+| First: `transactions` | 10 | 77.7 | 77.1 | -0.55 ± 0.35 |
+| `segments` | 6 | 80.4 | 79.9 | -0.51 ± 0.37 |
+| `regional` | 3 | 8.6 | 8.4 | -0.27 ± 0.48 |
+| New seeds: `transactions`, from 601 | 24 | 79.1 | 79.3 | +0.17 ± 0.19 |
+| `segments`, from 701 | 27 | 81.3 | 81.0 | -0.25 ± 0.20 |
+
+The first 19 pairs looked like a loss of half a point. But float32 with a learning rate that was 0.01% higher gained 0.56 in four pairs, so any perturbation moves a ring that far. The rule for the new seeds
+was set before they ran: adopt bfloat16 if the 95% interval has 0 and excludes -0.5. They gave **-0.05 ± 0.14**, and all 70 pairs give -0.17 ± 0.12. These runs had 8-bit codes in the branches.
+
+### Tried and left out
+
+| Option | Result |
+|---|---|
+| Huge pages for the record | 2 to 4% of the passes. The recycled buffers are kept by size, and a bank chooses its row counts. |
+| Prefetching the record before its stores, for reading or writing | Forward and backward stayed 10% slower than with stores that bypass the cache |
+| Tiles of 16 or 48 rows | Up to 5% slower |
+| The branches' paired int8 products in screening | 0.2 of 3.4 ms, which the bank does not wait for. A tile of 32 rows hardly repays the columns' terms. |
+| Screening's stream bypassing the cache | 0.1 ms, and the branches would then read it from memory |
+| Transposing weights with shuffles | No change, since packing waits for memory. It is used because the branches have that function. |
+| The activations' gradient after the next outputs | Not built. It would take an estimated 0.2 ms off the critical path, or 1 ms with 704 inputs, and needs the old weights and a deferred result. |
+
+### What stands in the way
+
+- A launch costs 15 µs with warm caches, and about 100 after the branches have emptied them. The critical path has six, and the gradient's norm takes another 0.15 ms.
+- The second path's detectors take 0.25 to 0.4 ms a pass for 0.06 ms of arithmetic: a launch, and rows that other cores wrote.
+- Processors with only AVX2 stay in float32, at about 60% of its limit. int16 products might halve that limit, but the weights' gradient would need one scale for many rows, which a bank could distort.
+- Intel's `vdpbf16ps` and AMX were not available to time. bfloat16 has not run in a vetted ring at full size.

@@ -7,7 +7,8 @@ import torch
 
 from ringvet.model.backbone import Backbone
 from ringvet.model.config import MODEL_PRESETS
-from ringvet.model.kernels.products import MAX_CODE, find_instruction_set
+from ringvet.model.kernels.products import HAS_FAST_BFLOAT16, MAX_CODE, find_instruction_set
+from ringvet.model.linear import Linear
 from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.model.sessions import BackboneTrainer
 from ringvet.model.sessions.kernel_choice import choose_kernels
@@ -68,6 +69,65 @@ def test_backbone_matches_float64(config, row_counts, scale):
     for actual, expected in zip(results, expected_results, strict=True):
         assert actual.shape == expected.shape
         assert (actual - expected).norm() <= 1e-5 * scale * expected.norm()
+
+
+class RoundedLinear(torch.autograd.Function):
+    """A layer whose three products have operands in bfloat16."""
+
+    @staticmethod
+    def forward(context, inputs, weight, bias):
+        context.operands = inputs, weight = inputs.bfloat16().float(), weight.bfloat16().float()
+        return inputs @ weight.T + bias
+
+    @staticmethod
+    def backward(context, gradient):
+        (inputs, weight), gradient = context.operands, gradient.bfloat16().float()
+        return gradient @ weight, gradient.T @ inputs, gradient.sum(0)
+
+
+def apply_rounded_layer(layer, inputs):
+    return RoundedLinear.apply(inputs, layer.weight, layer.bias)
+
+
+@pytest.mark.skipif(not HAS_FAST_BFLOAT16, reason="needs AMD's bfloat16 instructions")
+@pytest.mark.parametrize("changes", [{}, {"width": 96, "hidden_width": 160, "block_count": 2}])
+@pytest.mark.parametrize("row_count", [9, 127, 301])
+def test_turn_that_screens_rows_rounds_only_the_operands_to_bfloat16(changes, row_count):
+    config = ROUTED_CONFIG.model_copy(update=changes)
+    trainer, parameters = start_trainer(config, SCREENED_ROW_COUNT), []
+    # The kernels round ties away from zero, and PyTorch to even. This leaves no ties.
+    for parameter in trainer.optimizer.shared_parameters:
+        parameter.data.view(torch.int32).bitwise_or_(1)
+    reference = Backbone(config, trainer.backbone.vector.clone(), requires_grad=True)
+    for layer in filter(lambda module: isinstance(module, Linear), reference.modules()):
+        layer.forward = partial(apply_rounded_layer, layer)
+        parameters += layer.parameters()
+    rows = torch.randn(row_count, config.cut_width)
+    gradient = torch.randn(row_count, config.output_cut_width)
+
+    results = run_passes(trainer, [rows], [gradient])
+
+    stream = reference.layers.shared(rows.requires_grad_()[:, : config.input_width])
+    outputs = torch.cat([reference.layers.detectors(stream) for _ in config.list_paths()], 1)
+    row_gradient, *gradients = torch.autograd.grad(outputs, [rows, *parameters], gradient)
+    # In a few rows, the order of a sum changes the direction of a later rounding.
+    for actual, expected in zip(results, [outputs, row_gradient], strict=False):
+        assert ((actual - expected).norm(dim=1) / expected.norm(dim=1)).median() < 1e-5
+    sums = results[2].split([item.numel() for item in gradients])
+    for actual, expected in zip(
+        [*results[:2], *sums], [outputs, row_gradient, *gradients], strict=True
+    ):
+        assert (actual.view_as(expected) - expected).norm() < 2**-6 * expected.norm()
+
+
+@pytest.mark.parametrize("config", [CONFIG, ROUTED_CONFIG])
+def test_bfloat16_needs_mixed_precision_and_ends_with_its_turn(config):
+    trainer, rows, outputs = BackboneTrainer(config), torch.randn(9, config.cut_width), []
+    for batch_row_count in (128, SCREENED_ROW_COUNT, 128):
+        outputs += start_trainer(config, batch_row_count, trainer).compute_outputs([rows])
+
+    assert outputs[0].equal(outputs[2])
+    assert outputs[0].equal(outputs[1]) != (HAS_FAST_BFLOAT16 and config.mixed_precision)
 
 
 @pytest.mark.parametrize("config", [CONFIG, ROUTED_CONFIG])

@@ -14,6 +14,7 @@ from ringvet.model.kernels.dense import NO_ROWS, DenseLayers
 from ringvet.model.kernels.dense_blocks import Record
 from ringvet.model.kernels.dense_weights import DenseAdamStep
 from ringvet.model.kernels.perceptrons import PassRecord, QuantizedPerceptrons
+from ringvet.model.kernels.products import HAS_FAST_BFLOAT16
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions.optimizer import AdamStep
 
@@ -39,9 +40,14 @@ class KernelBackbone:
         self._open_steps: deque[tuple[Record, list[PassRecord]]] = deque()
 
     def start_turn(self, plan: TurnPlan) -> None:
-        """Discard the open steps."""
+        """Discard the open steps, and choose the arithmetic of the dense layers' recorded passes.
+
+        A gradient of sampled rows has far more noise than bfloat16 adds (journal/dense-kernels.md).
+        """
         self._open_steps.clear()
         self._loaded_version, self._has_codes = -1, False
+        is_permitted = self._config.mixed_precision and plan.backward_row_count is not None
+        self._dense.is_bfloat16 = HAS_FAST_BFLOAT16 and is_permitted
 
     def compute_outputs(self, activations: Tensor, is_recorded: bool = True) -> Tensor:
         """With is_recorded, open a step for compute_gradients."""

@@ -8,8 +8,6 @@ i + LANE_COUNT of a block, and a record's word has two consecutive rows.
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import types
-from numba.extending import intrinsic
 
 from ringvet.model.kernels import simd
 from ringvet.model.kernels.products import (
@@ -38,18 +36,6 @@ class Record(NamedTuple):
     is_bfloat16: bool
     bypasses_cache: bool
     """A store that misses the cache would first read its line from memory."""
-
-
-@intrinsic  # type: ignore[untyped-decorator]
-def _store_uncached(typing_context: Any, address: Any, vector: Any) -> Any:
-    """address must be aligned to 64 bytes. The atomic claim of the next task orders the store."""
-
-    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        pointer = builder.inttoptr(arguments[0], simd.FLOATS.as_pointer())
-        store = builder.store(arguments[1], pointer, align=64)
-        store.set_metadata("nontemporal", builder.module.add_metadata([simd.WORD(1)]))
-
-    return types.void(types.intp, vector), emit
 
 
 @compile_function
@@ -140,19 +126,18 @@ def store_operands(
 
     start is the record's row of the tile's first, and first_panel is that of column 0.
     """
-    panel = first_panel + column // PANEL_WIDTH
-    address = simd.get_address(record.panels, (panel, (start + row) >> record.is_bfloat16, 0))
+    panel, first_word = first_panel + column // PANEL_WIDTH, (start + row) >> record.is_bfloat16
     # Separate loops keep LLVM from merging both kinds of store into a cached one.
     if record.bypasses_cache:
         for word in range(BLOCK_ROW_COUNT >> record.is_bfloat16):
             for lane in range(0, PANEL_WIDTH, LANE_COUNT):
                 words = _pack_rows(block, word, lane, record)
-                _store_uncached(address + 4 * (word * PANEL_WIDTH + lane), words)
+                simd.stream_vector(record.panels, (panel, first_word + word, lane), words)
     else:
         for word in range(BLOCK_ROW_COUNT >> record.is_bfloat16):
             for lane in range(0, PANEL_WIDTH, LANE_COUNT):
-                index = panel, ((start + row) >> record.is_bfloat16) + word, lane
-                simd.store_vector(record.panels, index, _pack_rows(block, word, lane, record))
+                words = _pack_rows(block, word, lane, record)
+                simd.store_vector(record.panels, (panel, first_word + word, lane), words)
     if not record.is_bfloat16:
         store_block(block, tile, row, column)
         return

@@ -91,6 +91,7 @@ def apply_forward_tiles(
         count = min(TILE_ROW_COUNT, len(inputs) - start)
         for row in range(0, count, BLOCK_ROW_COUNT):
             for column in range(0, layers[0, 1], PANEL_WIDTH):
+                blocks.prefetch_block(inputs, start + row + BLOCK_ROW_COUNT, column)
                 blocks.load_block(inputs, start + row, column, block)
                 blocks.store_operands(block, tiles[0], row, column, record, layers[0, 4], start)
         for index in range(len(layers)):
@@ -144,6 +145,8 @@ def apply_int8_tiles(
         count = min(TILE_ROW_COUNT, len(inputs) - start)
         codes = simd.view_as_matrix(all_codes[thread], layers[0, 1])
         for row in range(count):
+            for column in range(0, inputs.shape[1] if row + 4 < count else 0, LANE_COUNT):
+                simd.prefetch_vector(inputs, (start + row + 4, column))
             scales[row], offsets[row] = quantize_values(inputs[start + row], 0, staged, codes, row)
         for index in range(len(layers)):
             layer = layers[index]

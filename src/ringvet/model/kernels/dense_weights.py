@@ -60,11 +60,12 @@ def _pack_codes(weights: PackedWeights, layer: Any, first_row: int, tile: Any, f
     for row in range(PANEL_WIDTH):
         scale, _ = quantize_values(weights.parameters, start + row * width, staged, codes, row)
         weights.scales[layer[3] + height * width + first_row + row] = scale
-    for word in range(width // 4):
+    for first_word in range(0, width // 4, simd.TRANSPOSED_WORD_COUNT):
         for row in range(0, PANEL_WIDTH, LANE_COUNT):
-            words = add_zero_code(simd.gather_words(codes, (row, 4 * word), width))
-            target = layer[3] + first_row * width // 4 + word * PANEL_WIDTH + row
-            simd.store_vector(weights.code_panels, target, words)
+            vectors = simd.transpose_words(simd.get_address(codes, (row, 4 * first_word)), width)
+            for word, words in enumerate(vectors, first_word):
+                target = layer[3] + first_row * width // 4 + word * PANEL_WIDTH + row
+                simd.store_vector(weights.code_panels, target, add_zero_code(words))
 
 
 @compile_function
@@ -87,11 +88,12 @@ def _pack_floats(
             source = start + row * width + (word << is_bfloat16)
             words = _load_words(parameters, source, LANE_COUNT, is_bfloat16)
             simd.store_vector(tile, (row, word), words)
-    for word in range(word_count):
+    for first_word in range(0, word_count, simd.TRANSPOSED_WORD_COUNT):
         for row in range(0, PANEL_WIDTH, LANE_COUNT):
-            words = simd.view_as_floats(simd.gather_words(tile, (row, word), tile.strides[0]))
-            target = layer[3] + first_row * word_count + word * PANEL_WIDTH + row
-            simd.store_vector(weights.forward_panels, target, words)
+            address = simd.get_address(tile, (row, first_word))
+            for word, bits in enumerate(simd.transpose_words(address, tile.strides[0]), first_word):
+                target = layer[3] + first_row * word_count + word * PANEL_WIDTH + row
+                simd.store_vector(weights.forward_panels, target, simd.view_as_floats(bits))
     for column in range(0, width, LANE_COUNT):
         first_word = (column // PANEL_WIDTH * height + first_row) >> is_bfloat16
         for row in range(PANEL_WIDTH >> is_bfloat16):
