@@ -23,6 +23,6 @@ Keeping a withdrawn file's keys was rejected: a file that is withdrawn for its `
 | Time with a zone | 0.31, 2.1 | 1.3, 18 | 0.13, 1.0 |
 | Integer and time | 0.26, 1.4 | 2.1, 39 | 0.07, 0.5 |
 
-Each id is also hashed once more, for the digest. A deleted id takes a few more keys, or about 40 if it is an integer that the store lacks. Schema version 5 pays none of this, except for decimal ids.
+A [compiled search](id-spellings-slowed-imports.md) later cut the middle column. Each id is also hashed once more, for the digest. A deleted id takes a few more keys, or about 40 if it is an integer that the store lacks. Schema version 5 pays none of this, except for decimal ids.
 
 **Limits.** A batch that 0.5.0 imported has no `canonical_digest`. Rare aliases are left out above 200,000 for one part of a list.

@@ -24,11 +24,14 @@ def load_id_key(kit_directory: Path) -> bytes:
     return blake3(load_end_layer_seed(kit_directory), derive_key_context="ringvet ids v1").digest()
 
 
+def prefix_length(part: pl.Expr) -> pl.Expr:
+    """Return the text that one part of an id adds to the hashed message."""
+    return pl.format("{}:{}", part.str.len_bytes(), part)
+
+
 def hash_ids(ids: pl.DataFrame, id_key: bytes) -> NDArray[np.uint64]:
     """Return the key of each row of ids, which has one column of text for each part of an id."""
-    parts = (
-        pl.format("{}:{}", part.str.len_bytes(), part) for part in map(pl.nth, range(ids.width))
-    )
+    parts = (prefix_length(pl.nth(index)) for index in range(ids.width))
     texts = ids.select(pl.concat_str(parts).cast(pl.Binary)).to_series()
     return np.frombuffer(b"".join([blake3(text, key=id_key).digest(8) for text in texts]), "<u8")
 

@@ -1,8 +1,9 @@
 """Gives each id of a file its key, which is the stored one if the id had another spelling."""
 
 from collections.abc import Callable, Iterator, Sequence
-from functools import partial
-from itertools import product
+from functools import cached_property, partial
+from itertools import compress, product
+from typing import TYPE_CHECKING
 
 import numpy as np
 import polars as pl
@@ -14,11 +15,17 @@ from ringvet.data.errors import quote_text
 from ringvet.data.id_spellings import Spelling, classify_ids, list_equal_spellings, list_spellings
 from ringvet.data.parsing.ids import canonicalize_ids, strip_ids
 
+if TYPE_CHECKING:
+    from ringvet.bank.rows.id_search import IdSearch
+
 # Hashes of ambiguous spellings for each call and kind of id. One that matches any sampled id is
 # tried on all, as each unambiguous one is.
 _MAX_COMMON_PROBE_COUNT, _MAX_RARE_PROBE_COUNT = 200_000, 30_000
 _DELETION_PROBE_FACTOR = 50
 _CHUNK_PROBE_COUNT = 500_000
+_MAX_DIRECT_PROBE_COUNT = 400_000
+"""More hashes take longer than loading IdSearch."""
+_SEARCH_ROW_COUNT = 20_000
 _MAX_RARE_ALIAS_COUNT = 200_000
 """For each call and kind of id. The store keeps these keys for ever."""
 _MAX_COMBINATION_COUNT = 64
@@ -168,12 +175,36 @@ class IdResolver:
                     self._matched_spellings.update(sample)
                     skipped = set(ambiguous) - self._matched_spellings
                     spellings = [item for item in spellings if item not in skipped]
+                if len(group) * len(spellings) > _MAX_DIRECT_PROBE_COUNT:
+                    spellings = self._select_stored_spellings(ids, canonical, group, spellings)
                 chunk_count = 1 + len(group) * len(spellings) // _CHUNK_PROBE_COUNT
                 for chunk in np.array_split(group, chunk_count):
                     found = self._match_spellings(ids, canonical, chunk, spellings)
                     self._matched_spellings.update(found)
                     matches += found.values()
         return matches
+
+    @cached_property
+    def _search(self) -> "IdSearch":
+        from ringvet.bank.rows.id_search import IdSearch
+
+        return IdSearch(self._id_key, self._known_keys)
+
+    def _select_stored_spellings(
+        self,
+        ids: pl.DataFrame,
+        canonical: pl.DataFrame,
+        indexes: NDArray[np.intp],
+        spellings: Sequence[_IdSpelling],
+    ) -> list[_IdSpelling]:
+        """Leave out the spellings in which the store has none of the ids at indexes."""
+        is_stored = np.zeros(len(spellings), np.bool_)
+        for chunk in np.array_split(indexes, 1 + len(indexes) // _SEARCH_ROW_COUNT):
+            texts = _spell_parts(ids, canonical, chunk, spellings)
+            text_indexes = {key: index for index, key in enumerate(texts)}
+            combinations = [[text_indexes[key] for key in enumerate(item)] for item in spellings]
+            is_stored |= self._search.mask_combinations([*texts.values()], np.array(combinations))
+        return list(compress(spellings, is_stored))
 
     def _match_spellings(
         self,
@@ -214,20 +245,35 @@ class IdResolver:
         """
         if not (spellings and len(indexes)):
             return np.empty(0, np.uint64), np.empty(0, np.intp), ids.clear()
-        own_ids, texts = self._spell_new_ids(ids[indexes], canonical[indexes]), []
-        for column_index, (written, text) in enumerate(zip(ids, canonical, strict=True)):
-            distinct = list(dict.fromkeys(item[column_index] for item in spellings))
-            source = _create_source(written, text, indexes)
-            frame = source.select(item.expression.alias(str(i)) for i, item in enumerate(distinct))
-            columns = dict(zip(distinct, frame, strict=True))
-            texts.append(pl.concat(columns[item[column_index]] for item in spellings))
-        candidates = pl.DataFrame(dict(zip(ids.columns, texts, strict=True)))
+        own_ids = self._spell_new_ids(ids[indexes], canonical[indexes])
+        texts = _spell_parts(ids, canonical, indexes, spellings)
+        candidates = pl.DataFrame(
+            {
+                name: pl.concat(texts[index, item[index]] for item in spellings)
+                for index, name in enumerate(ids.columns)
+            }
+        )
         is_other = candidates != pl.concat([own_ids] * len(spellings))
         is_other = is_other.select(
             pl.any_horizontal(pl.all()) & pl.all_horizontal(pl.all().is_not_null())
         )
         offsets = is_other.to_series().arg_true().to_numpy()
         return hash_ids(candidates[offsets], self._id_key), offsets, candidates
+
+
+def _spell_parts(
+    ids: pl.DataFrame,
+    canonical: pl.DataFrame,
+    indexes: NDArray[np.intp],
+    spellings: Sequence[_IdSpelling],
+) -> dict[tuple[int, Spelling], pl.Series]:
+    """Return the texts of the rows at indexes, by the index of a column and its spelling."""
+    texts: dict[tuple[int, Spelling], pl.Series] = {}
+    for column_index, (written, text) in enumerate(zip(ids, canonical, strict=True)):
+        keys = list(dict.fromkeys((column_index, item[column_index]) for item in spellings))
+        source = _create_source(written, text, indexes)
+        texts.update(zip(keys, _apply_spellings(source, [item for _, item in keys]), strict=True))
+    return texts
 
 
 def _is_ambiguous(spelling: _IdSpelling) -> bool:
@@ -262,12 +308,16 @@ def _create_source(
     return pl.DataFrame({"written": written[indexes], "canonical": canonical[indexes]})
 
 
+def _apply_spellings(source: pl.DataFrame, spellings: Sequence[Spelling]) -> list[pl.Series]:
+    """Only a lazy query evaluates the regular expressions that spellings share once."""
+    expressions = (item.expression.alias(str(index)) for index, item in enumerate(spellings))
+    return source.lazy().select(expressions).collect().get_columns()
+
+
 def _drop_repeated_spellings(spellings: Sequence[Spelling], source: pl.DataFrame) -> list[Spelling]:
     """Drop each common spelling that adds no text, since each multiplies the combinations."""
     common = [item for item in spellings if item.is_common]
-    texts = source.select(
-        item.expression.alias(str(i)) for i, item in enumerate(common)
-    ).get_columns()
+    texts = _apply_spellings(source, common)
     distinct = [
         item
         for index, item in enumerate(common)
