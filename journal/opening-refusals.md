@@ -12,7 +12,7 @@ The moments of the first 9 to 13 turns were recorded in 32 in-process rings of 4
 | Refuse nothing until the opening ends | Not built. The stream check refused 78 poisoned turns of these rings, most of them in the opening. |
 | An absolute floor under the net row gradient | Colluders choose the direction. At 64 steps, honest turns reach 0.1 in their worst one, and refused poison starts at 0.05. |
 | Whiten by the turn's own rows, along the pooled direction only | At 64 steps, refused poison starts at 0.01 and honest turns can reach 0.03. |
-| The largest eigenvalue of the net gradient, whitened by the turn's own rows with a ridge of 1 | Times the square root of the step count, honest turns reach 0.31 and refused poison starts at 0.33. Chosen, with a threshold of 0.32. |
+| The largest eigenvalue of the net gradient, whitened by the turn's own rows with a ridge of 1 | Times the square root of the optimizer steps, honest turns reach 0.31 and refused poison starts at 0.33. Chosen, with a threshold of 0.32. |
 
 The honest value is the noise of single rows, which is why it falls with the step count. The poison closest to the threshold is on `narrow`; elsewhere it starts at 0.5.
 

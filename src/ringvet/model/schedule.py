@@ -134,6 +134,11 @@ class TurnPlan(EvolvingDocument):
     """The bank draws the rows of its later batches more often. None means that all are equal."""
 
     @property
+    def update_count(self) -> int:
+        """Optimizer steps. step_count counts each micro-batch."""
+        return math.ceil(self.step_count / self.micro_batch_count)
+
+    @property
     def max_in_flight_count(self) -> int:
         """Steps that the bank may have started and not finished.
 

@@ -97,7 +97,7 @@ class StreamTracker:
 
         def measure_sample() -> tuple[StreamMeasurement, StreamSummary, bytes, Tensor]:
             moments = sample.compute_moments()
-            measurement, summary = stream_state.measure_turn(bank, moments, plan.step_count)
+            measurement, summary = stream_state.measure_turn(bank, moments, plan.update_count)
             return measurement, summary, summary.to_bytes(), moments.uniform
 
         try:

@@ -1,7 +1,5 @@
 """The two ways in which heavy poison is refused, and not only scaled down."""
 
-import math
-
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.weights import Weights
 from ringvet.protocol.records import StreamMeasurement
@@ -40,11 +38,10 @@ def compute_refusal_score(
         item / config.concentration_ratio for item in stream.limits[:2]
     )
     rate = plan.backbone_learning_rate * model.learning_rate_scale / model.adam_epsilon
-    step_count = math.ceil(plan.step_count / plan.micro_batch_count)
     threshold = max(
         config.concentration_refusal_ratio * pooled_typical,
         context.concentration_limit,
-        MIN_REFUSED_MOVEMENT / (rate * step_count),
+        MIN_REFUSED_MOVEMENT / (rate * plan.update_count),
     )
     return min(
         stream.net_concentration / threshold,

@@ -47,8 +47,8 @@ MIN_REFERENCE_TURN_COUNT = 4
 MIN_PROVISIONAL_FACTOR = 0.25
 """Colluders may have set a provisional limit, so it scales no update down further."""
 MAX_HONEST_OWN_CONCENTRATION = 0.32
-"""Divided by the square root of the step count, since it is sampling noise. Colluders may have set
-a provisional reference, so no turn within this is refused. See journal/opening-refusals.md."""
+"""Divided by the square root of TurnPlan.update_count, since it is sampling noise. Colluders may
+have set a provisional reference, so no turn below it is refused (journal/opening-refusals.md)."""
 MIN_RECURRING_LIMIT_RATIO = 0.3
 """Of the pooled limit. Weaker directions are not tracked, so a lower limit stops no attacker."""
 
@@ -127,7 +127,7 @@ class StreamState:
             _ = self.limits, self.suspect_directions, self._tracked_directions
 
     def measure_turn(
-        self, bank: str, moments: StreamMoments, step_count: int = TURN_STEP_COUNT
+        self, bank: str, moments: StreamMoments, update_count: int = TURN_STEP_COUNT
     ) -> tuple[StreamMeasurement, StreamSummary]:
         """Return what the ledger records of a turn, and what replicas store of it."""
         if not all(moment.abs().max() < MAX_MOMENT for moment in vars(moments).values()):
@@ -151,7 +151,7 @@ class StreamState:
             self.is_provisional
             and net_concentration >= self.config.concentration_refusal_ratio * pooled_typical
             and measure_own_concentration(moments, FIRST_TURNS_RIDGE)
-            < MAX_HONEST_OWN_CONCENTRATION / math.sqrt(step_count)
+            < MAX_HONEST_OWN_CONCENTRATION / math.sqrt(update_count)
         ):
             net_concentration = net_row_gradient = 0.0
         measurement = StreamMeasurement.model_validate(
