@@ -286,21 +286,6 @@ def prefetch_vector(typing_context: Any, array: Any, index: Any) -> Any:
 
 
 @intrinsic  # type: ignore[untyped-decorator]
-def gather_words(typing_context: Any, array: Any, index: Any, stride: Any) -> Any:
-    """Return the int32 at array[index] and those that follow at intervals of stride bytes."""
-
-    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        pointer, vector = _emit_pointer(context, builder, signature, arguments), WORDS(None)
-        for lane in range(LANE_COUNT):  # Gather instructions are slower on most processors.
-            word = builder.load(builder.bitcast(pointer, WORD.as_pointer()), align=1)
-            vector = builder.insert_element(vector, word, WORD(lane))
-            pointer = cgutils.pointer_add(builder, pointer, arguments[2])
-        return vector
-
-    return INTEGER_VECTOR(array, index, types.intp), emit
-
-
-@intrinsic  # type: ignore[untyped-decorator]
 def view_as_matrix(typing_context: Any, array: Any, width: Any) -> Any:
     """Return the whole rows of width values in a flat array. reshape needs Numba's runtime."""
     matrix_type = array.copy(ndim=2)
