@@ -140,6 +140,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [The leader's step in compiled kernels](int8-kernels.md)
 - [Small steps, and the dense layers as chains](dense-kernels.md)
 - [The branches' kernels, and a third fewer multiplications](branch-kernels.md)
+- [Stragglers in the leader's step](stragglers.md)
 - [The hand-off at 60M parameters](hand-off.md)
 - [A hand-off of half a second](hand-off-speed.md)
 - [The hand-off in a large ring](ring-size.md)
