@@ -110,7 +110,7 @@ With 8 threads and 5% of emulated steal, a step of 56.3 ms became 64.3. The goal
 
 So even perfect repetition would only just meet the goal. With bursts of 10 ms the last row is 8.1 of 12.4 ms.
 
-- Polling workers leave no core idle, so the scheduler does not move a preempted one. The pool that polled for 1 ms was slowed by only 2 to 8% under preemption, but from a slower step. Moving the worker with `sched_setaffinity` was not tried.
+- Polling workers leave no core idle, so the scheduler does not move a preempted one. With 8 threads, the pool that polled for 1 ms was slowed by only 2 to 8% under preemption, but from a slower step. Moving the worker with `sched_setaffinity` was not tried.
 - The caller's core and the spare one still sleep between frames. The kernel's `idle=poll` would keep them awake, and was not tried.
 - A leader now uses its threads' full CPU time throughout a turn, also while it waits for the bank for up to 100 ms.
 - The goal for a ring, a mean of 60 ms and a p99 of 120, was not measured on separate machines here.
