@@ -18,4 +18,4 @@
 **Tests.** `test_restarted_leader_loads_its_vetting_evidence_while_no_archive_answers` and `test_leader_loads_its_vetting_evidence_although_a_segment_is_lost`.
 
 **Cost.** The snapshot grows by the evidence of one window. 0.5.0 ignores those rows, and the first start from its snapshot still reads the entries.
-After a flag beside a lost segment, vetting has less evidence, or none as in a ring's first lap, until new turns replace it.
+After a flag beside a lost segment, vetting lacks its evidence. At first that [switched the limits off](lost-segment-switches-limits-off.md).

@@ -2,22 +2,14 @@
 
 import pytest
 
-from ringvet.consortium.authority import Authority
-from ringvet.protocol.replica_set import ReplicaSet
 from ringvet.replica.recovery.operations import request_recovery
 from tests.support.ledger_cluster import run_in_event_loop, run_ledger_cluster
-from tests.support.recovery_order import force_recovery, replace_replicas, restore_entries
-
-
-def sign_replica_set(cluster, voter_names):
-    unsigned = ReplicaSet(
-        revision=1,
-        cluster_revision=1,
-        voter_names=tuple(voter_names),
-        removed_names=sorted(set(cluster.names) - set(voter_names)),
-        certificates=tuple(cluster.credentials[name].certificate_pem for name in voter_names),
-    )
-    return Authority.load(cluster.kits.authority_directory).sign_replica_set(unsigned)
+from tests.support.recovery_order import (
+    force_recovery,
+    replace_replicas,
+    restore_entries,
+    sign_replica_set,
+)
 
 
 @pytest.mark.parametrize("is_recovery_requested", [False, True])

@@ -4,11 +4,13 @@ import time
 from contextlib import closing
 from types import SimpleNamespace
 
+from ringvet.consortium.authority import Authority
 from ringvet.ledger.entry_log import (
     connect_database,
     get_incomplete_marker_path,
     insert_entries,
 )
+from ringvet.protocol.replica_set import ReplicaSet
 from ringvet.replica.recovery import ledger as replica_ledger
 from ringvet.replica.recovery.layout import StateLayout
 from ringvet.replica.recovery.operations import discard_replica_state, request_recovery
@@ -56,3 +58,14 @@ async def recover_from_an_earlier_backup(cluster, monkeypatch, clock_error_secon
     await force_recovery(cluster, "b", "a")
     await cluster.append("b", 2)
     await cluster.check_entries("bc")
+
+
+def sign_replica_set(cluster, voter_names):
+    unsigned = ReplicaSet(
+        revision=1,
+        cluster_revision=1,
+        voter_names=tuple(voter_names),
+        removed_names=sorted(set(cluster.names) - set(voter_names)),
+        certificates=tuple(cluster.credentials[name].certificate_pem for name in voter_names),
+    )
+    return Authority.load(cluster.kits.authority_directory).sign_replica_set(unsigned)

@@ -4,7 +4,7 @@ import asyncio
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import replace
-from itertools import islice
+from itertools import filterfalse, islice
 from typing import Literal, NamedTuple
 
 from pydantic import Field
@@ -116,7 +116,7 @@ class EvidenceLog:
         self.stored_updates = Tables[VettedUpdate]()
         """The values of _updates by entry index, so that a restart needs no archived entry."""
         self._lost_decisions: set[Decision] = set()
-        """Those of _updates whose entries are lost from every archive."""
+        """Those whose entries are lost from every archive. Older ones replace them in _updates."""
         self._updates: dict[Decision, VettedUpdate | None] = {}
         """A cache of the last _length decisions, oldest first, or empty."""
         self._length = HISTORY_LENGTH
@@ -186,7 +186,6 @@ class EvidenceLog:
 
     def _delete_stored_update(self, decision: Decision) -> None:
         self.stored_updates.write_row(UPDATE_TABLE, decision.entry_index, None)
-        self._lost_decisions.discard(decision)
 
     def _append_decision(self, decision: Decision) -> None:
         self.decisions.write_row(DECISION_TABLE, self.head.decision_count, decision)
@@ -199,8 +198,9 @@ class EvidenceLog:
 
     def _get_recent_updates(self) -> dict[Decision, VettedUpdate | None]:
         if not self._updates:
-            recent = [item for _, item in islice(self._iterate_decisions(), self._length)]
-            self._updates = dict.fromkeys(reversed(recent))
+            decisions = (item for _, item in self._iterate_decisions())
+            available = filterfalse(self._lost_decisions.__contains__, decisions)
+            self._updates = dict.fromkeys(reversed([*islice(available, self._length)]))
         return self._updates
 
     def plan_rewind(self, tip_id: int) -> Rewind:
@@ -226,6 +226,7 @@ class EvidenceLog:
 
     def _rewind_decisions(self, rewind: Rewind) -> None:
         self._get_recent_updates()  # _rebuild_cache deletes the rows of those that it drops.
+        self._lost_decisions.clear()  # The segment may have been refilled.
         self.head.decision_count = rewind.decision_count
         for decision in rewind.kept_decisions:
             self._append_decision(decision)
@@ -237,11 +238,8 @@ class EvidenceLog:
         for decision in cached.keys() - self._updates.keys():
             self._delete_stored_update(decision)
 
-    def _list_available_decisions(self) -> list[Decision]:
-        return [item for item in self._get_recent_updates() if item not in self._lost_decisions]
-
     def _list_unloaded_decisions(self) -> list[Decision]:
-        return [item for item in self._list_available_decisions() if self._updates[item] is None]
+        return [item for item, update in self._get_recent_updates().items() if update is None]
 
     def is_loaded(self) -> bool:
         return self.fetch_entry is None or not self._list_unloaded_decisions()
@@ -250,7 +248,7 @@ class EvidenceLog:
         """Return once build_history needs no entry. After a deep flag, wait for an archive."""
         while not self.is_loaded():
             for decision in self._list_unloaded_decisions():
-                if decision not in self._updates or decision in self._lost_decisions:
+                if decision not in self._updates:
                     continue
                 if update := self.stored_updates.read_row(UPDATE_TABLE, decision.entry_index):
                     self._updates[decision] = update
@@ -269,6 +267,7 @@ class EvidenceLog:
                     if (item.attempt_id in result or item.entry_index in result)
                     and not self.stored_updates.read_row(UPDATE_TABLE, item.entry_index)
                 )
+                self._rebuild_cache()
                 return
             records.append(result.record)
         if decision in self._updates:
@@ -286,15 +285,20 @@ class EvidenceLog:
         return None if release_id is None else self.head.panel_seeds.get(release_id)
 
     def build_history(self, state: RingState) -> History:
-        lineage = set(state.lineage)
-        updates = list(map(self._load_update, self._list_available_decisions()))
+        # A release is the tip less a suffix of the deltas, so it averages none before a lost one.
+        lost_ids = {item.attempt_id for item in self._lost_decisions}.intersection(state.lineage)
+        last_lost_id = max(lost_ids, default=-1)
+        lineage = {item for item in state.lineage if item > last_lost_id}
+        updates = list(map(self._load_update, self._get_recent_updates()))
         for index, update in enumerate(updates):
             if update.status == "refused" or update.attempt_id in lineage:
                 continue
             status: Literal["archived", "released", "flagged"] = "archived"
             if checkpoint := state.checkpoints.get(update.attempt_id):
-                is_released = update.kind == "release" and not checkpoint.flagged
-                status = "released" if is_released else "flagged"
+                if update.kind == "release" and not checkpoint.flagged:
+                    status = "released"
+                elif checkpoint.flagged or checkpoint.id > last_lost_id:
+                    status = "flagged"
             updates[index] = replace(update, status=status)
         return History(
             updates=tuple(updates),

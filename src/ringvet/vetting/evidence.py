@@ -34,7 +34,7 @@ class VettedUpdate:
     kind: Literal["train", "replay", "release"]
     author: str | None
     status: Literal["in_lineage", "refused", "flagged", "released", "archived"]
-    """An archived one is beyond rollback_horizon. It is evidence, but is not averaged."""
+    """An archived one is beyond rollback_horizon or a lost segment, and is not averaged."""
     context: bytes
     server_report: Report
     reports: Mapping[str, Report]

@@ -8,40 +8,11 @@ import pytest
 
 from ringvet.dashboard.server import MAX_STATUS_AGE_SECONDS, RingFollower
 from ringvet.protocol import commands, records
-from ringvet.protocol.replica_set import ReplicaSet
-from ringvet.protocol.status import Activity, ReplicaStatus
 from ringvet.replica.service import RingService
 from ringvet.transport import ring_pb2 as messages
-from ringvet.transport.client import RingClient
+from tests.support.driver_client import DriverClient
 from tests.support.ledger_cluster import run_in_event_loop
 from tests.support.ring_driver import RingDriver, get_member
-
-
-class DriverClient(RingClient):
-    """Answers from the ledger of a RingDriver."""
-
-    def __init__(self, ring):
-        self._ring = ring
-        roster = SimpleNamespace(list_current_identities=list, replica_set=ReplicaSet())
-        self.credentials = SimpleNamespace(identity=get_member("operator").identity, roster=roster)
-
-    async def get_state(self, timeout_seconds):
-        return self._ring.state
-
-    async def get_statuses(self):
-        status = ReplicaStatus(
-            name="replica-0",
-            is_leader=True,
-            is_ready=True,
-            ledger_length=self._ring.state.length,
-            connected_banks=self._ring.banks,
-            missing_object_count=0,
-            activity=Activity(awaiting="a turn"),
-        )
-        return {status.name: status}
-
-    async def read_entries(self, start, limit=4):
-        return self._ring.entries[start : start + limit]
 
 
 async def create_follower():

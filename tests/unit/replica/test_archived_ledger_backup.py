@@ -1,27 +1,26 @@
 """A backup has the whole ledger, and restores it, whatever part the replica has archived."""
 
-import asyncio
 import errno
 import os
 import shutil
-from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
-from ringvet.consortium.archives import open_archives
-from ringvet.ledger.entry_log import iterate_entries, load_prefix, open_entry_log
-from ringvet.protocol.commands import FlagCheckpoint
+from ringvet.ledger.entry_log import iterate_entries, load_prefix
 from ringvet.replica import history
 from ringvet.replica.archiving.verification import verify_archives
 from ringvet.replica.fold_snapshot import load_fold
 from ringvet.replica.recovery.backup import create_backup
 from ringvet.replica.recovery.backup_files import BackupError, IncompleteBackupError, load_manifest
-from ringvet.replica.recovery.ledger import ReplicaLedger
 from ringvet.replica.recovery.operations import restore_backup
 from ringvet.replica.recovery.stored_ledger import iterate_ledger
-from tests.support.archived_ledger import archive_entries, create_replica, lose_segment
+from tests.support.archived_ledger import (
+    archive_entries,
+    create_replica,
+    load_evidence_after_flag,
+    lose_segment,
+)
 from tests.support.replica_backup import StoppedReplica
 from tests.support.replica_fold_snapshot import ROOT, advance_snapshot, apply_entries
 from tests.support.segment_archives import unmount_archives
@@ -265,29 +264,27 @@ def test_restore_from_a_snapshot_keeps_an_old_ledger_with_the_lost_entries(tmp_p
     assert replica.list_stored_entries() == old_entries
 
 
-def test_leader_loads_its_vetting_evidence_although_a_segment_is_lost(tmp_path, monkeypatch):
-    """After a deep flag, the evidence of the last decisions is only in old segments."""
+@pytest.mark.parametrize(
+    ("lost_turns", "loaded_turns", "averaged_turns"),
+    [([6], [3, 4, 7, 8], [7, 8]), ([4, 6, 7, 8], [0, 1, 2, 3], [])],
+)
+def test_leader_loads_its_vetting_evidence_although_a_segment_is_lost(
+    tmp_path, monkeypatch, lost_turns, loaded_turns, averaged_turns
+):
+    """After a deep flag, older decisions replace the lost ones, and no release averages them."""
     monkeypatch.setattr(history, "HISTORY_LENGTH", 4)
     monkeypatch.setattr(history, "HISTORY_LAP_COUNT", 0)
     replica = create_replica(tmp_path)
-    replica.accept_turns(9)
+    replica.accept_turns(12)
     turn_ids = replica.ring.state.lineage[1:]
-    archive_entries(replica, 30)
-    replica.ring.append(replica.ring.build_command(FlagCheckpoint(checkpoint_id=turn_ids[5])))
-    lose_segment(tmp_path, replica, turn_ids[2] // 5)
-    fold = load_fold(replica.layout.ledger_path, ROOT)
-    apply_entries(fold, replica.ring.entries[fold.length :])
+    # A segment has 5 entries and a turn has 4, so turn 5 shares the segment of turn 6.
+    lost_ids = [turn_ids[index] for index in lost_turns]
 
-    async def load_evidence():
-        async with open_entry_log(replica.layout.ledger_path, open_archives(replica.config)) as log:
-            ledger = SimpleNamespace(_log=log)
-            fold.evidence.fetch_entry = partial(ReplicaLedger.fetch_entry, ledger)
-            await asyncio.wait_for(fold.evidence.load_updates(), 20)
+    evidence = load_evidence_after_flag(tmp_path, replica, turn_ids[9], lost_ids)
 
-    asyncio.run(load_evidence())
-
-    loaded_ids = {item.attempt_id for item in fold.evidence.build_history(fold.state).updates}
-    assert turn_ids[4] in loaded_ids
-    assert loaded_ids <= set(turn_ids[1:5]) - {turn_ids[2]}
-    rows = fold.evidence.stored_updates.iterate_rows(history.UPDATE_TABLE)
-    assert {update.attempt_id for _, update in rows} == loaded_ids
+    loaded = evidence.build_history(replica.ring.state)
+    assert [turn_ids.index(item.attempt_id) for item in loaded.updates] == loaded_turns
+    assert [turn_ids.index(item.attempt_id) for item in loaded.list_lineage()] == averaged_turns
+    assert {item.status for item in loaded.updates} <= {"in_lineage", "archived"}
+    rows = evidence.stored_updates.iterate_rows(history.UPDATE_TABLE)
+    assert [turn_ids.index(update.attempt_id) for _, update in rows] == loaded_turns
