@@ -141,6 +141,61 @@ The three verdict rows gave identical scores on 18 searches.
 **The checker** had judged a fed delta by the time at which its feed was opened, when it was always servable, and did not see a feed that nobody used. The replica's side now
 records each chunk with its own ledger length. A planted bug found the first version's mistake: it took a chunk's size from a frame header that has none.
 
+## The third round: the mean
+
+The goal was a mean of 0.8 s with full turns, where a deployment of 240 banks had 1.2 s. **It is not shown:** these runs had four cores, and no turn was of full size.
+
+In run 4 of [where-the-time-goes.md](where-the-time-goes.md), the seal was recorded after 0.16 s, the median verifier had the delta at 0.29 s and its verdict at 0.60 s, the decision came at 1.04 s, and the first step at 1.25 s.
+So the largest item is **the 0.44 s from the median verdict to the decision.** The vote needs the fifth verdict and the next bank's, and then waits a quarter longer. The slow verifiers set it, not the typical one.
+
+A search is hundreds of small tensor operations and 36 kernels, and each large enough one ended in an OpenMP barrier. A verifier that shares its cores with another bank, or loses one to its host, stalled at each.
+The routed path's search, the parent's precomputation and repair's rows now run their tensor operations on one thread, and their kernels on the workers that the leader's steps use, which wait for no absent thread.
+
+Mean milliseconds of 11 to 13 calls on four EPYC cores, with 10 watched triggers and 6 suspect directions. The variants alternated in one process, except in the second row. The host stole nothing.
+
+| The four cores also run | Verdict: OpenMP | Workers | Repair's rows: OpenMP | Workers |
+|---|---:|---:|---:|---:|
+| Nothing (two runs) | 190, 192 | 183, 187 | 68, 71 | 85, 81 |
+| A second verifier (both shown) | 918, 941 | **271, 274** | 438, 352 | **136, 125** |
+| A busy process on one core | 807 | **199** | 383 | **89** |
+
+The reports of 12 searches kept their bits, and so did the first frame of a turn. **The cost** is 13 ms of repair on an idle machine, since its dense layers now use one thread.
+
+A ring of 4 banks and 3 replicas, with 4 threads each on the same four cores, exaggerates that sharing. These are the means of 6 hand-offs in alternating runs, on a host that stole up to a third of the time:
+
+```sh
+ringvet bench ring --model routed --banks 4 --rows 20000 --zipf 0 --link 1gbit --steps 32 --batch-rows 1024 \
+    --turns 6 --warmup-turns 2 --threads 4 --bank-threads 4 --seed 7101 --settings settings.toml
+```
+
+| | dd8dd35 | ca546ff2 without this change | ca546ff2 |
+|---|---|---|---|
+| Hand-off, s | 3.74, 3.96 | 3.51, 3.05, 2.81 | **2.12, 2.01, 1.85** |
+| A verdict's CPU time, s | 1.51, 1.45 | 1.53, 1.44, 1.39 | 0.52, 0.51, 0.47 |
+| From the last step to the encoded delta, s | 0.31, 0.29 | 0.15, 0.14, 0.11 | 0.16, 0.15, 0.12 |
+
+So 0.6.0's fixes added nothing that these runs can show. The policy's work between a decision and the next opening grows with the ring, and took 12 ms of CPU for 240 banks and 28 for 1,000, against 11 and 56 in dd8dd35.
+
+| Also tried | Result |
+|---|---|
+| Workers that sleep after polling for 1 ms | On a host that stole a third, a verdict alone took 374 ms against OpenMP's 395, and with 20 ms of polling 234 against 335. A virtual core that has slept waits for its host. They now poll for 100 ms. |
+| Both paths in sequence on the workers, so that no two threads share the GIL | 269 against 234 ms, and 463 against 374. Dropped. |
+| Encoding and applying a delta in ranges of 1M to 4M values that threads claim, instead of one range each | Applying took 38 to 51 ms instead of 35, and 35 to 50 instead of 32 beside a busy process. Each range costs a call through Python. Dropped. |
+| Other Zstandard settings for the delta | None was smaller. A short turn's 3.5 MB has an entropy of 2.2 MB, but Huffman codes need a bit for each byte, and 0.5.0 reads no other format. |
+| The leader's [speed probe](slow-leader.md) runs every minute instead of every 30 s, and loads the candidate again | Not timed by itself. It had delayed every third hand-off of a deployment by that load, 90 to 160 ms before. |
+
+**What stands in the way of 0.8 s** is the sum of the parts, even if no verifier is slow:
+
+| In sequence | Seconds | Source |
+|---|---:|---|
+| The seal, and three copies of 8 MB on each replica's link | 0.29 | Run 4. The links alone need 0.19. |
+| Applying the delta, and the verdict | 0.20 | Above. Two thirds of a search's CPU time are kernels that read 1.4 GB. |
+| The verdict's trip, the decision and the opening | 0.07 | A round trip, two entries of 10 ms, and the policy |
+| Repair's rows, and the first batch on its link | 0.13 | Above, and 3.6 MB |
+| **Sum** | **0.69** | |
+
+One verifier on a slow link adds the vote's grace of a quarter, about 0.08 s, which keeps honest verdicts and so stays. That leaves 0.03 s for all other delays, and for turns that need a second search or a panel.
+
 ## What is open
 
 - **A short turn's delta takes 150 ms from its encoding to a verifier,** for 2 MB on the wire. Each of its 31 chunks is compressed, relayed and expanded in Python, at 36 ms of the event loop for
