@@ -178,7 +178,7 @@ So 0.6.0's fixes added nothing that these runs can show. The policy's work betwe
 
 | Also tried | Result |
 |---|---|
-| Workers that sleep after polling for 1 ms | On a host that stole a third, a verdict alone took 374 ms against OpenMP's 395, and with 20 ms of polling 234 against 335. A virtual core that has slept waits for its host. They now poll for 100 ms. |
+| Workers that sleep after polling for 1 ms | On a host that stole a third, a verdict alone took 374 ms against OpenMP's 395, and with 20 ms of polling 234 against 335. A virtual core that has slept waits for its host. They now poll for 100 ms, and are parked when the search ends. The tables above predate that parking, and the ring's the longer polling. |
 | Both paths in sequence on the workers, so that no two threads share the GIL | 269 against 234 ms, and 463 against 374. Dropped. |
 | Encoding and applying a delta in ranges of 1M to 4M values that threads claim, instead of one range each | Applying took 38 to 51 ms instead of 35, and 35 to 50 instead of 32 beside a busy process. Each range costs a call through Python. Dropped. |
 | Other Zstandard settings for the delta | None was smaller. A short turn's 3.5 MB has an entropy of 2.2 MB, but Huffman codes need a bit for each byte, and 0.5.0 reads no other format. |

@@ -1,6 +1,7 @@
 """A backbone for a trigger search: small batches, input gradients, and new weights every turn."""
 
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager
 from itertools import accumulate
 from typing import Any, NamedTuple, Self
 
@@ -81,9 +82,19 @@ class FrozenBackbone:
         outputs: Tensor = self._layers(activations)
         return outputs
 
-    def dedicate_threads(self) -> AbstractContextManager[None]:
+    @contextmanager
+    def dedicate_threads(self) -> Iterator[None]:
         """Enclose a search, whose small tensor operations would each wait for every thread."""
-        return dedicate_threads_to_kernels() if self.reads_checkpoint else nullcontext()
+        if not self.reads_checkpoint:
+            yield
+            return
+        from ringvet.model.kernels.workers import park_workers
+
+        try:
+            with dedicate_threads_to_kernels():
+                yield
+        finally:
+            park_workers()
 
     @property
     def reads_checkpoint(self) -> bool:

@@ -25,7 +25,7 @@ from ringvet.model.privacy import RowNoise
 from ringvet.model.routing import RoutingHead
 from ringvet.model.schedule import TurnPlan
 from ringvet.model.sessions import BankSession
-from ringvet.model.thread_team import dedicate_threads_to_kernels, run_beside_team
+from ringvet.model.thread_team import run_beside_team
 from ringvet.model.weights import Weights, count_active_parameters
 from ringvet.protocol.document import compute_digest
 from ringvet.settings import LearningSettings
@@ -264,7 +264,7 @@ class Participant:
         if backbone.reads_checkpoint:  # The shared path's search is mostly serial.
             shared, routed = tasks
             return _select_worst_report(
-                run_beside_team(shared, dedicate_threads_to_kernels()(routed))
+                run_beside_team(shared, backbone.dedicate_threads()(routed))
             )
         return _select_worst_report(task() for task in tasks)
 

@@ -10,6 +10,7 @@ from ringvet.model import frozen_backbone
 from ringvet.model.codec import delta
 from ringvet.model.config import ModelConfig
 from ringvet.model.end_layers import EndLayers
+from ringvet.model.kernels import workers
 from ringvet.model.layer_constants import DETECTOR_OFFSET
 from ringvet.model.schedule import plan_turn
 from ringvet.model.thread_team import get_dedicated_thread_count
@@ -62,6 +63,7 @@ def test_routed_kernels_run_on_dedicated_threads_with_the_same_results(monkeypat
     report, batch_rows = verify_and_repair(3)
 
     assert set(dedicated_counts) == {3}
+    assert workers.get_pool_state(0)[workers._IS_PARKED]
     assert report.score == pytest.approx(expected_report.score, rel=1e-3)
     assert len(batch_rows) > plan.batch_row_count
     torch.testing.assert_close(batch_rows, expected_rows, equal_nan=True)
