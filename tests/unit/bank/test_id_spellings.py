@@ -100,7 +100,26 @@ def test_restore_keeps_a_deletion_of_ids_that_the_backup_has_in_a_rare_spelling(
     assert bank.load_rows().index.height == first.height + second.height - 10
 
 
-def test_aliases_of_a_deletion_are_not_counted_and_do_not_outlast_its_withdrawal(tmp_path):
+def test_restore_brings_back_no_row_of_a_withdrawn_deletion_in_another_spelling(tmp_path):
+    bank, first, second = create_bank(tmp_path)
+    bank.import_rows(first)
+    create_bank_backup(bank.config, tmp_path / "backup")
+    shutil.rmtree(bank.config.state_directory)
+    bank.import_rows(second)
+    upper = first.head(10).with_columns(pl.col("id").str.to_uppercase())
+    with open_store(bank.config, bank.schema) as store:
+        number = delete_rows(store, bank.write_file(upper)).batch.number
+        store.commit()
+    bank.withdraw_batch(number)
+
+    restore_end_layers(bank.config, tmp_path / "backup")
+
+    assert bank.load_rows().index.height == first.height + second.height - 10
+    bank.import_rows(first.head(10), is_confirmed=True)
+    assert bank.load_rows().index.height == first.height + second.height
+
+
+def test_aliases_of_a_deletion_are_not_counted_and_resolve_no_id_after_its_withdrawal(tmp_path):
     bank, first, second = create_bank(tmp_path)
     bank.import_rows(first)
     upper = second.head(10).with_columns(pl.col("id").str.to_uppercase())

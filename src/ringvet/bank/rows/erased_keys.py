@@ -16,7 +16,10 @@ from ringvet.protocol.document import Document
 from ringvet.storage.files import PRIVATE_FILE_MODE, write_atomically
 
 ERASED_KEY_FILE = "erased-keys.bin"
-_SCHEMA = pl.Schema({"key": pl.UInt64, "is_expired": pl.Boolean, "until": pl.Int64})
+_SCHEMA = pl.Schema(
+    {"key": pl.UInt64, "is_expired": pl.Boolean, "is_alias": pl.Boolean, "until": pl.Int64}
+)
+"""is_alias is the IS_ALIAS of a withdrawn deletion's event."""
 _UNTIL = pl.col("until")
 
 
@@ -24,9 +27,12 @@ class ErasedKeysHeader(Document):
     version: Literal[1] = 1
 
 
-def create_erased_keys(keys: pl.Series, unix_nanoseconds: int, is_expired: bool) -> pl.DataFrame:
+def create_erased_keys(
+    keys: pl.Series, unix_nanoseconds: int, is_expired: bool, is_alias: bool
+) -> pl.DataFrame:
     frame = pl.DataFrame({"key": keys.unique().sort()})
-    return frame.with_columns(is_expired=is_expired, until=unix_nanoseconds).cast(_SCHEMA)
+    frame = frame.with_columns(is_expired=is_expired, is_alias=is_alias, until=unix_nanoseconds)
+    return frame.cast(_SCHEMA)
 
 
 def merge_erased_keys(stored: pl.DataFrame, added: pl.DataFrame) -> pl.DataFrame:

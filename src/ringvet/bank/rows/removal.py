@@ -84,8 +84,9 @@ def withdraw_batch(store: RowStore, number: int) -> tuple[Batch, int]:
         raise StoreError(f"batch {number} is the bank's only one. Replace data_path instead.")
     if batch.kind == "deletion":
         # The rows stay erased in the earlier batches, even if a backup has them.
-        keys = store.history.events.filter(~IS_ALIAS, batch=store.find_offset(batch))["key"]
-        store.keep_erased_keys(keys, is_expired=False)
+        events = store.history.events.filter(batch=store.find_offset(batch))
+        store.keep_erased_keys(events.filter(~IS_ALIAS)["key"], is_expired=False)
+        store.keep_erased_keys(events.filter(IS_ALIAS)["key"], is_expired=False, is_alias=True)
     store.update_batch(batch.withdraw())
     store.update_manifest(summary=None, confirmed_profile=None)
     store.record_notice(batch.source_name, batch.source_digest, ())

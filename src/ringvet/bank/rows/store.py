@@ -101,7 +101,7 @@ class RowStore:
 
     def create_id_resolver(self) -> IdResolver:
         events = self.history.events.select(KEY.filter(~IS_ALIAS))
-        keys = pl.concat([events["key"], self.erased_keys["key"]])
+        keys = pl.concat([events["key"], self.erased_keys.filter(is_alias=False)["key"]])
         batches = (batch for batch in self.manifest.batches if batch.has_ids)
         is_canonical = all(batch.table_digest and not batch.canonical_digest for batch in batches)
         id_key = load_id_key(self.config.kit_directory)
@@ -120,9 +120,9 @@ class RowStore:
             times = [self.manifest.erasure_unix_nanoseconds, *erased_keys["until"].top_k(1)]
             self.update_manifest(erasure_unix_nanoseconds=max(times))
 
-    def keep_erased_keys(self, keys: pl.Series, is_expired: bool) -> None:
+    def keep_erased_keys(self, keys: pl.Series, is_expired: bool, is_alias: bool = False) -> None:
         if len(keys):
-            added = create_erased_keys(keys, self.choose_import_time(), is_expired)
+            added = create_erased_keys(keys, self.choose_import_time(), is_expired, is_alias)
             self.replace_erased_keys(merge_erased_keys(self.erased_keys, added))
 
     def record_notice(self, source_name: str, source_digest: str, messages: Sequence[str]) -> None:
