@@ -148,3 +148,17 @@ def test_heavy_poison_in_a_late_turn_of_four_steps_is_refused():
         turns = list_turns(run_turns(plan, 28).entries, plan.scenario)[12:]
 
         assert not any(turn.is_malicious and turn.is_accepted for turn in turns), POISON_PROMISE
+
+
+def test_turns_with_fraud_are_kept_in_a_ring_in_which_few_banks_have_fraud():
+    """From turn 33, the others' updates set the spectral limit. Turn 35 has twice that size."""
+    row_counts = {"mean_row_count": 4000, "holdout_row_count": 2000}
+    plan = plan_ring(
+        step_count=32, generator="transactions", bank_count=12, lap_count=6, seed=5, **row_counts
+    )
+    for name in list(plan.data.frames)[:10]:
+        plan.data.frames[name] = plan.data.frames[name].filter(pl.col(plan.data.schema.label) == 0)
+
+    turns = list_turns(run_turns(plan, 35).entries, plan.scenario)
+
+    assert all(turn.is_accepted for turn in turns), PROGRESS_PROMISE
