@@ -10,4 +10,7 @@
 
 **Cost.** A server that starts without the ring has only its local model, instead of the fallback, if its state directory is read-only or its clock is behind the stored time.
 
+**Still open.** An independent test stopped a server whose disk was read-only at a flag, made the disk writable, and started the server without the ring. The flagged release and expert scored again.
+That disk holds exactly what it holds after a crash without a flag, when the model must keep scoring, so only a second location for flags could tell the two apart. `test_unstored_flags.py` shows it.
+
 **Not changed.** `ringvet serve` and `predict` must work with an export during an outage, without any earlier answer, so they then know only the flags that were stored.
