@@ -1,6 +1,7 @@
 """Keeps a bank's expert and local model in step with its rows, beside its turns."""
 
 import asyncio
+import random
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -239,7 +240,8 @@ class BackgroundTrainer:
         if latest.generation:
             cache_directory = directory / EXPERT_CACHE_DIRECTORY
             digests = list(state.list_experts().values())
-            experts = await fetch_experts(self._client, cache_directory, digests)
+            replica = random.choice(self._client.replica_names)  # All banks may import at once.
+            experts = await fetch_experts(self._client, cache_directory, digests, replica)
             await asyncio.to_thread(prune_expert_cache, cache_directory, state)
         job = partial(
             create_pattern_record,

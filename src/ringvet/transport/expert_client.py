@@ -50,13 +50,16 @@ class ExpertClient(ReplicaPool):
         )
         return ExpertBatch.model_validate_json(reply.data) if reply.data else None
 
-    async def fetch_expert_page(self, digests: Sequence[str]) -> dict[str, bytes]:
+    async def fetch_expert_page(
+        self, digests: Sequence[str], first_replica: str | None = None
+    ) -> dict[str, bytes]:
         """Return a prefix of the experts. Raises RequestRefusedError if one is not served."""
         request = messages.ExpertDigests(digests=digests[:EXPERT_PAGE_SIZE])
         reply = await self._call(
             lambda stub: stub.FetchExperts(request, timeout=TRANSFER_TIMEOUT_SECONDS),
             FETCH_TIMEOUT_SECONDS,
             bulk=True,
+            first_replica=first_replica,
         )
         page = {compute_digest(data): data for data in reply.experts}
         if not page or not page.keys() <= set(digests):
@@ -64,9 +67,11 @@ class ExpertClient(ReplicaPool):
         logger.info("experts_fetched", count=len(page), byte_count=sum(map(len, page.values())))
         return page
 
-    async def fetch_experts(self, digests: Sequence[str]) -> dict[str, bytes]:
+    async def fetch_experts(
+        self, digests: Sequence[str], first_replica: str | None = None
+    ) -> dict[str, bytes]:
         """Return the verified experts by digest."""
         experts: dict[str, bytes] = {}
         while missing := [digest for digest in dict.fromkeys(digests) if digest not in experts]:
-            experts |= await self.fetch_expert_page(missing)
+            experts |= await self.fetch_expert_page(missing, first_replica)
         return experts

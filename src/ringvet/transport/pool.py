@@ -107,9 +107,10 @@ class ReplicaPool:
         invoke: Callable[["RingAsyncStub"], Awaitable[Result]],
         timeout_seconds: float,
         bulk: bool = False,
+        first_replica: str | None = None,
     ) -> Result:
         return await self._try_replicas(
-            lambda replica: invoke(self.get_stub(replica, bulk)), timeout_seconds, bulk
+            lambda name: invoke(self.get_stub(name, bulk)), timeout_seconds, bulk, first_replica
         )
 
     async def _call_with_hedging(
@@ -167,7 +168,11 @@ class ReplicaPool:
         return await self._try_replicas(read_reply, timeout_seconds, bulk=True)
 
     async def _try_replicas(
-        self, invoke: Callable[[str], Awaitable[Result]], timeout_seconds: float, bulk: bool
+        self,
+        invoke: Callable[[str], Awaitable[Result]],
+        timeout_seconds: float,
+        bulk: bool,
+        first_replica: str | None = None,
     ) -> Result:
         """Try each replica once, and begin further tries for timeout_seconds.
 
@@ -185,7 +190,7 @@ class ReplicaPool:
         with suppress(TimeoutError):
             async with asyncio.timeout(max(timeout_seconds, round_seconds)):
                 while True:
-                    for replica in self._order_replicas(self.preferred_replica):
+                    for replica in self._order_replicas(first_replica or self.preferred_replica):
                         if replica in errors and get_remaining_seconds() <= 0:
                             continue
                         errors.setdefault(replica, "Deadline Exceeded")

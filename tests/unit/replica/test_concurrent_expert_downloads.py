@@ -1,16 +1,20 @@
 """Many scorers download all experts at once, after a lap's imports or a common start."""
 
 import asyncio
+import threading
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from ringvet.bank.experts import exchange
+from ringvet.protocol.document import compute_digest
 from ringvet.replica.experts import files
 from ringvet.serving import assembly
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
+from ringvet.transport import ring_pb2 as messages
 from ringvet.transport.client import ClusterUnavailableError, RingClient
 from tests.support.credentials import create_mock_credentials
-from tests.support.ledger_cluster import run_in_event_loop
+from tests.support.ledger_cluster import WAIT_TIMEOUT_SECONDS, run_in_event_loop
 
 EXPERTS = [bytes([index]) * 100 for index in range(4)]
 
@@ -43,6 +47,40 @@ async def test_later_download_detects_a_damaged_file(tmp_path):
 
     with pytest.raises(ObjectUnavailableError):
         await expert_files.read_experts(digests, 1000)
+
+
+@run_in_event_loop
+async def test_upload_does_not_wait_for_downloads():
+    is_uploaded = threading.Event()
+
+    def read_after_upload(_digest):
+        assert is_uploaded.wait(WAIT_TIMEOUT_SECONDS)
+        return EXPERTS[0]
+
+    store = Mock(store_upload=lambda _data, thread: thread.run(is_uploaded.set))
+    expert_files = files.ExpertFiles(Mock(), Mock(get=read_after_upload), store)
+
+    page, _ = await asyncio.gather(
+        expert_files.read_experts(["digest"], 1000), expert_files.write_expert(EXPERTS[1])
+    )
+
+    assert page == EXPERTS[:1]
+
+
+@run_in_event_loop
+async def test_download_from_a_chosen_replica_resumes_after_a_failure(tmp_path, monkeypatch):
+    monkeypatch.setattr(exchange, "CACHE_BATCH_SIZE", 2)
+    digests = [*map(compute_digest, EXPERTS)]
+    pages = [messages.ExpertPage(experts=page) for page in (EXPERTS[:2], [], EXPERTS[2:])]
+    client = RingClient(dict.fromkeys("abc", ""), create_mock_credentials())
+    stub = Mock(FetchExperts=AsyncMock(side_effect=pages))
+    client.get_stub = lambda replica, _bulk: {"c": stub}[replica]
+
+    with pytest.raises(ClusterUnavailableError):
+        await exchange.fetch_experts(client, tmp_path, digests, "c")
+
+    assert await exchange.fetch_experts(client, tmp_path, digests, "c") == EXPERTS
+    assert stub.FetchExperts.call_args.args[0].digests == digests[2:]
 
 
 @run_in_event_loop

@@ -22,6 +22,8 @@ from ringvet.transport.client import ClusterUnavailableError, RingClient
 logger = structlog.get_logger()
 
 EXPERT_CACHE_DIRECTORY = "experts"
+CACHE_BATCH_SIZE = 128
+"""Experts that are downloaded between writes to the cache, which a failed download keeps."""
 FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.5, 2.0
 MAX_DELAY_SECONDS = 60.0
 
@@ -103,16 +105,22 @@ def _find_submission(submission: ExpertSubmission, expert: BankExpert | None) ->
 
 
 async def fetch_experts(
-    client: RingClient, cache_directory: Path, digests: Sequence[str]
+    client: RingClient,
+    cache_directory: Path,
+    digests: Sequence[str],
+    first_replica: str | None = None,
 ) -> list[bytes]:
     """Return the experts in the order of digests, downloading those that the cache lacks.
 
     Raises RequestRefusedError if one of those was withdrawn or replaced: read the state again.
     """
     experts = await asyncio.to_thread(_read_cache, cache_directory, digests)
-    downloaded = await client.fetch_experts([item for item in digests if item not in experts])
-    await asyncio.to_thread(_write_cache, cache_directory, downloaded)
-    experts |= downloaded
+    missing = [digest for digest in digests if digest not in experts]
+    for start in range(0, len(missing), CACHE_BATCH_SIZE):
+        batch = missing[start : start + CACHE_BATCH_SIZE]
+        downloaded = await client.fetch_experts(batch, first_replica)
+        await asyncio.to_thread(_write_cache, cache_directory, downloaded)
+        experts |= downloaded
     return [experts[digest] for digest in digests]
 
 

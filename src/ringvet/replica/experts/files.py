@@ -20,7 +20,9 @@ class ExpertFiles:
     def __init__(self, log: RingLog, objects: ObjectStore, store: CheckpointStore) -> None:
         self._log, self._objects, self._store = log, objects, store
         # Hundreds of experts at once would otherwise fill the thread pool that turns use.
-        self._thread = ComputeThread("expert-files")
+        self._read_thread = ComputeThread("expert-reads")
+        # An upload that waited behind the downloads would time out, as if the disk hung.
+        self._write_thread = ComputeThread("expert-writes")
         self._shared_experts: dict[str, bytes] = {}
         self._reader_count = 0
         log.observers.append(self._observe_experts)
@@ -46,7 +48,7 @@ class ExpertFiles:
         return self._store.is_durable(digest)
 
     async def write_expert(self, data: bytes) -> None:
-        await self._store.store_upload(data, self._thread)
+        await self._store.store_upload(data, self._write_thread)
 
     async def read_experts(self, digests: Sequence[str], page_bytes: int) -> list[bytes]:
         """Return the first of digests from this disk, until page_bytes or an unreadable one.
@@ -71,7 +73,7 @@ class ExpertFiles:
 
         self._reader_count += 1
         try:
-            experts = await self._thread.run(read_files)
+            experts = await self._read_thread.run(read_files)
         finally:
             self._reader_count -= 1
             if not self._reader_count:

@@ -35,6 +35,8 @@ class ExpertService(BaseService):
         super().__init__(replica, ledger)
         self._copy_counts: dict[str, Counter[str]] = {}
         """For each servable expert, how often each bank has downloaded it."""
+        self._servable_digests: set[str] = set()
+        self._servable_head_hash = ""
 
     def _get_reviewer(self) -> ExpertReviewer:
         require(self._replica.settings.has_experts, "the policy of this run has no experts")
@@ -104,8 +106,6 @@ class ExpertService(BaseService):
     def _count_charged_bytes(
         self, bank: str, digests: Sequence[str], experts: Sequence[bytes]
     ) -> int:
-        for digest in self._copy_counts.keys() - list_servable_experts(self._log.state):
-            del self._copy_counts[digest]
         byte_count = 0
         for digest, data in zip(digests, experts, strict=False):
             counts = self._copy_counts.setdefault(digest, Counter())
@@ -115,7 +115,11 @@ class ExpertService(BaseService):
         return byte_count
 
     def _require_servable(self, digests: Sequence[str]) -> None:
-        servable = list_servable_experts(self._log.state)
+        if (state := self._log.state).head_hash != self._servable_head_hash:
+            self._servable_digests = list_servable_experts(state)
+            self._servable_head_hash = state.head_hash
+            for digest in self._copy_counts.keys() - self._servable_digests:
+                del self._copy_counts[digest]
         for digest in digests:
             message = f"expert {digest[:16]!r} is withdrawn, replaced, refused or unknown"
-            require(digest in servable, message)
+            require(digest in self._servable_digests, message)
