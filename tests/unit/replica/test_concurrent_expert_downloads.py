@@ -8,6 +8,7 @@ import pytest
 
 from ringvet.bank.experts import exchange
 from ringvet.protocol.document import compute_digest
+from ringvet.protocol.experts.documents import MAX_BATCH_SIZE
 from ringvet.replica.experts import files
 from ringvet.serving import assembly
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
@@ -37,6 +38,23 @@ async def test_concurrent_downloads_share_reads_up_to_a_limit(
 
     assert pages == [EXPERTS] * 10
     assert objects.get.call_count == read_count
+
+
+@run_in_event_loop
+async def test_bulk_downloads_are_rate_limited_and_a_review_is_not(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "BULK_BYTES_PER_SECOND", 1)
+    monkeypatch.setattr(files, "BULK_BURST_BYTES", 1)
+    expert_files, _, digests = create_expert_files(tmp_path)
+    review_digests = digests[:1] * MAX_BATCH_SIZE
+    await expert_files.read_experts(review_digests + digests, 1000)
+
+    bulk_download = asyncio.create_task(expert_files.read_experts(review_digests + digests, 1000))
+    for _ in range(2):
+        await asyncio.wait_for(
+            expert_files.read_experts(review_digests, 1000), WAIT_TIMEOUT_SECONDS
+        )
+
+    assert bulk_download.cancel()
 
 
 @run_in_event_loop

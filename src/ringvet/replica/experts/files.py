@@ -5,15 +5,20 @@ from contextlib import suppress
 
 from ringvet.concurrency import ComputeThread
 from ringvet.protocol.experts.decisions import list_durable_experts
+from ringvet.protocol.experts.documents import MAX_BATCH_SIZE
 from ringvet.protocol.ledger import LedgerEntry
 from ringvet.protocol.records import AttemptKind, CheckpointAccepted, ExpertRecord
 from ringvet.protocol.state import Attempt
 from ringvet.replica.log import RingLog
 from ringvet.replica.store import CheckpointStore
 from ringvet.storage.objects import ObjectStore, ObjectUnavailableError
+from ringvet.transport.token_bucket import TokenBucket
 
 MAX_SHARED_BYTES = 64 << 20
 """Of the experts that concurrent downloads keep in memory for each other."""
+BULK_BYTES_PER_SECOND, BULK_BURST_BYTES = 40e6, 64e6
+"""For all requests of more experts than a review has. It leaves most of a 1 Gbit/s link to the
+scorers' polls and the turns when every bank downloads every expert."""
 
 
 class ExpertFiles:
@@ -25,6 +30,7 @@ class ExpertFiles:
         self._write_thread = ComputeThread("expert-writes")
         self._shared_experts: dict[str, bytes] = {}
         self._reader_count = 0
+        self._bulk_bucket = TokenBucket(BULK_BYTES_PER_SECOND, BULK_BURST_BYTES)
         log.observers.append(self._observe_experts)
 
     def _observe_experts(self, entry: LedgerEntry, attempt: Attempt | None) -> None:
@@ -74,6 +80,8 @@ class ExpertFiles:
         self._reader_count += 1
         try:
             experts = await self._read_thread.run(read_files)
+            if len(digests) > MAX_BATCH_SIZE:
+                await self._bulk_bucket.consume(sum(map(len, experts)))
         finally:
             self._reader_count -= 1
             if not self._reader_count:
