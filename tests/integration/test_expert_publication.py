@@ -129,6 +129,8 @@ def test_flag_withdraws_an_expert_from_replicas_caches_backups_and_reports(clust
         prune_expert_cache(cache, await ring.operator.get_state())
         with pytest.raises(RequestRefusedError, match="withdrawn"):
             await fetch_experts(ring.clients[LIAR], cache, [expert.digest])
+        page = await ring.clients[LIAR].fetch_expert_page([expert.digest, kept.digest])
+        assert list(page) == [kept.digest]
         await wait_for_copies(cluster, expert.digest, 0)
         await wait_for_copies(cluster, kept.digest, 3)
         return kept.digest

@@ -53,7 +53,7 @@ class ExpertClient(ReplicaPool):
     async def fetch_expert_page(
         self, digests: Sequence[str], first_replica: str | None = None
     ) -> dict[str, bytes]:
-        """Return a prefix of the experts. Raises RequestRefusedError if one is not served."""
+        """Return some of the experts. Raises RequestRefusedError if none is served."""
         request = messages.ExpertDigests(digests=digests[:EXPERT_PAGE_SIZE])
         reply = await self._call(
             lambda stub: stub.FetchExperts(request, timeout=TRANSFER_TIMEOUT_SECONDS),
@@ -67,11 +67,9 @@ class ExpertClient(ReplicaPool):
         logger.info("experts_fetched", count=len(page), byte_count=sum(map(len, page.values())))
         return page
 
-    async def fetch_experts(
-        self, digests: Sequence[str], first_replica: str | None = None
-    ) -> dict[str, bytes]:
+    async def fetch_experts(self, digests: Sequence[str]) -> dict[str, bytes]:
         """Return the verified experts by digest."""
         experts: dict[str, bytes] = {}
         while missing := [digest for digest in dict.fromkeys(digests) if digest not in experts]:
-            experts |= await self.fetch_expert_page(missing, first_replica)
+            experts |= await self.fetch_expert_page(missing)
         return experts

@@ -461,7 +461,7 @@ class ExpertPage(_message.Message):
     EXPERTS_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def experts(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
-        """The first of the requested experts, up to about 1 MiB."""
+        """The first of the requested experts that are served, up to about 1 MiB."""
 
     def __init__(
         self,

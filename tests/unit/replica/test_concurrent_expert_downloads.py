@@ -86,8 +86,7 @@ async def test_upload_does_not_wait_for_downloads():
 
 
 @run_in_event_loop
-async def test_download_from_a_chosen_replica_resumes_after_a_failure(tmp_path, monkeypatch):
-    monkeypatch.setattr(exchange, "CACHE_BATCH_SIZE", 2)
+async def test_download_from_a_chosen_replica_resumes_after_a_failure(tmp_path):
     digests = [*map(compute_digest, EXPERTS)]
     pages = [messages.ExpertPage(experts=page) for page in (EXPERTS[:2], [], EXPERTS[2:])]
     client = RingClient(dict.fromkeys("abc", ""), create_mock_credentials())

@@ -46,7 +46,7 @@ def test_parts_are_returned_if_their_caches_cannot_be_written(
     selection = Selection(RingDriver(3).state, release, {"bank-00": digest})
     client = SimpleNamespace(
         fetch_object=AsyncMock(return_value=b"weights"),
-        fetch_experts=AsyncMock(return_value={digest: b"expert"}),
+        fetch_expert_page=AsyncMock(return_value={digest: b"expert"}),
     )
     error = OSError(error_number, os.strerror(error_number))
     monkeypatch.setattr(*operation, Mock(side_effect=error))

@@ -22,8 +22,6 @@ from ringvet.transport.client import ClusterUnavailableError, RingClient
 logger = structlog.get_logger()
 
 EXPERT_CACHE_DIRECTORY = "experts"
-CACHE_BATCH_SIZE = 128
-"""Experts that are downloaded between writes to the cache, which a failed download keeps."""
 FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.5, 2.0
 MAX_DELAY_SECONDS = 60.0
 
@@ -113,14 +111,13 @@ async def fetch_experts(
     """Return the experts in the order of digests, downloading those that the cache lacks.
 
     Raises RequestRefusedError if one of those was withdrawn or replaced: read the state again.
+    The cache keeps the others.
     """
     experts = await asyncio.to_thread(_read_cache, cache_directory, digests)
-    missing = [digest for digest in digests if digest not in experts]
-    for start in range(0, len(missing), CACHE_BATCH_SIZE):
-        batch = missing[start : start + CACHE_BATCH_SIZE]
-        downloaded = await client.fetch_experts(batch, first_replica)
-        await asyncio.to_thread(_write_cache, cache_directory, downloaded)
-        experts |= downloaded
+    while missing := [digest for digest in digests if digest not in experts]:
+        page = await client.fetch_expert_page(missing, first_replica)
+        await asyncio.to_thread(_write_cache, cache_directory, page)
+        experts |= page
     return [experts[digest] for digest in digests]
 
 

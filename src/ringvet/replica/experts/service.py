@@ -94,14 +94,15 @@ class ExpertService(BaseService):
         self, request: messages.ExpertDigests, context: Context
     ) -> messages.ExpertPage:
         async with self._serve(context, Role.BANK) as identity:
-            digests = request.digests[:EXPERT_PAGE_SIZE]
             await self._catch_up()
-            self._require_servable(digests)
+            digests = self._select_servable(request.digests[:EXPERT_PAGE_SIZE])
             experts = await self._replica.expert_files.read_experts(digests, PAGE_BYTES)
             if byte_count := self._count_charged_bytes(identity.name, digests, experts):
                 await self._replica.access.count_download(identity, byte_count)
-            self._require_servable(digests)
-        return messages.ExpertPage(experts=experts)
+            page = dict(zip(digests, experts, strict=False))
+            return messages.ExpertPage(
+                experts=map(page.__getitem__, self._select_servable([*page]))
+            )
 
     def _count_charged_bytes(
         self, bank: str, digests: Sequence[str], experts: Sequence[bytes]
@@ -114,12 +115,15 @@ class ExpertService(BaseService):
                 byte_count += len(data) + FILE_READ_COST_BYTES
         return byte_count
 
-    def _require_servable(self, digests: Sequence[str]) -> None:
+    def _select_servable(self, digests: Sequence[str]) -> list[str]:
+        """Refuse only if none is left, since other banks replace experts during a long download."""
         if (state := self._log.state).head_hash != self._servable_head_hash:
             self._servable_digests = list_servable_experts(state)
             self._servable_head_hash = state.head_hash
             for digest in self._copy_counts.keys() - self._servable_digests:
                 del self._copy_counts[digest]
-        for digest in digests:
+        servable = [digest for digest in digests if digest in self._servable_digests]
+        for digest in digests[:1]:
             message = f"expert {digest[:16]!r} is withdrawn, replaced, refused or unknown"
-            require(digest in self._servable_digests, message)
+            require(bool(servable), message)
+        return servable
