@@ -35,7 +35,7 @@ The 900 experts had 20 MB at first and about 50 MB before the fourth import, so 
 
 | Code | Import to the expert's decision: half, 90%, last | Oldest knowledge of a scorer | What else happened |
 |---|---|---|---|
-| 1f191f8b | 320, 383, 400 s | 3.3 s, but 10 s on a machine without memory | The leader reported a hung disk 198 times, and a review took up to 22 s. |
+| 1f191f8b | 320, 383, 400 s | 3.3 s for 4 minutes, then up to 10 s while machines lacked memory | The leader reported a hung disk 198 times, and a review took up to 22 s. |
 | Shared reads, a thread for uploads, a random replica | 196, 242, 260 s | **16 s,** and over 5 s at every scorer | Full links and busy replicas failed the polls, so a flag would have been late. |
 | With a limit of 40 MB/s at each replica | Interrupted by the deep flag and two partitions | 3.5 s until the flag | With no release left, a replaced expert refused its whole page. Banks fetched 40 GB, and half had finished after 9 minutes. |
 | With partial pages, each one cached | 588 of 998 after 390 s, when the run ended | 3.1 s, from 80 s after a restart of the whole ring | 40 GB, at that limit throughout. Turns took 1.8 s at the median. |
