@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
+from itertools import chain
 from typing import Literal, TypeVar
 
 from ringvet.model.schedule import MIN_TURN_STEP_COUNT, TURN_STEP_COUNT
@@ -78,9 +79,9 @@ class Calibration:
         self.max_step_count = settings.training.max_step_count
         self.bank_count = bank_count
         self.all_turns = [item for item in updates if item[0].kind == "train"]
-        self.turns = select_window(
-            [(update.author, turn) for update, turn in self.all_turns], bank_count
-        )
+        pairs = [(item[0].author, item) for item in self.all_turns]
+        self._window = select_window(pairs, bank_count)
+        self.turns = [turn for _, turn in self._window]
 
     def compute_cold_start_margin(self, turn_index: int) -> float:
         """Return the logits added to the limits. Longer turns learn more before any calibration."""
@@ -166,14 +167,18 @@ class Calibration:
         if self.bank_count == 4:
             # Two verdicts decide a vote, and their median includes a liar's value. Of the four
             # banks' own typical values, the middle two are within the range of the honest ones.
-            groups: dict[str, list[float]] = {}
-            for turn in self.turns:
+            groups: dict[str, dict[str | None, list[float]]] = {}
+            for update, turn in self._window:
                 for verifier, claim in turn.claims.items():
-                    groups.setdefault(verifier, []).append(getattr(claim, name))
-            values = sorted(
-                [*map(compute_padded_value, groups.values()), *[padding] * (4 - len(groups))]
-            )
-            typical = min(max(typical, values[1]), values[-2])
+                    by_author = groups.setdefault(verifier, {})
+                    by_author.setdefault(update.author, []).append(getattr(claim, name))
+            lower_bounds, upper_bounds = ([padding] * (4 - len(groups)) for _ in range(2))
+            for by_author in groups.values():
+                upper_bounds.append(value := compute_padded_value([*chain(*by_author.values())]))
+                # An attacker wrote a third of a verifier's turns or more, so it counts only once.
+                author_values = list(map(compute_typical_value, by_author.values()))
+                lower_bounds.append(min(value, compute_typical_value(author_values)))
+            typical = min(max(typical, sorted(lower_bounds)[1]), sorted(upper_bounds)[-2])
         return round(floor + self.config.calibration_ratio * typical, 3)
 
 

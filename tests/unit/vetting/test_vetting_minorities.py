@@ -175,6 +175,27 @@ def test_liar_with_one_of_two_verdicts_in_a_ring_of_4_moves_no_limit(claimed_val
     assert not any(entry.suspicion for entry in context.watchlist)
 
 
+def test_poisoned_turns_of_one_bank_in_a_ring_of_4_raise_no_limit():
+    """No bank verifies its own turns, so the attacker has a larger share of each one's verdicts."""
+
+    def build_limits(attacker_effect):
+        turns = [
+            replace(
+                HONEST,
+                author=f"bank-{author}",
+                reports={
+                    f"bank-{verifier}": create_report(0.3 if author else attacker_effect)
+                    for verifier in range(4)
+                    if verifier != author
+                },
+            )
+            for author in (1, 2, 0, 3, 1, 2, 3, 0, 0)
+        ]
+        return build_context(turns, 4).effect_limits
+
+    assert build_limits(6.0) == build_limits(0.3)
+
+
 @pytest.mark.parametrize("bank_count", BANK_COUNTS)
 def test_finding_of_one_honest_verifier_is_measured_whatever_a_tenth_of_the_banks_claim(bank_count):
     """Each turn has one liar's claim. The first turn also has a smaller, honest one."""
