@@ -141,6 +141,7 @@ Reports of single bugs are in [bugs/](bugs/README.md).
 - [Small steps, and the dense layers as chains](dense-kernels.md)
 - [The branches' kernels, and a third fewer multiplications](branch-kernels.md)
 - [Stragglers in the leader's step](stragglers.md)
+- [The lap of 240 banks on the faster step](lap-speed.md)
 - [The hand-off at 60M parameters](hand-off.md)
 - [A hand-off of half a second](hand-off-speed.md)
 - [The hand-off in a large ring](ring-size.md)
