@@ -28,5 +28,7 @@ The attack is a first turn with activations times 0.08 and gradients times 1e-7.
 The condition only removes refusals, so an honest ring loses no turn to it. It is evaluated only for an opening turn that exceeds the relative threshold, so no ordinary hand-off is longer.
 The leader applies it to the measurement that it seals, so replicas of 0.5.0 compute the same score.
 
-**Not measured:** public data sets and full-size turns. An honest bank that exceeds the threshold there has no protection from it.
+Turns with large batches needed [a lower threshold](bugs/opening-threshold-ignores-batch-size.md).
+
+**Not measured:** public data sets. An honest bank that exceeds the threshold there has no protection from it.
 An attacker can stay below it by adding large rows without a gradient, as it already could for the net row gradient.

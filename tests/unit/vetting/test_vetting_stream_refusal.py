@@ -9,7 +9,7 @@ from ringvet.model.schedule import TrainingConfig, plan_turn
 from ringvet.protocol.records import StreamMeasurement
 from ringvet.settings import VettingConfig
 from ringvet.vetting.stream.refusal import compute_refusal_score
-from ringvet.vetting.stream.state import StreamState
+from ringvet.vetting.stream.state import StreamState, count_noise_batches
 from tests.support.stream_moments import (
     add_turn,
     create_moments,
@@ -72,3 +72,15 @@ def test_heavy_poison_is_refused_after_one_honest_turn():
     state, _ = add_turn(StreamState(VettingConfig(), 2400), create_sparse_moments(0))
 
     assert compute_score(add_turn(state, create_sparse_moments(1, poison_weight=1))[1]) >= 1
+
+
+@pytest.mark.parametrize(("batch_row_count", "is_poison"), [(128, False), (8000, True)])
+def test_noise_threshold_of_an_opening_turn_falls_with_its_batch_size(batch_row_count, is_poison):
+    """The own concentration is about 0.02, which only the gradient of few rows has by chance."""
+    plan = plan_turn(TrainingConfig(batch_row_count=batch_row_count), 1, None, 1)
+    state, _ = add_turn(StreamState(VettingConfig(), 240), create_moments(0, gradient_scale=0.01))
+    moments = create_moments(1, poison_weight=6, gradient_scale=0.01)
+
+    stream, _ = state.measure_turn("bank-1", moments, count_noise_batches(plan))
+
+    assert (stream.net_concentration > 0) is is_poison

@@ -19,7 +19,12 @@ from ringvet.protocol.state import Attempt, Checkpoint, RingState
 from ringvet.replica.leader.training import AttemptFailedError
 from ringvet.replica.store import STORAGE_ERRORS, CheckpointStore
 from ringvet.settings import LearningSettings
-from ringvet.vetting.stream.state import InvalidStreamError, StreamState, count_window_turns
+from ringvet.vetting.stream.state import (
+    InvalidStreamError,
+    StreamState,
+    count_noise_batches,
+    count_window_turns,
+)
 from ringvet.vetting.stream.summary import StreamSummary
 
 logger = structlog.get_logger()
@@ -97,7 +102,9 @@ class StreamTracker:
 
         def measure_sample() -> tuple[StreamMeasurement, StreamSummary, bytes, Tensor]:
             moments = sample.compute_moments()
-            measurement, summary = stream_state.measure_turn(bank, moments, plan.update_count)
+            measurement, summary = stream_state.measure_turn(
+                bank, moments, count_noise_batches(plan)
+            )
             return measurement, summary, summary.to_bytes(), moments.uniform
 
         try:

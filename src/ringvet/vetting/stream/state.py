@@ -10,7 +10,7 @@ import torch
 from torch import Tensor
 
 from ringvet.errors import RingvetError
-from ringvet.model.schedule import TURN_STEP_COUNT
+from ringvet.model.schedule import BATCH_ROW_COUNTS, TURN_STEP_COUNT, TurnPlan
 from ringvet.model.sessions.stream_sample import StreamMoments
 from ringvet.protocol.records import StreamMeasurement, compute_stream_factor
 from ringvet.settings import VettingConfig
@@ -47,7 +47,7 @@ MIN_REFERENCE_TURN_COUNT = 4
 MIN_PROVISIONAL_FACTOR = 0.25
 """Colluders may have set a provisional limit, so it scales no update down further."""
 MAX_HONEST_OWN_CONCENTRATION = 0.32
-"""Divided by the square root of TurnPlan.update_count, since it is sampling noise. Colluders may
+"""Divided by the square root of count_noise_batches, since it is sampling noise. Colluders may
 have set a provisional reference, so no turn below it is refused (journal/opening-refusals.md)."""
 MIN_RECURRING_LIMIT_RATIO = 0.3
 """Of the pooled limit. Weaker directions are not tracked, so a lower limit stops no attacker."""
@@ -60,6 +60,12 @@ class InvalidStreamError(RingvetError):
 def _has_fraud_rows(concentrations: Sequence[float]) -> bool:
     """A turn without fraud has no upward gradient and hardly any other, so it sets no limit."""
     return concentrations[METRIC_NAMES.index("upward")] > 0
+
+
+def count_noise_batches(plan: TurnPlan) -> float:
+    """Return how many batches of the smallest default size a turn's gradient averages."""
+    row_count = plan.step_count * (plan.backward_row_count or plan.batch_row_count)
+    return max(plan.update_count, row_count / BATCH_ROW_COUNTS[0])
 
 
 def count_window_turns(bank_count: int) -> int:
@@ -127,9 +133,12 @@ class StreamState:
             _ = self.limits, self.suspect_directions, self._tracked_directions
 
     def measure_turn(
-        self, bank: str, moments: StreamMoments, update_count: int = TURN_STEP_COUNT
+        self, bank: str, moments: StreamMoments, batch_count: float = TURN_STEP_COUNT
     ) -> tuple[StreamMeasurement, StreamSummary]:
-        """Return what the ledger records of a turn, and what replicas store of it."""
+        """Return what the ledger records of a turn, and what replicas store of it.
+
+        batch_count is from count_noise_batches.
+        """
         if not all(moment.abs().max() < MAX_MOMENT for moment in vars(moments).values()):
             raise InvalidStreamError(f"a second moment of the stream exceeds {MAX_MOMENT:g}")
         reference = self.reference or Reference(
@@ -151,7 +160,7 @@ class StreamState:
             self.is_provisional
             and net_concentration >= self.config.concentration_refusal_ratio * pooled_typical
             and measure_own_concentration(moments, FIRST_TURNS_RIDGE)
-            < MAX_HONEST_OWN_CONCENTRATION / math.sqrt(update_count)
+            < MAX_HONEST_OWN_CONCENTRATION / math.sqrt(batch_count)
         ):
             net_concentration = net_row_gradient = 0.0
         measurement = StreamMeasurement.model_validate(
