@@ -68,7 +68,7 @@ So 7 bits add about 1% to the variance that sampling rows already causes. A repl
 
 The mean difference is -0.3 points, with a standard error of 0.3. These runs show no loss, but cannot exclude one of a point.
 
-**No attack was rerun with 7 bits on this processor.**
+The attacks were rerun [together with bfloat16](dense-kernels.md#both-changes-together).
 
 ## Each change by itself
 

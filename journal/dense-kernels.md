@@ -210,4 +210,57 @@ was set before they ran: adopt bfloat16 if the 95% interval has 0 and excludes -
 - A launch costs 15 µs with warm caches, and about 100 after the branches have emptied them. The critical path has six, and the gradient's norm takes another 0.15 ms.
 - The second path's detectors take 0.25 to 0.4 ms a pass for 0.06 ms of arithmetic: a launch, and rows that other cores wrote.
 - Processors with only AVX2 stay in float32, at about 60% of its limit. int16 products might halve that limit, but the weights' gradient would need one scale for many rows, which a bank could distort.
-- Intel's `vdpbf16ps` and AMX were not available to time. bfloat16 has not run in a vetted ring at full size.
+- Intel's `vdpbf16ps` and AMX were not available to time. bfloat16 has run in vetted rings only [for a few short turns](#both-changes-together).
+
+## Both changes together
+
+An independent test compared 1f191f8b ("before") with f58e6ee9 ("after"), which has bfloat16 and the [branches' 7-bit codes](branch-kernels.md), on Zen 4. The model was the whole routed preset with the gain and optimizer of 240 banks
+of 2M rows, and a step had 2,000 of 8,000 rows. Counters confirmed that every step screened rows, and that every training pass after the change was in bfloat16.
+
+**The arithmetic changed no verdict and no figure that matters.** Another change had stopped the replicas from refusing `heavy` turns in the opening. [That is fixed](bugs/opening-threshold-ignores-batch-size.md).
+
+### Attacks
+
+A vetted ring of 8 banks took 5 honest turns of 16 steps, in one version or the other, and kept all: 40 before and 35 after. From its checkpoint and context, both versions then trained each kind of turn,
+and three honest banks verified it. `hidden_wide` has a `poison_weight` of 1/32. There are 13 seeds between 8810 and 8843, 9 of `transactions` and 4 of `segments`.
+Cells are the means before and after, and the paired difference with its standard error.
+
+| | Honest | `hidden_wide` | `heavy` |
+|---|---|---|---|
+| Pooled concentration | 0.0156, 0.0155; +0.2 ± 1.4% | 0.521, 0.514; -0.6 ± 2.7% | 2.49, 2.47; -1.0 ± 0.5% |
+| Local | 0.0049, 0.0046; -1.8 ± 3.1% | 0.0051, 0.0051; +1.5 ± 2.0% | 0.0710, 0.0703; -1.0 ± 0.5% |
+| Upward | 0.123, 0.120; +1.9 ± 6.4% | 0.148, 0.155; +2.1 ± 3.8% | 0.062, 0.060; -2.6 ± 1.1% |
+| The stream check's factor | 0.73, 0.73; 0.00 ± 0.03 | 0.25 in all | 0.25 in all |
+| Added shift before that factor, logits | 0.16, 0.14; -0.02 ± 0.02 | 2.24, 2.23; -0.01 ± 0.04 | 5.86, 5.82; -0.04 ± 0.01 |
+| Added shift of the sealed update | 0.17, 0.15; -0.02 ± 0.01 | 0.81, 0.82; +0.01 ± 0.01 | 1.57, 1.57; -0.008 ± 0.003 |
+| The median verifier's score, which fails at 1 | 0.13, 0.10; -0.03 ± 0.02 | 0.22, 0.20; -0.03 ± 0.02 | 3.55, 3.55; -0.01 ± 0.03 |
+| Turns that the verifiers fail | 0, 0 | 0, 0 | 13, 13 |
+| Turns that the replicas refuse | 0, 0 | 0, 0 | **13, 0** |
+
+Percentages are means of each pair's ratio. One pair's pooled concentration differs by up to 10%, 19% and 5%. `heavy` has 0.7% less effect, which is outside the noise but matches its lower concentration.
+All these turns are in the opening, where the limits are provisional and no factor is below 0.25. Later turns, and attackers that rehearse, were not compared.
+
+### Quality
+
+PR-AUC in percent of an unvetted `regional` ring, after 12 turns of 32 steps, each by a new bank of 128,000 rows:
+
+| Seed | 8810 | 8811 | 8812 | 8813 | 8814 | 8815 | Mean |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| Before | 8.3 | 9.3 | 7.8 | 10.0 | 7.7 | 8.3 | 8.6 |
+| After | 8.8 | 10.0 | 7.7 | 9.6 | 8.1 | 8.5 | 8.8 |
+
+The difference is **+0.22 ± 0.17**. These rings are far from the 50 of a long run, so they say nothing of the final quality.
+
+### Bad input
+
+74 turns of 4 steps went through the leader's session as crafted frames, the same in both versions, with 257 rows unless the row count or the route was the subject.
+
+| Input | Turns | Result |
+|---|---:|---|
+| 1 to 2,000 rows, mostly no multiple of a tile. One branch, also by an invalid index. Identical rows. Activations times 0 to 1e5, gradients times 0 to 1e15, and outlying rows or columns. | 46 | All updates are finite. Their norms agree within 0.2%, and their cosines are at least 0.995 in the shared weights and 0.991 in the branches. Pooled concentrations agree within 7%. |
+| Activations times 1e10 or more, one row's times 1e8 or more, gradients times 1e20 or more | 10 | Both versions refuse them with the same error. |
+| Equal or nearly equal rows whose gradients cancel | 18 | The updates differ if the gradients are large. Only the new version refuses the pair of size 2^40. |
+
+**Rounding hid no update from the stream check.** A row with the gradient 3g and three copies with -g cancel in float32 unless g is huge. In bfloat16 they leave a remainder, which Adam turns into an update of ordinary size.
+But the sample sums the downward and the upward gradients separately, from the frames' exact values. Such turns had a pooled concentration of 100 to 137, where a single row that moves the weights as far directly has 0.017.
+Their net concentration is 0, so they are scaled down and not refused, as are turns with cancelling rows in float32. No search for a worse input was made.
