@@ -6,7 +6,8 @@ from datetime import timedelta
 import polars as pl
 import pytest
 
-from ringvet.bank.rows.manifest import SECONDS_PER_DAY
+from ringvet.bank.rows.batch_files import get_file_path
+from ringvet.bank.rows.manifest import SECONDS_PER_DAY, get_row_directory
 from ringvet.bank.rows.requests import DataHeldError
 from tests.support.bank_rows import SCHEMA, StoredBank, describe_rows, generate_days
 
@@ -51,6 +52,20 @@ def test_only_current_rows_age_the_others(tmp_path, remedy):
     bank.import_rows(rows) if remedy == "correction" else bank.delete_rows(rows)
 
     assert count_mature_rows(bank) == 0
+
+
+@pytest.mark.parametrize("digest_name", ["index_digest", "values_digest"])
+def test_repair_recomputes_the_newest_time(tmp_path, digest_name):
+    bank = StoredBank(tmp_path)
+    batch = bank.import_rows(path := bank.write_file(DAY)).batch
+    directory = get_row_directory(bank.config.state_directory)
+    get_file_path(directory, getattr(batch, digest_name)).write_bytes(b"damaged")
+    bank.import_rows(generate_days(1).head(1).with_columns(TIME + timedelta(36_500)))
+
+    result = bank.import_rows(path)
+
+    assert count_mature_rows(bank) == 0
+    assert not result.is_redelivery
 
 
 def test_rows_without_ids_and_times_age_from_their_first_import_and_stay_expired(tmp_path, set_day):

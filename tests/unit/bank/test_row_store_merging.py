@@ -281,3 +281,31 @@ def test_start_deletes_the_erased_rows_that_a_crash_left(bank):
     bank.import_configured_files(verifies_batches=True)
 
     assert not any(path.exists() for path in old_files)
+
+
+def test_repair_keeps_the_repeats_of_rows_that_were_stored_again_during_the_damage(bank):
+    bank.import_rows(path := bank.write_file(DAY))
+    bank.import_rows(pl.concat([DAY, NEXT_DAY]))
+    damage_batch(bank, 0)
+    number = bank.import_rows(DAY[5:]).batch.number
+    bank.import_rows(path)
+
+    bank.withdraw_batch(number)
+    bank.withdraw_batch(1)
+
+    assert bank.list_rows() == describe_rows(DAY, NEXT_DAY)
+
+
+def test_restored_withdrawn_deletion_keeps_the_rows_that_a_later_file_repeats(bank):
+    bank.import_rows(DAY)
+    create_backup(bank, "older")
+    bank.delete_rows(DAY[:5])
+    bank.withdraw_batch(2)
+    create_backup(bank, "newer")
+    lose_disk(bank)
+    restore_backups(bank, "older")
+    bank.import_rows(pl.concat([DAY[2:], NEXT_DAY]))
+
+    restore_backups(bank, "newer")
+
+    assert bank.list_rows() == describe_rows(DAY[2:], NEXT_DAY)

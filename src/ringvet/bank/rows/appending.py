@@ -165,7 +165,7 @@ def _apply_batch(
     erased_keys = store.erased_keys.filter(is_in(KEY, index["key"]))
     deleted, expired = list_ignored_keys(known, erased_keys, position, batch.is_forced)
     if batch.kind == "rows":
-        index = _complete_rows(store, batch, index, known.filter(IS_ROW))
+        index = _complete_rows(store, batch, index, known.filter(IS_ROW), earlier)
     is_usable = is_first & index.select(~is_in(KEY, pl.concat([deleted, expired]))).to_series()
     offset = store.manifest.count_batches_before(position)
     stated = decide_events(history, batch, index.filter(is_usable), known.filter(offset > BATCH))
@@ -196,13 +196,20 @@ def _apply_batch(
 
 
 def _complete_rows(
-    store: RowStore, batch: Batch, index: pl.DataFrame, known_rows: pl.DataFrame
+    store: RowStore,
+    batch: Batch,
+    index: pl.DataFrame,
+    known_rows: pl.DataFrame,
+    earlier: Batch | None,
 ) -> pl.DataFrame:
-    history = store.history
+    history, version_rows = store.history, known_rows
+    if earlier and earlier in history.damaged_batches:
+        # Repeats name its original version_ids. Imports during the damage assigned other ones.
+        version_rows = known_rows.filter(store.find_offset(earlier) > BATCH)
     index = _adopt_value_hashes(history, index, known_rows)
     is_equal = IS_ROW & is_in(pl.col("encoded_hash"), index["encoded_hash"])
     index = _assign_split_hashes(index, history.events.filter(is_equal))
-    index = assign_version_ids(_inherit_columns(index, known_rows), batch, known_rows)
+    index = assign_version_ids(_inherit_columns(index, known_rows), batch, version_rows)
     return _date_rows(store, batch, index)
 
 

@@ -128,10 +128,9 @@ def _read_again(
     store: RowStore, request: ImportRequest, batch: Batch, parsed: ParsedFile, earlier: Batch
 ) -> ImportResult | None:
     """Replace the reading that earlier has by batch. Return None if it has the same rows."""
-    is_same_file, is_intact = (
-        batch.source_digest == earlier.source_digest,
-        store.is_batch_intact(earlier),
-    )
+    is_same_file = batch.source_digest == earlier.source_digest
+    # Parsing may have rewritten a damaged file of values. history was loaded before that.
+    is_intact = store.is_batch_intact(earlier) and earlier not in store.history.damaged_batches
     if not is_same_file and earlier.table_digest not in (None, batch.table_digest):
         return None
     has_other_options = is_same_file and batch.input != earlier.input

@@ -130,6 +130,7 @@ def _replay_batch(
     """Return the keys whose label_verdict has changed, and the number of rows that were moved."""
     history, batch, is_own = store.history, sources.batches[offset], BATCH.eq(offset)
     earlier = history.select_events(stated["key"]).filter(offset > BATCH)
+    earlier = _remove_deleted_events(store, batch, earlier)
     rows = decide_events(history, batch, stated, earlier)
     if batch.has_erased_rows:  # They may have been the overlap.
         previous = pl.when(mask_contested_labels(stated, earlier)).then(stated["label_verdict"])
@@ -146,6 +147,15 @@ def _replay_batch(
     if update or not batch_files.complete_index(index).equals(batch_files.complete_index(own)):
         store.update_batch(store.write_batch_files(batch.model_copy(update=update), index))
     return changed_keys, moved.height
+
+
+def _remove_deleted_events(store: RowStore, batch: Batch, events: pl.DataFrame) -> pl.DataFrame:
+    """A restore can add a deletion that was withdrawn before batch, and erases only its sources."""
+    is_withdrawn_before = ~pl.col("is_expired") & (pl.col("until") <= batch.import_unix_nanoseconds)
+    for (until,), keys in store.erased_keys.filter(is_withdrawn_before).group_by("until"):
+        is_earlier = store.manifest.count_batches_before(until) > BATCH
+        events = events.filter(~(is_earlier & is_in(KEY, keys["key"])))
+    return events
 
 
 def _inherit_first_event(
