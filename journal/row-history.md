@@ -41,3 +41,19 @@ own rules, so it does not see a label that a file of rows brought back, or added
 
 A redelivery now loads the index, to count what it ignores. The labels took 5.2 to 10.4 s until `resolve_rows` was limited to the ids with several events.
 In one run each, a cumulative export of 500,000 rows took 20 s against 17, and withdrawing a day that it repeats took 10 s against 14.
+
+**10,000 sequences.** In the first full run of the stateful test, 60 of the seeds 0 to 9,999 failed. 57 of them pass now.
+
+| Cause | Wrong side | Seeds, for example |
+|---|---|---|
+| [A repair kept wrong ages](bugs/repair-keeps-wrong-ages.md) | Store, fixed | 1196, 1761, 1937 |
+| [A repair lost repeats](bugs/repair-loses-repeats.md) | Store, fixed | 3335, 4824 |
+| [A restored deletion erased later repeats](bugs/restored-deletion-erases-repeats.md) | Store, fixed | 8384, 9953 |
+| A file is decided again without its erased overlap | Store, a known issue | Only 5189, 5963 and 9904 |
+| A file's single newest row follows a gap, and so ages no other row. This was the largest group. | Model. The manual now has the exact rule. | 436, 508, 646 |
+| A future date counts as its file's newest past date | Model, which now accepts either age | 3029, 6436 |
+| Opposite options read two files as one content, or a file has no label to invert | Model | 504, 3303 |
+| `--force` stores expired rows once they are within `retention_days` again | Model | 3873 |
+| An expiry left half of the rows in the future, which the model noticed only after the command | Model | 3512 |
+
+The erased overlap has no exact fix, since the erasure removes the evidence. Keeping a file's earlier decision is wrong in seed 9904, and deciding again is wrong in 5963.

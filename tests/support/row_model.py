@@ -4,13 +4,17 @@ The state is a set of operations, and the rows are a replay of those that are no
 the manual allows two results, the model raises UnspecifiedError or returns ANY.
 """
 
+import math
+import statistics
 from dataclasses import dataclass, field, replace
 from datetime import datetime
+from itertools import pairwise
 from typing import NamedTuple
 
 ANY = "any"
 LABEL_DELAY_DAYS = 30
 MIN_HELD_CLASS_SIZE = 20
+MAX_GAP_DAYS = 27
 
 
 class UnspecifiedError(Exception):
@@ -58,13 +62,29 @@ class Operation:
 
     def list_records(self):
         return [
-            item._replace(
-                label=item.label if item.label is None else item.label ^ self.is_inverted,
-                risk=item.risk if self.reads_risk else None,
-            )
-            for item in self.table.records
+            item._replace(risk=item.risk if self.reads_risk else None)
+            for item in self.read_table().records
             if item.id not in self.outdated_ids
         ]
+
+    def list_days(self):
+        """Return the sorted days of the file, without the future ones unless they are most."""
+        days = sorted(item.day for item in self.table.records)
+        return [x for x in days if x <= self.day] if statistics.median(days) <= self.day else days
+
+    def compute_newest_day(self):
+        """Return the newest day of the file, without the outliers that follow a gap."""
+        days = self.list_days()
+        pairs = pairwise(days[-1 - math.ceil((len(days) - 1) / 100) :])
+        return next((low for low, high in pairs if high - low > MAX_GAP_DAYS), days[-1])
+
+    def read_table(self):
+        """Return the table with the labels that the input options give."""
+        records = tuple(
+            item if item.label is None else item._replace(label=item.label ^ self.is_inverted)
+            for item in self.table.records
+        )
+        return self.table._replace(records=records)
 
     def merge(self, other):
         first = min(self, other, key=lambda item: item.position)
@@ -85,6 +105,8 @@ class Transaction:
     """What the replay knows of one id. values is None until its row arrives."""
 
     values: tuple | None = None
+    values_source: Operation | None = None
+    """The file that made values current."""
     first_import: Operation | None = None
     label: int | None = None
     label_source: Operation | None = None
@@ -121,14 +143,13 @@ class Replay:
             earlier_tables.add(table)
 
     def _is_erased(self, record, operation):
-        erasures = self._erasures.get(record.id, ())
-        for erasure, day in erasures:
+        for erasure, day in self._erasures.get(record.id, ()):
             if erasure.table.kind == "expiry":
                 if operation.is_forced and (day is None or record.day != day):
                     raise UnspecifiedError("an expired id is forced without its old date")
-                return True
-        for erasure, _ in erasures:
-            if (erasure.withdrawal_position or float("inf")) > operation.position:
+                if not operation.is_forced and record.id not in self.transactions:
+                    return True
+            elif (erasure.withdrawal_position or float("inf")) > operation.position:
                 return True
         return False
 
@@ -162,7 +183,7 @@ class Replay:
         values = record.day, record.amount
         item.first_import = item.first_import or operation
         if operation.is_forced or values not in item.risks:
-            item.values = values
+            item.values, item.values_source = values, operation
         risks = item.risks.setdefault(values, [None])
         if record.risk is not None and (operation.is_forced or record.risk not in risks):
             risks.append(record.risk)
@@ -245,6 +266,10 @@ class StoreModel:
     def import_file(self, operation):
         """Return the next state and "new", "redelivery", "fill" or "correction"."""
         readings = self.list_readings(operation.table)
+        if not operation.is_forced and not readings:
+            table = operation.read_table()
+            if any(item.read_table() == table for item in self.operations.values()):
+                return self, "redelivery"
         if operation.is_forced or not readings:
             if any(item.is_inverted != operation.is_inverted for item in readings):
                 raise UnspecifiedError("a forced reading has other options")
@@ -272,25 +297,40 @@ class StoreModel:
     def replay_operations(self):
         return Replay(self.operations.values())
 
-    def _list_clock_days(self, days, today):
+    def _list_clock_days(self, items, today):
         """Return the bounds of the bank's newest transaction. A far-future date is neither."""
+        days = [item.values[0] if self.has_times else item.first_import.day for item in items]
         past_days = [day for day in days if day <= today]
         if days and 2 * len(past_days) <= len(days):
             raise UnspecifiedError("half of the rows have a future date")
-        newest_day = max(past_days, default=today)
+        if self.has_times:
+            sources = {item.values_source.position: item.values_source for item in items}
+            limits = {key: source.compute_newest_day() for key, source in sources.items()}
+            days = [min(item.values[0], limits[item.values_source.position]) for item in items]
+        newest_day = max((day for day in days if day <= today), default=today)
         return newest_day, newest_day if self.has_times else today
+
+    def _resolve_transactions(self):
+        return {key: x for key, x in self.replay_operations().transactions.items() if x.values}
+
+    def _compare_age(self, item, clock_days, min_age):
+        """Return whether item is min_age days old, or ANY if the manual allows both results."""
+        days = [item.values[0] if self.has_times else item.first_import.day]
+        if self.has_times and days[0] > item.values_source.day:
+            days.append(min(days[0], item.values_source.list_days()[-1]))
+        results = {day <= clock_day - min_age for day in days for clock_day in clock_days}
+        return results.pop() if len(results) == 1 else ANY
 
     def resolve_rows(self, today):
         """Return the current rows by their id."""
-        items = {key: x for key, x in self.replay_operations().transactions.items() if x.values}
+        items = self._resolve_transactions()
         days = {
             key: item.values[0] if self.has_times else item.first_import.day
             for key, item in items.items()
         }
-        clock_days, rows = self._list_clock_days(days.values(), today), {}
+        clock_days, rows = self._list_clock_days(items.values(), today), {}
         for key, item in items.items():
-            low, high = (days[key] <= day - LABEL_DELAY_DAYS for day in clock_days)
-            is_mature = low if low == high else ANY
+            is_mature = self._compare_age(item, clock_days, LABEL_DELAY_DAYS)
             rows[key] = Row(
                 days[key], item.values[1], item.risks[item.values][-1], item.label, is_mature
             )
@@ -301,21 +341,26 @@ class StoreModel:
         rows = self.resolve_rows(today)
         if self.retention_days is None or not rows:
             return self, set()
-        low, high = (
-            {key for key, row in rows.items() if row.day < day - self.retention_days}
-            for day in self._list_clock_days([row.day for row in rows.values()], today)
-        )
-        if low != high:
-            raise UnspecifiedError("expiry depends on an import that added no row")
-        model, outdated_ids = self, frozenset(low & set(new_ids))
+        items = self._resolve_transactions()
+        clock_days = self._list_clock_days(items.values(), today)
+        results = {
+            key: self._compare_age(item, clock_days, self.retention_days)
+            for key, item in items.items()
+        }
+        if ANY in results.values():
+            raise UnspecifiedError("expiry depends on a future date or an import without new rows")
+        ids = {key for key, is_expired in results.items() if is_expired}
+        model, outdated_ids = self, frozenset(ids & set(new_ids))
         if outdated_ids:
             operation = replace(operation, outdated_ids=outdated_ids)
             model = replace(self, operations=self.operations | {operation.key: operation})
         records = tuple(
-            Record(key, day=rows[key].day if self.has_times else None) for key in low - outdated_ids
+            Record(key, day=rows[key].day if self.has_times else None) for key in ids - outdated_ids
         )
         expiry = Operation(Table("expiry", records), position, today)
-        return model.add_operations(expiry) if records else model, low
+        model = model.add_operations(expiry) if records else model
+        model.resolve_rows(today)  # Raises UnspecifiedError if half of the rest are future rows.
+        return model, ids
 
 
 def compute_reversal_hold(table, before, after):

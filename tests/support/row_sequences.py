@@ -232,6 +232,8 @@ class SequenceRunner:
             match = re.search(rf"([\d,]+) {noun}", output.splitlines()[0])
             return int(match[1].replace(",", "")) if match else 0
 
+        if outcome == "correction" and all(x.label is None for x in operation.table.records):
+            outcome = "redelivery"
         is_redelivery = "nothing changed" in output
         assert outcome == "fill" or is_redelivery == (outcome == "redelivery"), f"output: {outcome}"
         ids = {item.id for item in operation.table.records}
