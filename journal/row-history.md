@@ -42,7 +42,7 @@ own rules, so it does not see a label that a file of rows brought back, or added
 A redelivery now loads the index, to count what it ignores. The labels took 5.2 to 10.4 s until `resolve_rows` was limited to the ids with several events.
 In one run each, a cumulative export of 500,000 rows took 20 s against 17, and withdrawing a day that it repeats took 10 s against 14.
 
-**10,000 sequences.** In the first full run of the stateful test, 60 of the seeds 0 to 9,999 failed. 57 of them pass now.
+**10,000 sequences.** In the first full run of the stateful test, 60 of the seeds 0 to 9,999 failed. 57 of them pass now. After the fixes, the seeds 0 to 4,999 were run again, and all passed.
 
 | Cause | Wrong side | Seeds, for example |
 |---|---|---|
