@@ -938,3 +938,61 @@ The gain is in the start-up. A step of 128 rows takes 3 to 4 ms, mostly in Pytho
 ringvet data generate --banks 24 --rows 20000 --seed 7303 --output data
 ringvet simulate --data data/banks --schema data/schema.toml --output run --seed 7303 --laps 4
 ```
+
+## Speed of 0.5.0
+
+### 0.5.0 against 0.4.0
+
+```sh
+ringvet bench ring --model routed --banks 4 --rows 2000000 --zipf 0 --link 1gbit --steps 125 --batch-rows 16000 \
+    --threads 24 --bank-threads 2 --turns 2 --warmup-turns 1 --seed 9001 --cache cache
+ringvet data generate --banks 24 --rows 20000 --seed 9001 --output data    # then 9002 and 9003
+ringvet simulate --data data/banks --schema data/schema.toml --output run --seed 9001 --laps 4
+```
+
+These are three alternating runs of each version, on an otherwise idle machine with 32 cores and AVX2 only. All rings have 3 replicas, TLS and full vetting.
+The link is emulated, with 1 Gbit/s and 30 ms.
+
+| | 0.4.0 | 0.5.0 |
+|---|---:|---:|
+| A `routed` turn of 2M rows, with its hand-off | 32.8, 35.4, 32.6 s | **9.1, 8.2, 7.8 s** |
+| Its hand-off | 1.34, 1.37, 1.29 s | 0.73, 0.74, 0.75 s |
+| The ring's start-up; the first run has empty caches | 18.7, 9.9, 9.1 s | 25.6, 10.8, 10.3 s |
+| The leader's peak memory | 2.8 GiB | 2.2 GiB |
+| `ringvet demo`, seeds 9001 to 9003 | 78, 80, 68 s | 68, 63, 71 s |
+| `simulate`: 96 turns of `small`, and the exports | 91, 71, 67 s | 68, 73, 64 s |
+
+Each ring measured two turns, and kept both. Earlier runs of that turn took up to 9.8 s, and 14.1 s on a host that withheld processor time. With `--threads 8` it took 13.8 s in one run.
+**The small model gains nothing beyond the spread of the runs,** since its step of 3 to 4 ms is mostly Python and gRPC.
+
+`regional` reaches a PR-AUC of 50 after 42 turns of the default schedule (seed 100, unvetted). At 11.3 s a vetted turn, that is 8 minutes, against 37 if 0.4.0 needs as many turns. The goal was a fifth.
+
+### Large rings of 0.5.0
+
+```sh
+ringvet bench ring --machines ... --model routed --banks 240 --rows 2000000 --zipf 0 --malicious-banks 24 \
+    --seed 100 --warmup-turns 1 --turns 239 --release-interval 100
+```
+
+Each column is one run on separate machines of 8 cores: 3 for the replicas, and 10 or 14 for the banks. Each machine has 1 Gbit/s, with 30 ms between banks and replicas.
+A tenth of the banks attack, and the leader is replaced once. [The journal](where-the-time-goes.md) has each run's options and phases.
+A **hand-off** is the time from one turn's last step to the next turn's first.
+
+| | 240 banks, turns over all 1.8M training rows | 240 banks, default schedule | 1,000 banks, default schedule |
+|---|---:|---:|---:|
+| Turns measured | 239 | 147 | 102 |
+| Lap | **73 minutes** | **56 minutes**, extrapolated | **177 minutes**, extrapolated |
+| Turn with its hand-off: median, p99 | 16.9, 35.6 s | 10.4, 35.5 s | 9.2 s |
+| Median turn of the tenth of banks with 50 Mbit/s | | 18.5 s | 17.3 s |
+| Hand-off: median, p99 | 1.58, 5.3 s | 1.25, 3.0 s | 1.46, 6.2 s |
+| Roofline of training, and of the hand-off | 6.1, 0.41 s | 3.8, 0.50 s | |
+| Kept honest rows an hour | 316M | 193M | |
+| Rows a turn: forward, backward | 1,954,000, 226,000 | 946,000, 226,000 | |
+| Honest turns kept | 215 of 215 | 129 of 129 | 87 of 87 |
+| Malicious turns refused | 24 of 24 | 17 of 17 | 14 of 14 |
+| Peak memory: leader, follower, bank | 3.4, 2.0, 2.3 GiB | 3.0, 2.1, 2.1 GiB | |
+
+In the ring of 1,000, only the first 145 banks had full-size files. The leader computes for nine tenths of a turn's steps, so give it cores of its own.
+The slowest turns are those in which a host withheld time from the leader or the training bank. A turn sends about 105 MB to banks, and stores 8 MB on each replica.
+
+Local turns use the same kernels at the bank. They have not been timed beside split turns on separate machines.

@@ -2,7 +2,7 @@
 
 The main job is one vetted lap of 240 banks with 2M rows each, on the routed backbone, with 3 replicas, links of
 1 Gbit/s and 30 ms, and 24 malicious banks. Until now only 40 of its turns had been run.
-[The newest tables](#1000-banks-whose-turns-have-2m-rows) are those of 1,000 banks.
+[lap-speed.md](lap-speed.md) has the newest tables, and this file those of 0.5.0.
 
 **The questions that need more than one machine**, written down before the runs: how long does the whole lap take, how far is that from
 what the hardware allows, which machines are waited for, and what breaks after the first 40 turns? And do start-up, the experts'
