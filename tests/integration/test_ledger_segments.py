@@ -177,7 +177,8 @@ def test_ring_with_archived_entries_survives_crashes_a_replacement_and_an_old_fl
         listed = live.run_as_operator(cluster, "checkpoint", "list", "--all", "--json")
         live.run_as_operator(cluster, "ledger", "export", "--output", tmp_path / "export.jsonl")
         config_path = cluster.kits.replicas[REPLICAS[2]].with_name("replica.toml")
-        shutil.rmtree(tmp_path / "archives" / "0" / "objects")
+        # The leader may be archiving, and a recursive deletion would race with its writes.
+        (tmp_path / "archives" / "0" / "objects").rename(tmp_path / "lost-objects")
         report = live.run_command("replica", "verify-archives", "--repair", "--config", config_path)
         live.run_command("replica", "backup", tmp_path / "backup", "--config", config_path)
 
